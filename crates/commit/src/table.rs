@@ -1,0 +1,55 @@
+//! Piece tables, and the root that pins one.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Hash;
+
+/// The name of some bytes: their hash, and how many there are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PieceRef {
+    pub hash: Hash,
+    pub bytes: u64,
+}
+
+impl PieceRef {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { hash: Hash::of(bytes), bytes: bytes.len() as u64 }
+    }
+}
+
+/// Every piece of one task's output, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceTable(pub Vec<PieceRef>);
+
+impl PieceTable {
+    pub fn root(&self) -> Root {
+        Root(Hash::of_value("assay piece table", self))
+    }
+
+    /// The size of the whole output. It saturates, because the sizes are a worker's claim.
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+    }
+
+    /// The pieces that differ from those of `earlier`. Only their consumers have to run again.
+    pub fn changed_since(&self, earlier: &Self) -> Vec<u32> {
+        (0..self.0.len()).filter(|&i| earlier.0.get(i) != Some(&self.0[i])).map(|i| i as u32).collect()
+    }
+}
+
+/// What a task's runner commits to: the hash of its piece table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Root(pub Hash);
+
+impl Root {
+    /// The one outcome of a kernel that refuses its input. It carries no reason, so honest runs agree on it.
+    pub const REJECTED: Self = Self(Hash([0; 32]));
+}
+
+impl fmt::Display for Root {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

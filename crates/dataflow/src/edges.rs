@@ -1,0 +1,85 @@
+//! Who reads what. Every function here expects a validated pipeline, and a task that it contains.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Edge, Extra, Pipeline, TaskId};
+
+/// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reads {
+    pub producers: Range<u32>,
+    pub piece: u32,
+}
+
+/// The `index`th of `ways` near-equal, consecutive shares of `0..total`.
+pub fn share(index: u32, ways: u32, total: u32) -> Range<u32> {
+    let edge = |index: u64| (index * u64::from(total) / u64::from(ways)) as u32;
+    edge(index.into())..edge(u64::from(index) + 1)
+}
+
+/// The inverse of [`share`]: whose share holds `item`.
+fn owner(item: u32, ways: u32, total: u32) -> u32 {
+    (((u64::from(item) + 1) * u64::from(ways) - 1) / u64::from(total)) as u32
+}
+
+impl Pipeline {
+    pub fn reads(&self, task: TaskId) -> Reads {
+        let stage = self.stage(task.stage);
+        let producers = task.stage.checked_sub(1).map_or(self.parts, |before| self.stage(before).tasks);
+        match stage.edge {
+            Edge::AllToAll => Reads { producers: 0..producers, piece: task.index },
+            Edge::FanIn => Reads { producers: share(task.index, stage.tasks, producers), piece: 0 },
+            Edge::FanOut => {
+                let producer = owner(task.index, producers, stage.tasks);
+                let piece = task.index - share(producer, producers, stage.tasks).start;
+                Reads { producers: producer..producer + 1, piece }
+            }
+        }
+    }
+
+    /// The tasks whose output `task` reads. There are none in the first stage.
+    pub fn producers(&self, task: TaskId) -> impl Iterator<Item = TaskId> + Clone + use<> {
+        let indexes = if task.stage == 0 { 0..0 } else { self.reads(task).producers };
+        indexes.map(move |index| TaskId::new(task.stage - 1, index))
+    }
+
+    /// The tasks that read `task`'s output. The `n`th of them reads its `n`th piece.
+    pub fn consumers(&self, task: TaskId) -> impl ExactSizeIterator<Item = TaskId> + Clone + use<> {
+        let width = self.stage(task.stage).tasks;
+        let indexes = self.stages.get(usize::from(task.stage) + 1).map_or(0..0, |next| match next.edge {
+            Edge::AllToAll => 0..next.tasks,
+            Edge::FanOut => share(task.index, width, next.tasks),
+            Edge::FanIn => {
+                let consumer = owner(task.index, next.tasks, width);
+                consumer..consumer + 1
+            }
+        });
+        indexes.map(move |index| TaskId::new(task.stage + 1, index))
+    }
+
+    /// How many pieces `task` writes.
+    pub fn pieces(&self, task: TaskId) -> u32 {
+        (self.consumers(task).len() + self.stage(task.stage).extras.len()) as u32
+    }
+
+    /// The pieces of `task` that no stage reads, each with its place in the piece table.
+    pub fn extras(&self, task: TaskId) -> impl Iterator<Item = (u32, &Extra)> {
+        (self.consumers(task).len() as u32..).zip(&self.stage(task.stage).extras)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_item_lies_in_its_owners_share() {
+        for ways in 1..40 {
+            for total in 1..40 {
+                assert!((0..total).all(|item| share(owner(item, ways, total), ways, total).contains(&item)));
+            }
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The shape of a job: a list of stages, and which piece of which task each task reads.
+//!
+//! All of it is arithmetic on the stages' widths. Nobody stores an edge, which is how a job with four million
+//! pieces is described in a few hundred bytes.
+
+mod edges;
+mod ids;
+mod listing;
+mod pipeline;
+mod validate;
+
+pub use edges::{Reads, share};
+pub use ids::{JobId, TaskId};
+pub use listing::{Listing, ResultFile};
+pub use pipeline::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage};
+pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX, TASKS_MAX};

@@ -1,0 +1,136 @@
+//! What makes a pipeline fit to run. Nothing else in the grid has to doubt one that passed.
+
+use std::collections::BTreeSet;
+
+use crate::{Cover, Edge, Extra, Pipeline, ResultFile, Stage};
+
+pub const STAGES_MAX: usize = 32;
+/// Ten times the Tidewater job.
+pub const TASKS_MAX: u64 = 4_000_000;
+/// 2.4 TB of packed reads in parts of 64 MiB are 36,000 parts.
+pub const PARTS_MAX: u32 = 262_144;
+/// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
+pub const PIECES_PER_TASK_MAX: u32 = 65_536;
+const PARAMS_BYTES_MAX: usize = 16 * 1024;
+const NAME_BYTES_MAX: usize = 128;
+const EXTRAS_MAX: usize = 16;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{place}: {cause}")]
+pub struct InvalidPipeline {
+    pub place: String,
+    pub cause: String,
+}
+
+fn require(holds: bool, cause: impl Into<String>) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(cause.into()) }
+}
+
+impl Pipeline {
+    pub fn validate(&self) -> Result<(), InvalidPipeline> {
+        self.check_whole().map_err(|cause| InvalidPipeline { place: "pipeline".into(), cause })?;
+        self.stages.iter().enumerate().try_for_each(|(at, stage)| {
+            let checked = self.check_edge(at, stage).and_then(|()| self.check_cover(at, stage));
+            checked
+                .and_then(|()| check_extras(stage))
+                .map_err(|cause| InvalidPipeline { place: format!("stage \"{}\"", stage.name), cause })
+        })
+    }
+
+    fn check_whole(&self) -> Result<(), String> {
+        let program = &self.program;
+        require((1..=STAGES_MAX).contains(&self.stages.len()), format!("needs 1 to {STAGES_MAX} stages"))?;
+        require(self.task_count() <= TASKS_MAX, format!("has more than {TASKS_MAX} tasks"))?;
+        require(self.parts <= PARTS_MAX, format!("the input has more than {PARTS_MAX} parts"))?;
+        require(program.name.len() <= NAME_BYTES_MAX, "the program's name is too long")?;
+        require(program.params.len() <= PARAMS_BYTES_MAX, "the parameters are too long")?;
+        require(program.attachments.len() <= STAGES_MAX, "has too many modules")?;
+        let is_fraction = |value: f64| value > 0.0 && value < 1.0;
+        require(
+            is_fraction(self.risk.accepted) && is_fraction(self.risk.hostile_share),
+            "the risk and the hostile share must lie between 0 and 1",
+        )?;
+        require(self.stages.last().is_some_and(Stage::is_kept), "the last stage writes no result")?;
+        let kept =
+            self.stages.iter().flat_map(|stage| &stage.extras).filter(|extra| **extra != Extra::Witness);
+        let mut seen = BTreeSet::new();
+        kept.into_iter().try_for_each(|extra| {
+            let path = match extra {
+                Extra::File(template) => ResultFile::new(template, 0, assay_commit::PieceRef::of(&[])).path,
+                _ => String::new(),
+            };
+            require(seen.insert(path), format!("two stages write {extra:?}"))
+        })
+    }
+
+    fn check_edge(&self, at: usize, stage: &Stage) -> Result<(), String> {
+        require(stage.name.len() <= NAME_BYTES_MAX, "the name is too long")?;
+        require(stage.tasks > 0, "has no tasks")?;
+        require(at > 0 || stage.edge == Edge::FanIn, "the first stage must read the input by fan-in")?;
+        let before = at.checked_sub(1).map_or(self.parts, |before| self.stages[before].tasks);
+        let widths = format!("from {before} tasks to {}", stage.tasks);
+        let widest = match stage.edge {
+            Edge::AllToAll => before.max(stage.tasks),
+            Edge::FanOut => {
+                require(stage.tasks >= before, format!("cannot fan out {widths}"))?;
+                stage.tasks.div_ceil(before)
+            }
+            Edge::FanIn => {
+                require(at == 0 || stage.tasks <= before, format!("cannot fan in {widths}"))?;
+                before.div_ceil(stage.tasks)
+            }
+        };
+        require(
+            widest <= PIECES_PER_TASK_MAX,
+            format!("{widths} takes over {PIECES_PER_TASK_MAX} pieces a task"),
+        )
+    }
+
+    fn check_cover(&self, at: usize, stage: &Stage) -> Result<(), String> {
+        match stage.cover {
+            Cover::NextSeal => {
+                let sealed = |next: &Stage| next.cover == Cover::Seal && next.edge == Edge::AllToAll;
+                require(
+                    at == 0 && !stage.is_kept() && self.stages.get(1).is_some_and(sealed),
+                    "only a first stage that feeds a sealed shuffle, and no result, may go without proof",
+                )
+            }
+            Cover::Seal => require(
+                at > 0 && matches!(self.stages[at - 1].cover, Cover::NextSeal | Cover::Seal),
+                "a seal needs a tally from the stage before it",
+            ),
+            Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
+        }
+    }
+
+    /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
+    pub fn collusion_risk(&self) -> f64 {
+        let of_stage = |stage: &Stage| match stage.cover {
+            Cover::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
+            _ => 0.0,
+        };
+        self.stages.iter().map(of_stage).sum::<f64>().min(1.0)
+    }
+}
+
+fn check_extras(stage: &Stage) -> Result<(), String> {
+    require(stage.extras.len() <= EXTRAS_MAX, "writes too many files")?;
+    stage.extras.iter().try_for_each(|extra| match extra {
+        Extra::Witness => Ok(()),
+        Extra::Root => require(stage.tasks == 1, "only a stage of one task can write the root"),
+        Extra::File(path) => {
+            require(is_safe(path), format!("\"{path}\" is not a plain relative path"))?;
+            require(
+                stage.tasks == 1 || path.contains("{}"),
+                format!("\"{path}\" needs {{}} for the task's index"),
+            )
+        }
+    })
+}
+
+/// Whoever fetches the result writes to this path, so it must stay inside their folder.
+fn is_safe(path: &str) -> bool {
+    let plain = |c: char| c.is_ascii_alphanumeric() || "._-{}".contains(c);
+    let is_name = |name: &str| !name.is_empty() && !name.starts_with('.') && name.chars().all(plain);
+    path.len() <= NAME_BYTES_MAX && path != "receipt.json" && path.split('/').all(is_name)
+}

@@ -1,0 +1,14 @@
+//! What the engine asks of a computation.
+//!
+//! A [`Program`] cuts its input into parts, and runs any task of its pipeline as a deterministic function from
+//! pieces to pieces. If its stages conserve something, it also offers a [`Seal`]. The engine knows no more.
+
+mod input;
+mod program;
+mod seal;
+mod tally;
+
+pub use input::{CutError, InputFile, InputSummary};
+pub use program::{Catalog, Fault, Program, Room, Sink};
+pub use seal::{Seal, Tallied};
+pub use tally::{Tally, TallyKey};

@@ -1,0 +1,64 @@
+//! Kernels: deterministic functions from pieces to pieces.
+
+use std::{io, path::PathBuf, sync::Arc};
+
+use assay_commit::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+
+use crate::{CutError, InputFile, InputSummary, Seal};
+
+/// The programs that a binary can run.
+pub trait Catalog: Send + Sync {
+    /// Loads the program that `pipeline` names, bound to that pipeline's widths. A name or version that this
+    /// build lacks is a [`Fault::Local`]: it says nothing about the job.
+    fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;
+}
+
+pub trait Program: Send + Sync {
+    /// Cuts files into parts of about `part_bytes`. The same files give the same parts, so uploads can resume.
+    fn cut(
+        &self,
+        files: &[InputFile],
+        part_bytes: usize,
+        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Result<Vec<InputSummary>, CutError>;
+
+    /// Runs one task on its inputs, which come in their producers' order. The bytes written, or the fact of a
+    /// rejection, depend on nothing else: not on `room`, the processor or the time. A difference convicts.
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault>;
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        None
+    }
+}
+
+/// Where a kernel writes. Pieces may be appended to in any order; one never written is empty.
+pub trait Sink {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault>;
+}
+
+/// Collects small outputs in memory, a buffer for each piece.
+impl Sink for Vec<Vec<u8>> {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self[piece as usize].extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+/// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`, and removes them.
+#[derive(Clone, Debug)]
+pub struct Room {
+    pub memory_bytes: usize,
+    pub scratch: PathBuf,
+}
+
+/// Why a kernel gave no output. The difference decides whether anything is signed.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// Every honest run refuses this input. It is signed as `Root::REJECTED`, without the reason.
+    #[error("{0}")]
+    Rejected(String),
+    /// This machine could not finish: a full disk, a rotten file, too little memory. Never signed.
+    #[error(transparent)]
+    Local(#[from] io::Error),
+}

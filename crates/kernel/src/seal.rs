@@ -1,0 +1,35 @@
+//! Seals: proving an output without running its task.
+//!
+//! Proven bytes *imply* a tally for each task that descends from them. A task's output is right if it is in
+//! canonical form and its own tally equals the sum of what was implied for it.
+
+use assay_commit::Piece;
+use assay_dataflow::TaskId;
+
+use crate::{Fault, Room, Tally, TallyKey};
+
+/// Only notaries call these. Bytes that are not in canonical form give [`Fault::Rejected`].
+pub trait Seal: Send + Sync {
+    /// What one input part implies for each task of the first sealed stage. It needs only that stage's width,
+    /// which is fixed before the upload begins.
+    fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
+
+    /// Checks the form of a sealed task's whole output, and tallies it.
+    fn tally_output(
+        &self,
+        key: &TallyKey,
+        task: TaskId,
+        output: &[Piece],
+        room: &Room,
+    ) -> Result<Tallied, Fault>;
+
+    /// Tallies one piece that `task`, of the first sealed stage, reads. After a broken seal this finds the
+    /// producer whose piece differs from what its parts imply.
+    fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault>;
+}
+
+pub struct Tallied {
+    pub tally: Tally,
+    /// What the output implies for each of its consumers, in order. Empty unless they are sealed too.
+    pub implied: Vec<Tally>,
+}

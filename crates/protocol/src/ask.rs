@@ -1,0 +1,95 @@
+//! Questions to a coordinator, and the papers that a client carries between coordinators and notaries.
+
+use std::sync::Arc;
+
+use assay_commit::{PieceRef, PieceTable, Root, Statement};
+use assay_dataflow::{JobId, Pipeline, TaskId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ask {
+    /// Notaries only. Read linearizably.
+    Job(JobId),
+    /// Notaries only: the outputs of the stages that write the result, a page at a time, in task order.
+    Kept { job: JobId, skip: u64 },
+    /// The asking worker's standing.
+    Credit,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Ask another coordinator, or ask later.
+    Unavailable(String),
+    Job(JobState),
+    /// An empty page is the last. All pages of one listing must have the same revision.
+    Kept {
+        revision: u64,
+        outputs: Vec<KeptOutput>,
+    },
+    Credit(Credit),
+}
+
+/// What the store should hold for a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    /// Never heard of. That is no reason to delete anything.
+    Unknown,
+    /// The program and the width of the first sealed stage are final; the rest of the draft is not.
+    Uploading {
+        draft: Arc<Pipeline>,
+    },
+    Running {
+        pipeline: Arc<Pipeline>,
+        parts: Arc<Vec<PieceRef>>,
+    },
+    /// Only the listing, and the files that it names, are still needed.
+    Finalized {
+        listing: PieceRef,
+    },
+    /// Failed, cancelled or abandoned. Nothing is needed.
+    Discarded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptOutput {
+    pub task: TaskId,
+    pub root: Root,
+    pub table: Option<PieceTable>,
+}
+
+/// Proven work: runs whose output went into a finalized result.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    pub account: String,
+    pub tasks: u64,
+    pub bytes: u64,
+}
+
+/// Signed by the grid: its bearer may use the notaries for this job, until this Unix time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub job: JobId,
+    pub access: Access,
+    pub expires: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    Upload,
+    Download,
+}
+
+impl Statement for Pass {
+    const DOMAIN: &'static str = "assay pass";
+}
+
+/// Signed by a notary: this input part or attachment is saved in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub job: JobId,
+    pub piece: PieceRef,
+}
+
+impl Statement for Saved {
+    const DOMAIN: &'static str = "assay saved";
+}

@@ -1,0 +1,118 @@
+//! What a runner is asked to do, and the ticket that lets it.
+
+use std::sync::Arc;
+
+use assay_commit::{NodeId, PieceTable, Root, Statement};
+use assay_dataflow::{JobId, Pipeline, Reads, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::Peer;
+
+/// One try at one duty by one runner. Unique across leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Duty {
+    /// Run a task that has no standing output. Ends in an [`Answer`](crate::Answer) with its table.
+    Produce,
+    /// Run a task again as its drawn auditor. Ends in an `Answer`, whose table may be left out.
+    Audit,
+    /// Run a task again because its output was lost. Ends like an audit.
+    Restore,
+    /// Fetch a task's whole output, and hold it. Ends in [`Report::Copied`](crate::Report::Copied).
+    Copy,
+    /// Notaries only: run a task, and so settle what its output is. Ends in `Finding::Ran`.
+    Judge,
+    /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed`.
+    Seal,
+    /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Kept`.
+    Keep,
+    /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
+    Publish,
+}
+
+impl Duty {
+    /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
+    pub fn runs_kernel(self) -> bool {
+        matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Judge)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub job: JobId,
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    pub duty: Duty,
+    pub pipeline: Arc<Pipeline>,
+    /// For a duty that runs the kernel, the task's producers; otherwise the task itself. An all-to-all task
+    /// may start before all are known: the rest follow in [`ToRunner::Sources`](crate::ToRunner::Sources).
+    pub sources: Arc<Vec<Source>>,
+    /// For `Produce` and `Judge`: the task's earlier output, which a deposited table is compared with.
+    pub replaces: Option<Root>,
+    /// Which of the job's tally keys is in force. It changes only if a seal breaks with nobody to blame.
+    pub tally_round: u8,
+    /// For `Judge`: the seal is broken, so tally each input piece and name the producers at fault.
+    pub diagnose: bool,
+}
+
+/// A committed output, and who serves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Its index in its stage. For the first stage's sources, the index of an input part.
+    pub index: u32,
+    pub root: Root,
+    /// Small tables come along. Others were deposited, and any notary can say what is in them.
+    pub table: Option<PieceTable>,
+    /// Empty for input parts, which any notary serves, and for an output that is being restored.
+    pub holders: Vec<Peer>,
+}
+
+/// The grid's word that `bearer` was given this attempt. Holders serve no worker without one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub job: JobId,
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    pub duty: Duty,
+    pub bearer: NodeId,
+    pub grant: Grant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// The task's inputs, and so never the output that an auditor is checking.
+    Inputs(Reads),
+    /// Every piece of the task's own output.
+    Output,
+}
+
+impl Statement for Ticket {
+    const DOMAIN: &'static str = "assay ticket";
+}
+
+impl Assignment {
+    pub fn ticket(&self, bearer: NodeId) -> Ticket {
+        let grant = if self.duty.runs_kernel() {
+            Grant::Inputs(self.pipeline.reads(self.task))
+        } else {
+            Grant::Output
+        };
+        Ticket { job: self.job, task: self.task, attempt: self.attempt, duty: self.duty, bearer, grant }
+    }
+}
+
+impl Ticket {
+    /// Whether the bearer may read this piece of `producer`'s output.
+    pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
+        match &self.grant {
+            Grant::Output => producer == self.task,
+            Grant::Inputs(reads) => {
+                self.task.stage.checked_sub(1) == Some(producer.stage)
+                    && reads.producers.contains(&producer.index)
+                    && reads.piece == piece
+            }
+        }
+    }
+}

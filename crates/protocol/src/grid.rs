@@ -1,0 +1,79 @@
+//! Who the trusted nodes are, and how a volunteer first finds them.
+
+use std::{fmt, net::SocketAddr, str::FromStr};
+
+use assay_commit::{Hash, NodeId};
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+/// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// The public part of a grid's configuration, the same on every trusted node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Signs tickets, passes and receipts.
+    pub grid_key: NodeId,
+    pub relay: Option<String>,
+    pub coordinators: Vec<Member>,
+    pub notaries: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub peer: Peer,
+    /// Where clients reach its HTTP API.
+    pub url: String,
+}
+
+impl Roster {
+    pub fn is_notary(&self, id: NodeId) -> bool {
+        self.notaries.iter().any(|member| member.peer.id == id)
+    }
+
+    pub fn is_coordinator(&self, id: NodeId) -> bool {
+        self.coordinators.iter().any(|member| member.peer.id == id)
+    }
+
+    pub fn invitation(&self, secret: Hash) -> Invitation {
+        let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
+        Invitation { grid_key: self.grid_key, relay: self.relay.clone(), coordinators, secret }
+    }
+}
+
+/// All that a volunteer needs, as one word to paste. The ledger knows only the hash of the secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    pub grid_key: NodeId,
+    pub relay: Option<String>,
+    pub coordinators: Vec<Peer>,
+    pub secret: Hash,
+}
+
+const INVITATION_PREFIX: &str = "assay1-";
+
+#[derive(Debug, thiserror::Error)]
+#[error("this is not a whole invitation: paste all of it, starting with \"{INVITATION_PREFIX}\"")]
+pub struct BadInvitation;
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        write!(f, "{INVITATION_PREFIX}{}", BASE64URL_NOPAD.encode(&bytes))
+    }
+}
+
+impl FromStr for Invitation {
+    type Err = BadInvitation;
+
+    fn from_str(text: &str) -> Result<Self, BadInvitation> {
+        let encoded = text.trim().strip_prefix(INVITATION_PREFIX).ok_or(BadInvitation)?;
+        let bytes = BASE64URL_NOPAD.decode(encoded.as_bytes()).map_err(|_| BadInvitation)?;
+        postcard::from_bytes(&bytes).map_err(|_| BadInvitation)
+    }
+}

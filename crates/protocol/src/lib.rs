@@ -1,0 +1,29 @@
+//! What coordinators, notaries and workers say to each other. Only data: `assay-net` carries it.
+//!
+//! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator,
+//! which sends it [`Assignment`]s. No message to a coordinator grows with the number of pieces.
+
+mod answer;
+mod ask;
+mod assignment;
+mod grid;
+mod session;
+
+pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
+pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved};
+pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket};
+pub use grid::{BadInvitation, Invitation, Member, Peer, Roster};
+pub use session::{
+    COMPLAINT_HOLDERS_MAX, Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome,
+};
+
+/// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
+pub const VERSION: u32 = 1;
+
+/// Names of the protocols that a coordinator accepts.
+pub mod alpn {
+    /// One long-lived stream: [`ToCoordinator`](crate::ToCoordinator) up, [`ToRunner`](crate::ToRunner) down.
+    pub const SESSION: &[u8] = b"assay/session";
+    /// One stream for each [`Ask`](crate::Ask) and its [`Reply`](crate::Reply).
+    pub const ASK: &[u8] = b"assay/ask";
+}

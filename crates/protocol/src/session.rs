@@ -1,0 +1,121 @@
+//! The conversation between a runner and a coordinator.
+//!
+//! Any message may be lost with its connection, or with a leader. One step repairs everything: the coordinator
+//! asks for an [`Inventory`], and the runner then repeats the last report of each attempt not yet ended.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commit::{Hash, NodeId, Root, Signed};
+use assay_dataflow::{JobId, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Assignment, AttemptId, Finding, Peer, Roster, Source, Ticket};
+
+pub const COMPLAINT_HOLDERS_MAX: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// The first message, answered by `Welcome` or `Refused`.
+    Join(Join),
+    /// Sent when nothing else was for one beat.
+    Beat,
+    Inventory(Inventory),
+    Report(Report),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    /// First, so that every future version can read it.
+    pub version: u32,
+    /// The secret of a worker's invitation. Notaries are known from the roster.
+    pub invitation: Option<Hash>,
+}
+
+/// All the soft state that concerns one runner.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub peer: Peer,
+    /// How many kernels it runs at once; 0 while paused. It is given more attempts, to fetch ahead.
+    pub cores: u32,
+    pub running: Vec<Signed<Ticket>>,
+    pub holding: Vec<Holding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub job: JobId,
+    pub task: TaskId,
+    pub root: Root,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// The runner holds the output that it answers with.
+    Answer(Box<Answer>),
+    Finding {
+        attempt: AttemptId,
+        finding: Finding,
+    },
+    Copied {
+        attempt: AttemptId,
+        root: Root,
+    },
+    /// A local fault ended the attempt. Nothing is signed.
+    GaveUp {
+        attempt: AttemptId,
+        why: String,
+    },
+    /// The attempt is stuck: these holders, and no other known, fail to serve what it needs. It keeps trying.
+    /// Sent at most once in several beats for an attempt. It steers work, and convicts nobody.
+    Complaint {
+        attempt: AttemptId,
+        holders: Vec<NodeId>,
+    },
+    /// An output rotted, or was evicted.
+    Dropped {
+        job: JobId,
+        task: TaskId,
+    },
+    /// The runner was paused (0) or resumed.
+    Cores(u32),
+    /// The runner wants to go. It keeps serving until `Released`, or until its own patience ends.
+    Leaving,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToRunner {
+    /// Retrying will not help, and the text says what will. First, so that every version can read it.
+    Refused(String),
+    Welcome(Welcome),
+    /// Sent when nothing else was for one beat. It carries the beat, which lengthens as the fleet grows.
+    Beat(Duration),
+    TakeInventory,
+    Assign {
+        assignment: Box<Assignment>,
+        ticket: Box<Signed<Ticket>>,
+    },
+    /// News of outputs of one stage, for every attempt that reads them: first commitments, new holders and
+    /// replaced roots. Each source supersedes what was known of it.
+    Sources {
+        job: JobId,
+        stage: u8,
+        sources: Arc<Vec<Source>>,
+    },
+    /// The attempt is over, whether recorded or no longer wanted. Stop it, and keep its pieces.
+    End(AttemptId),
+    /// The job is over. Delete all that is held for it.
+    Forget(JobId),
+    /// Nothing depends on a leaving runner any more.
+    Released,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub roster: Roster,
+    pub beat: Duration,
+}
+
+impl Welcome {
+    /// After this many silent beats, either side takes the other for gone.
+    pub const BEATS_MISSED_MAX: u32 = 4;
+}
