@@ -1,0 +1,5 @@
+//! The JSON that clients exchange with coordinators and notaries. Only data: both sides compile against it.
+
+mod problem;
+
+pub use problem::{Cause, Problem};

@@ -1,0 +1,56 @@
+//! The body of every reply that is not a success.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request was not met: a cause for programs, and a sentence for people.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub cause: Cause,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cause {
+    /// The request is malformed, or asks for what cannot be.
+    Invalid,
+    /// The token or pass is missing, unknown, revoked or expired.
+    Unauthorized,
+    /// The token's scope is too narrow.
+    Forbidden,
+    NotFound,
+    /// The request contradicts what has already happened.
+    Conflict,
+    /// The store has no room.
+    Full,
+    /// This node cannot answer now. Another may, and every request is safe to send again.
+    Unavailable,
+}
+
+impl Cause {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::Invalid => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::Conflict => 409,
+            Self::Unavailable => 503,
+            Self::Full => 507,
+        }
+    }
+
+    pub fn because(self, message: impl ToString) -> Problem {
+        Problem { cause: self, message: message.to_string() }
+    }
+}
+
+#[cfg(feature = "axum")]
+impl axum::response::IntoResponse for Problem {
+    fn into_response(self) -> axum::response::Response {
+        let status = axum::http::StatusCode::from_u16(self.cause.http_status()).expect("a standard status");
+        (status, axum::Json(self)).into_response()
+    }
+}

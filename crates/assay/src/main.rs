@@ -1,0 +1,59 @@
+//! The one binary. Every role and every tool is a subcommand, and lives in its own crate.
+//!
+//! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage.
+
+mod logging;
+
+use std::{io, process::ExitCode};
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A volunteer compute grid whose answers can be trusted, though its machines cannot.
+#[derive(Parser)]
+#[command(name = "assay", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How to write logs. ASSAY_LOG says which, as in `debug` or `assay_notary=trace`
+    #[arg(long, global = true, env = "ASSAY_LOG_FORMAT", default_value = "text", hide_short_help = true)]
+    log_format: logging::Format,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    // The generator panics on a closed pipe, so it writes to memory first.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "assay", &mut script);
+    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    logging::start(cli.log_format);
+    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
+    let runtime = tokio::runtime::Runtime::new().expect("the system lets us start threads");
+    let outcome = runtime.block_on(run(cli.command));
+    // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
+    runtime.shutdown_background();
+    outcome.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+fn report(error: anyhow::Error) -> ExitCode {
+    // `assay result export kmers DIR | head` is a success.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
