@@ -1,0 +1,249 @@
+//! One node's socket, and the connections made through it.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commit::{Hash, NodeId, SecretKey};
+use assay_protocol::Peer;
+use iroh::{
+    EndpointAddr, NetReportConfig, RelayConfig, RelayMode, RelayUrl,
+    dns::DnsResolver,
+    endpoint::{PortmapperConfig, QuicTransportConfig, RecvStream, SendStream, presets},
+};
+use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Error, Listener,
+    error::with_causes,
+    listen::{self, Routes},
+};
+
+/// The most addresses that a node advertises, or is dialled at.
+pub const ADDRESSES_MAX: usize = 4;
+
+/// The most streams that a peer may have open on one connection. Opening another waits.
+const STREAMS_MAX: u32 = 128;
+/// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// All that a peer can make us buffer on one connection, or that we buffer for it.
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The UDP address to use. Port 0 picks any.
+    pub bind: SocketAddr,
+    /// The URL of the grid's relay, which carries traffic until a direct path is found.
+    pub relay: Option<String>,
+    /// Open no UDP socket, and send everything through the relay.
+    pub relay_only: bool,
+    /// A worker's invitation secret, which gets it through the relay before it has enrolled.
+    pub invitation: Option<Hash>,
+}
+
+impl Config {
+    pub fn at(bind: SocketAddr) -> Self {
+        Self { bind, relay: None, relay_only: false, invitation: None }
+    }
+
+    pub fn loopback() -> Self {
+        Self::at((Ipv4Addr::LOCALHOST, 0).into())
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::at((Ipv4Addr::UNSPECIFIED, 0).into())
+    }
+}
+
+/// Clones share the socket. Dropping the last is like a crash: peers learn of it only by silence.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Inner>);
+
+struct Inner {
+    iroh: iroh::Endpoint,
+    relay: Option<RelayUrl>,
+    routes: Arc<Routes>,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+impl Endpoint {
+    pub async fn bind(config: &Config, key: &SecretKey) -> Result<Self, Error> {
+        let relay = relay_url(config)?;
+        let mut builder = private_builder().secret_key(iroh::SecretKey::from_bytes(&key.to_bytes()));
+        if !config.relay_only {
+            builder = builder.bind_addr(config.bind).map_err(|why| Error::Config(why.to_string()))?;
+        }
+        if let Some(url) = &relay {
+            builder = through_relay(builder, url, config.invitation);
+        }
+        let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
+        let iroh = builder.bind().await.map_err(failed)?;
+        let routes = Arc::new(Routes::default());
+        let accepting = AbortOnDropHandle::new(tokio::spawn(listen::accept(iroh.clone(), routes.clone())));
+        Ok(Self(Arc::new(Inner { iroh, relay, routes, _accepting: accepting })))
+    }
+
+    pub fn id(&self) -> NodeId {
+        NodeId::from_bytes(*self.0.iroh.id().as_bytes())
+    }
+
+    /// How others may reach this node, as far as it knows now.
+    pub fn peer(&self) -> Peer {
+        let addresses = self.0.iroh.addr().ip_addrs().copied().take(ADDRESSES_MAX).collect();
+        Peer { id: self.id(), addresses }
+    }
+
+    /// Dials a peer, giving up after ten seconds. A node cannot dial itself.
+    pub async fn connect(&self, peer: &Peer, alpn: &[u8]) -> Result<Connection, Error> {
+        let unreachable = |why| Error::Unreachable { peer: peer.id, why };
+        let id = iroh::EndpointId::from_bytes(peer.id.as_bytes());
+        let mut address = EndpointAddr::new(id.map_err(|why| unreachable(why.to_string()))?);
+        for &socket in peer.addresses.iter().take(ADDRESSES_MAX) {
+            address = address.with_ip_addr(socket);
+        }
+        if let Some(relay) = &self.0.relay {
+            address = address.with_relay_url(relay.clone());
+        }
+        match tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)).await {
+            Ok(dialled) => dialled.map(Connection).map_err(|why| unreachable(with_causes(&why))),
+            Err(_) => Err(unreachable(format!("no answer within {DIAL_TIMEOUT:?}"))),
+        }
+    }
+
+    /// Accepts connections for one protocol from anybody, and closes those beyond `connections_max` at once.
+    /// Keys cost nothing, so the caller must not let a stranger keep a connection for long.
+    pub fn listen(&self, alpn: &[u8], connections_max: usize) -> Listener {
+        self.listen_to(alpn, connections_max, |_| true)
+    }
+
+    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts.
+    pub fn listen_to(
+        &self,
+        alpn: &[u8],
+        connections_max: usize,
+        admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
+    ) -> Listener {
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, Box::new(admits))
+    }
+
+    /// Closes every connection, and tells the peers so.
+    pub async fn close(&self) {
+        // A dead peer would keep us waiting for its acknowledgement.
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.0.iroh.close()).await;
+    }
+}
+
+fn relay_url(config: &Config) -> Result<Option<RelayUrl>, Error> {
+    match &config.relay {
+        Some(url) => url.parse().map(Some).map_err(|_| Error::Config(format!("{url:?} is not a relay URL"))),
+        None if config.relay_only => Err(Error::Config("relay_only is set, but there is no relay".into())),
+        None => Ok(None),
+    }
+}
+
+/// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
+fn private_builder() -> iroh::endpoint::Builder {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
+    let mut tls = rustls::crypto::ring::default_provider();
+    // The provider's first choice, P-384, halves the handshake rate.
+    tls.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    iroh::Endpoint::builder(presets::Minimal)
+        .crypto_provider(Arc::new(tls))
+        .transport_config(transport())
+        .relay_mode(RelayMode::Disabled)
+        .clear_address_lookup()
+        .portmapper_config(PortmapperConfig::Disabled)
+        .net_report_config(NetReportConfig::minimal())
+        .dns_resolver(DnsResolver::builder().disable_fallback().build())
+        .clear_ip_transports()
+}
+
+fn through_relay(
+    builder: iroh::endpoint::Builder,
+    url: &RelayUrl,
+    invitation: Option<Hash>,
+) -> iroh::endpoint::Builder {
+    let mut relay = RelayConfig::new(url.clone(), None);
+    relay.auth_token = invitation.map(|secret| secret.to_string());
+    let mut probes = NetReportConfig::minimal();
+    // An endpoint settles on a relay only once it has probed it.
+    probes.https_probes = true;
+    builder
+        .relay_mode(RelayMode::Custom(relay.into()))
+        .net_report_config(probes)
+        .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
+}
+
+fn transport() -> QuicTransportConfig {
+    QuicTransportConfig::builder()
+        .max_concurrent_bidi_streams(STREAMS_MAX.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window(STREAM_WINDOW_BYTES.into())
+        .receive_window(CONNECTION_WINDOW_BYTES.into())
+        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        .build()
+}
+
+/// A connection to a peer that has proven its key. It closes when its last clone and stream are dropped.
+#[derive(Clone, Debug)]
+pub struct Connection(pub(crate) iroh::endpoint::Connection);
+
+impl Connection {
+    pub fn remote(&self) -> NodeId {
+        NodeId::from_bytes(*self.0.remote_id().as_bytes())
+    }
+
+    /// Opens a stream. The peer learns of it with the first bytes written.
+    pub async fn open(&self) -> Result<(SendStream, RecvStream), Error> {
+        Ok(self.0.open_bi().await.map_err(io::Error::from)?)
+    }
+
+    pub async fn accept(&self) -> Result<(SendStream, RecvStream), Error> {
+        Ok(self.0.accept_bi().await.map_err(io::Error::from)?)
+    }
+
+    /// Bounds what the peer may send ahead of our reading, once it has used up its present allowance.
+    pub fn set_receive_window(&self, bytes: u32) {
+        self.0.set_receive_window(bytes.into());
+    }
+
+    /// Whether traffic goes straight to the peer, rather than through the relay.
+    pub fn is_direct(&self) -> bool {
+        self.0.paths().iter().any(|path| path.is_selected() && path.is_ip())
+    }
+
+    /// Closes at once. Whatever is not yet delivered is lost.
+    pub fn close(&self, reason: &str) {
+        self.0.close(0u32.into(), reason.as_bytes());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.close_reason().is_some()
+    }
+
+    pub async fn closed(&self) {
+        self.0.closed().await;
+    }
+}
+
+impl PartialEq for Connection {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.stable_id() == other.0.stable_id()
+    }
+}

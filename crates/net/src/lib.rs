@@ -1,0 +1,22 @@
+//! Authenticated connections between nodes, over QUIC.
+//!
+//! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
+//! only to the addresses and the relay that it is given: no public relay, directory or router is ever
+//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Limiter).
+
+mod ask;
+mod endpoint;
+mod error;
+mod frame;
+mod limiter;
+mod listen;
+mod request;
+
+pub use ask::Asker;
+pub use endpoint::{ADDRESSES_MAX, Config, Connection, Endpoint};
+pub use error::Error;
+pub use frame::{encode_frame, frames, read_frame, read_frame_bytes, write_frame};
+pub use iroh::endpoint::{RecvStream, SendStream};
+pub use limiter::Limiter;
+pub use listen::Listener;
+pub use request::{Pool, serve_requests};

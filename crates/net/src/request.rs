@@ -1,0 +1,119 @@
+//! Requests and replies, one stream each, over connections that are kept for the next.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_commit::NodeId;
+use assay_protocol::Peer;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{sync::OnceCell, task::JoinSet, time::Instant};
+
+use crate::{Connection, Endpoint, Error, read_frame, write_frame};
+
+/// An idle connection costs about 100 kB at each end.
+const POOLED_MAX: usize = 256;
+const REQUESTS_AT_ONCE_MAX: usize = 128;
+
+/// At most one connection to each peer, for one protocol. Clones share them.
+#[derive(Clone)]
+pub struct Pool {
+    endpoint: Endpoint,
+    alpn: &'static [u8],
+    slots: Arc<Mutex<HashMap<NodeId, Slot>>>,
+}
+
+struct Slot {
+    connection: Arc<OnceCell<Connection>>,
+    used: Instant,
+}
+
+impl Pool {
+    pub fn new(endpoint: Endpoint, alpn: &'static [u8]) -> Self {
+        Self { endpoint, alpn, slots: Arc::default() }
+    }
+
+    /// Sends one frame and reads one. The time allowed includes dialling.
+    ///
+    /// A peer that restarted ignores its old connections, so a failure drops ours and the next request dials.
+    pub async fn request<Q: Serialize + ?Sized, R: DeserializeOwned>(
+        &self,
+        peer: &Peer,
+        request: &Q,
+        reply_bytes_max: usize,
+        timeout: Duration,
+    ) -> Result<R, Error> {
+        let mut used = None;
+        let exchange = async {
+            let (mut send, mut receive) = used.insert(self.connection(peer).await?).open().await?;
+            write_frame(&mut send, request).await?;
+            drop(send);
+            read_frame(&mut receive, reply_bytes_max).await
+        };
+        let reply = tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::Timeout(timeout)));
+        if let (Err(_), Some(connection)) = (&reply, &used) {
+            self.forget(connection);
+        }
+        reply
+    }
+
+    /// The kept connection, or a new one. Callers that arrive together share one dial.
+    pub async fn connection(&self, peer: &Peer) -> Result<Connection, Error> {
+        let cell = self.slot(peer.id);
+        cell.get_or_try_init(|| Box::pin(self.endpoint.connect(peer, self.alpn))).await.cloned()
+    }
+
+    /// Stops handing out this connection. Streams already open on it carry on.
+    pub fn forget(&self, connection: &Connection) {
+        let (peer, mut slots) = (connection.remote(), self.slots.lock().unwrap());
+        if slots.get(&peer).is_some_and(|slot| slot.connection.get() == Some(connection)) {
+            slots.remove(&peer);
+        }
+    }
+
+    /// Lets go of the connections that nobody has asked for in this long.
+    pub fn forget_idle(&self, idle: Duration) {
+        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle);
+    }
+
+    fn slot(&self, peer: NodeId) -> Arc<OnceCell<Connection>> {
+        let mut slots = self.slots.lock().unwrap();
+        let kept = slots.remove(&peer).map(|slot| slot.connection);
+        let connection =
+            kept.filter(|cell| !cell.get().is_some_and(Connection::is_closed)).unwrap_or_default();
+        if slots.len() >= POOLED_MAX
+            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| slot.used)
+        {
+            slots.remove(&oldest);
+        }
+        slots.insert(peer, Slot { connection: connection.clone(), used: Instant::now() });
+        connection
+    }
+}
+
+/// Answers a connection's requests concurrently, until it closes.
+pub async fn serve_requests<Q, R, F>(
+    connection: Connection,
+    request_bytes_max: usize,
+    answer: impl FnOnce(Q) -> F + Clone + Send + 'static,
+) where
+    Q: DeserializeOwned + Send,
+    R: Serialize + Send + Sync,
+    F: Future<Output = R> + Send,
+{
+    let mut requests = JoinSet::new();
+    while let Ok((mut send, mut receive)) = connection.accept().await {
+        let answer = answer.clone();
+        requests.spawn(async move {
+            let request = read_frame(&mut receive, request_bytes_max).await?;
+            write_frame(&mut send, &answer(request).await).await
+        });
+        while requests.try_join_next().is_some() {}
+        // QUIC's own limit is not enough: a peer can reset a stream and leave its answer being worked on.
+        if requests.len() >= REQUESTS_AT_ONCE_MAX {
+            requests.join_next().await;
+        }
+    }
+}

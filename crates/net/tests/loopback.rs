@@ -1,0 +1,67 @@
+//! Real endpoints, on the loopback interface.
+
+use std::time::Duration;
+
+use assay_commit::SecretKey;
+use assay_net::{Asker, Config, Endpoint, Pool, serve_requests};
+use assay_protocol::{Ask, Credit, Reply, alpn};
+
+const ECHO: &[u8] = b"test/echo";
+const PATIENCE: Duration = Duration::from_secs(30);
+
+async fn endpoint(seed: u8) -> Endpoint {
+    Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes([seed; 32])).await.unwrap()
+}
+
+fn echo(listener: assay_net::Listener) {
+    tokio::spawn(listener.serve(|connection| serve_requests(connection, 16, async |number: u32| number)));
+}
+
+async fn is_answered(pool: &Pool, server: &Endpoint) -> bool {
+    pool.request::<u32, u32>(&server.peer(), &7, 16, PATIENCE).await.is_ok_and(|reply| reply == 7)
+}
+
+#[tokio::test]
+async fn a_listener_turns_away_strangers_and_connections_beyond_its_bound() {
+    let (server, friend, stranger) = (endpoint(1).await, endpoint(2).await, endpoint(3).await);
+    let known = friend.id();
+    echo(server.listen_to(ECHO, 1, move |id| id == known));
+
+    assert!(!is_answered(&Pool::new(stranger, ECHO), &server).await);
+    let (first, second) = (Pool::new(friend.clone(), ECHO), Pool::new(friend, ECHO));
+    assert!(is_answered(&first, &server).await);
+    assert!(is_answered(&first, &server).await);
+    assert!(!is_answered(&second, &server).await);
+
+    drop(first);
+    let place_is_freed = async { while !is_answered(&second, &server).await {} };
+    tokio::time::timeout(PATIENCE, place_is_freed).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_timeout_makes_the_next_request_dial_again() {
+    let (server, client) = (endpoint(1).await, endpoint(2).await);
+    let mut listener = server.listen(ECHO, 2);
+    let pool = Pool::new(client, ECHO);
+    pool.connection(&server.peer()).await.unwrap();
+    let _ignored = listener.accept().await.unwrap();
+    echo(listener);
+
+    assert!(pool.request::<u32, u32>(&server.peer(), &7, 16, Duration::from_millis(50)).await.is_err());
+    assert!(is_answered(&pool, &server).await);
+}
+
+#[tokio::test]
+async fn an_ask_finds_the_one_coordinator_that_can_answer() {
+    let (busy, able) = (endpoint(1).await, endpoint(2).await);
+    let credit = Reply::Credit(Credit::default());
+    for (coordinator, reply) in [(&busy, Reply::Unavailable("catching up".into())), (&able, credit.clone())] {
+        tokio::spawn(coordinator.listen(alpn::ASK, 8).serve(move |connection| {
+            let reply = reply.clone();
+            serve_requests(connection, 16, async move |_: Ask| reply)
+        }));
+    }
+    for order in [[busy.peer(), able.peer()], [able.peer(), busy.peer()]] {
+        assert_eq!(Asker::new(endpoint(3).await, order).ask(&Ask::Credit).await.unwrap(), credit);
+    }
+}
