@@ -1,36 +1,113 @@
 //! Verified bytes: the only thing a kernel can read.
+//!
+//! A piece in memory was checked when it was made. A piece on disk is checked again on every read, a chunk at
+//! a time, because a volunteer's disk is no more trusted than the network.
 
-use std::io::{self, BufRead, Read};
+use std::{
+    fmt,
+    io::{self, BufRead, BufReader, Read},
+    sync::Arc,
+};
 
 use bytes::{Buf, Bytes};
 
-use crate::PieceRef;
+use crate::{CHUNK_BYTES, Extent, PieceRef, tree::Tree};
+
+/// How much of a file one reader holds. A merge of 2,000 pieces holds 128 MB.
+const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// Bytes that match their name. Cheap to clone. A piece may be larger than memory, so it is read as a stream.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Piece {
     name: PieceRef,
-    bytes: Bytes,
+    body: Body,
+    /// `None` for a piece of one chunk.
+    tree: Option<Arc<Tree>>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Body {
+    Memory(Bytes),
+    Disk(Extent),
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("the bytes do not match piece {}", .0.hash)]
 pub struct Mismatch(pub PieceRef);
 
+impl Mismatch {
+    /// Whether an I/O error says that bytes were wrong, rather than that they could not be read or written.
+    pub fn caused(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl From<Mismatch> for io::Error {
+    fn from(mismatch: Mismatch) -> Self {
+        Self::new(io::ErrorKind::InvalidData, mismatch)
+    }
+}
+
 impl Piece {
     /// Names bytes that we made ourselves.
     pub fn from_bytes(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
-        Self { name: PieceRef::of(&bytes), bytes }
+        if bytes.len() <= CHUNK_BYTES {
+            return Self { name: PieceRef::of(&bytes), body: Body::Memory(bytes), tree: None };
+        }
+        let (name, tree) = Tree::grow(&*bytes, bytes.len() as u64).expect("memory is always readable");
+        Self::assemble(name, Body::Memory(bytes), tree)
     }
 
     /// Checks bytes that someone else gave us.
     pub fn verify(name: PieceRef, bytes: Bytes) -> Result<Self, Mismatch> {
-        if PieceRef::of(&bytes) == name { Ok(Self { name, bytes }) } else { Err(Mismatch(name)) }
+        Self::from_bytes(bytes).named(name)
+    }
+
+    /// Names a stretch of a file, by reading it once.
+    pub fn from_file(at: Extent, bytes: u64) -> io::Result<Self> {
+        let file = BufReader::with_capacity(WINDOW_BYTES, at.open(0)?.take(bytes));
+        let (name, tree) = Tree::grow(file, bytes)?;
+        Ok(Self::assemble(name, Body::Disk(at), tree))
+    }
+
+    /// Checks a stretch of a file, by reading it once.
+    pub fn verify_file(name: PieceRef, at: Extent) -> io::Result<Self> {
+        // The tree is allocated up front, so a claimed size must be backed by real bytes first.
+        if at.open(0)?.metadata()?.len() < at.offset.saturating_add(name.bytes) {
+            return Err(Mismatch(name).into());
+        }
+        Ok(Self::from_file(at, name.bytes)?.named(name)?)
+    }
+
+    pub(crate) fn assemble(name: PieceRef, body: Body, tree: Tree) -> Self {
+        Self { name, body, tree: (!tree.parents.is_empty()).then(|| Arc::new(tree)) }
+    }
+
+    fn named(self, name: PieceRef) -> Result<Self, Mismatch> {
+        if self.name == name { Ok(self) } else { Err(Mismatch(name)) }
+    }
+
+    /// The same piece, read from a copy of its bytes. Should the copy be wrong, reading it fails.
+    pub fn moved_to(&self, copy: Extent) -> Self {
+        Self { body: Body::Disk(copy), ..self.clone() }
     }
 
     pub fn name(&self) -> PieceRef {
         self.name
+    }
+
+    /// All of it at once, if it is in memory.
+    pub fn in_memory(&self) -> Option<&Bytes> {
+        match &self.body {
+            Body::Memory(bytes) => Some(bytes),
+            Body::Disk(_) => None,
+        }
+    }
+
+    /// Brings all of it into memory. Only for pieces known to be small.
+    pub fn to_bytes(&self) -> io::Result<Bytes> {
+        self.window(0, usize::MAX)
     }
 
     /// Reads from the start. Bytes that have rotted on disk give an I/O error, never wrong data.
@@ -39,24 +116,64 @@ impl Piece {
     }
 
     pub fn reader_at(&self, offset: u64) -> PieceReader {
-        PieceReader(self.bytes.slice(offset.min(self.name.bytes) as usize..))
+        PieceReader { piece: self.clone(), window: Bytes::new(), next: offset.min(self.name.bytes) }
+    }
+
+    pub(crate) fn tree(&self) -> &Tree {
+        static NONE: Tree = Tree { parents: Vec::new(), chunks: Vec::new() };
+        self.tree.as_deref().unwrap_or(&NONE)
+    }
+
+    /// Verified bytes from `offset` on. From disk, whole chunks are read, up to `bytes_max`.
+    fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
+        let at = match &self.body {
+            Body::Memory(bytes) => return Ok(bytes.slice(offset as usize..)),
+            Body::Disk(at) => at,
+        };
+        let first = (offset / CHUNK_BYTES as u64) as usize;
+        let start = first as u64 * CHUNK_BYTES as u64;
+        let mut window = vec![0; (self.name.bytes - start).min(bytes_max as u64) as usize];
+        at.open(start)?.read_exact(&mut window)?;
+        let is_sound = |(index, chunk)| self.tree().matches(self.name, index, chunk);
+        if !(first..).zip(window.chunks(CHUNK_BYTES)).all(is_sound) {
+            return Err(Mismatch(self.name).into());
+        }
+        Ok(Bytes::from(window).slice((offset - start) as usize..))
+    }
+}
+
+impl fmt::Debug for Piece {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_tuple("Piece").field(&self.name).finish()
     }
 }
 
 /// A stream of verified bytes.
-pub struct PieceReader(Bytes);
+pub struct PieceReader {
+    piece: Piece,
+    window: Bytes,
+    /// The offset of the first byte after the window.
+    next: u64,
+}
 
 impl BufRead for PieceReader {
+    #[inline]
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        Ok(&self.0)
+        if self.window.is_empty() && self.next < self.piece.name.bytes {
+            self.window = self.piece.window(self.next, WINDOW_BYTES)?;
+            self.next += self.window.len() as u64;
+        }
+        Ok(&self.window)
     }
 
+    #[inline]
     fn consume(&mut self, bytes: usize) {
-        self.0.advance(bytes);
+        self.window.advance(bytes);
     }
 }
 
 impl Read for PieceReader {
+    #[inline]
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let read = self.fill_buf()?.read(into)?;
         self.consume(read);

@@ -1,0 +1,113 @@
+//! The BLAKE3 tree over one piece, so that any 16 KiB of it can be checked alone.
+
+use std::io::{self, Read};
+
+use bao_tree::{
+    BaoTree, BlockSize, ChunkRanges,
+    io::{outboard::PreOrderMemOutboard, sync::outboard},
+    iter::{BaoChunk, ResponseIter},
+};
+use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+
+use crate::{Hash, PieceRef};
+
+/// The unit of verification. It is the least that fills the widest SIMD lanes of BLAKE3.
+pub const CHUNK_BYTES: usize = 16 * 1024;
+pub(crate) const PARENT_BYTES: usize = 64;
+const BLOCK: BlockSize = BlockSize::from_chunk_log(4);
+
+/// Verified hashes, kept in memory at 0.6% of the piece. A piece of one chunk needs none but its name.
+#[derive(Default)]
+pub(crate) struct Tree {
+    /// The inner nodes, in the order in which they are sent.
+    pub parents: Vec<[ChainingValue; 2]>,
+    pub chunks: Vec<ChainingValue>,
+}
+
+/// One item of a piece's bao encoding.
+#[derive(Clone, Copy)]
+pub(crate) enum Node {
+    Parent,
+    Chunk { bytes: usize },
+}
+
+/// The items that encode a piece of this size, parents before their children.
+pub(crate) fn walk(bytes: u64) -> impl Iterator<Item = Node> + Send + Sync {
+    ResponseIter::new(BaoTree::new(bytes, BLOCK), ChunkRanges::all()).map(|item| match item {
+        BaoChunk::Parent { .. } => Node::Parent,
+        BaoChunk::Leaf { size, .. } => Node::Chunk { bytes: size },
+    })
+}
+
+impl Tree {
+    /// Hashes exactly `bytes` of `data`.
+    pub fn grow(data: impl Read, bytes: u64) -> io::Result<(PieceRef, Self)> {
+        let shape = BaoTree::new(bytes, BLOCK);
+        let nodes = vec![0; shape.outboard_size() as usize];
+        let mut nodes = PreOrderMemOutboard { root: [0; 32].into(), tree: shape, data: nodes };
+        let hash = Hash::from(outboard(data, shape, &mut nodes)?);
+
+        let mut parents = nodes.data.as_chunks().0.as_chunks().0.iter();
+        let mut descent = Descent::from(hash);
+        for node in walk(bytes) {
+            descent.take(matches!(node, Node::Parent).then(|| parents.next()).flatten().copied());
+        }
+        Ok((PieceRef { hash, bytes }, descent.tree))
+    }
+
+    pub fn matches(&self, name: PieceRef, index: usize, chunk: &[u8]) -> bool {
+        if self.parents.is_empty() {
+            return PieceRef::of(chunk) == name;
+        }
+        self.chunks.get(index) == Some(&hash_chunk(index, chunk))
+    }
+}
+
+fn hash_chunk(index: usize, chunk: &[u8]) -> ChainingValue {
+    let offset = index as u64 * CHUNK_BYTES as u64;
+    blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root()
+}
+
+/// Learns a tree from the root down, in the order of [`walk`]. Each node is vouched for by the one above it.
+pub(crate) struct Descent {
+    expected: Vec<ChainingValue>,
+    pub tree: Tree,
+}
+
+impl From<Hash> for Descent {
+    fn from(root: Hash) -> Self {
+        Self { expected: vec![root.0], tree: Tree::default() }
+    }
+}
+
+impl Descent {
+    #[must_use]
+    pub fn accepts_parent(&mut self, [left, right]: [ChainingValue; 2]) -> bool {
+        let hash = if self.tree.parents.is_empty() {
+            merge_subtrees_root(&left, &right, Mode::Hash).into()
+        } else {
+            merge_subtrees_non_root(&left, &right, Mode::Hash)
+        };
+        self.take(Some([left, right])) == Some(hash)
+    }
+
+    #[must_use]
+    pub fn accepts_chunk(&mut self, chunk: &[u8]) -> bool {
+        let is_root = self.tree.parents.is_empty();
+        let hash = if is_root { Hash::of(chunk).0 } else { hash_chunk(self.tree.chunks.len(), chunk) };
+        self.take(None) == Some(hash)
+    }
+
+    /// Steps past a parent with these children, or else a chunk, and returns the hash that it must have.
+    fn take(&mut self, children: Option<[ChainingValue; 2]>) -> Option<ChainingValue> {
+        let expected = self.expected.pop()?;
+        match children {
+            Some([left, right]) => {
+                self.expected.extend([right, left]);
+                self.tree.parents.push([left, right]);
+            }
+            None => self.tree.chunks.push(expected),
+        }
+        Some(expected)
+    }
+}
