@@ -21,12 +21,16 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the relay that joins up nodes behind NAT
+    #[command(subcommand)]
+    Relay(assay_relay::cli::Command),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }
 }

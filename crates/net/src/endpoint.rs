@@ -10,7 +10,7 @@ use std::{
 use assay_commit::{Hash, NodeId, SecretKey};
 use assay_protocol::Peer;
 use iroh::{
-    EndpointAddr, NetReportConfig, RelayConfig, RelayMode, RelayUrl,
+    EndpointAddr, NetReportConfig, RelayMode,
     dns::DnsResolver,
     endpoint::{PortmapperConfig, QuicTransportConfig, RecvStream, SendStream, presets},
 };
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Error, Listener,
+    Error, Listener, Relay,
     error::with_causes,
     listen::{self, Routes},
 };
@@ -44,7 +44,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Config {
     /// The UDP address to use. Port 0 picks any.
     pub bind: SocketAddr,
-    /// The URL of the grid's relay, which carries traffic until a direct path is found.
+    /// The grid's [`Relay`], which carries traffic until a direct path is found.
     pub relay: Option<String>,
     /// Open no UDP socket, and send everything through the relay.
     pub relay_only: bool,
@@ -74,20 +74,23 @@ pub struct Endpoint(Arc<Inner>);
 
 struct Inner {
     iroh: iroh::Endpoint,
-    relay: Option<RelayUrl>,
+    relay: Option<Relay>,
     routes: Arc<Routes>,
     _accepting: AbortOnDropHandle<()>,
 }
 
 impl Endpoint {
     pub async fn bind(config: &Config, key: &SecretKey) -> Result<Self, Error> {
-        let relay = relay_url(config)?;
+        let relay = config.relay.as_deref().map(str::parse::<Relay>).transpose()?;
+        if config.relay_only && relay.is_none() {
+            return Err(Error::Config("relay_only is set, but the grid has no relay".into()));
+        }
         let mut builder = private_builder().secret_key(iroh::SecretKey::from_bytes(&key.to_bytes()));
         if !config.relay_only {
             builder = builder.bind_addr(config.bind).map_err(|why| Error::Config(why.to_string()))?;
         }
-        if let Some(url) = &relay {
-            builder = through_relay(builder, url, config.invitation);
+        if let Some(relay) = &relay {
+            builder = relay.configure(builder, config);
         }
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
@@ -115,7 +118,7 @@ impl Endpoint {
             address = address.with_ip_addr(socket);
         }
         if let Some(relay) = &self.0.relay {
-            address = address.with_relay_url(relay.clone());
+            address = address.with_relay_url(relay.url.clone());
         }
         match tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)).await {
             Ok(dialled) => dialled.map(Connection).map_err(|why| unreachable(with_causes(&why))),
@@ -146,14 +149,6 @@ impl Endpoint {
     }
 }
 
-fn relay_url(config: &Config) -> Result<Option<RelayUrl>, Error> {
-    match &config.relay {
-        Some(url) => url.parse().map(Some).map_err(|_| Error::Config(format!("{url:?} is not a relay URL"))),
-        None if config.relay_only => Err(Error::Config("relay_only is set, but there is no relay".into())),
-        None => Ok(None),
-    }
-}
-
 /// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
 fn private_builder() -> iroh::endpoint::Builder {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
@@ -169,22 +164,6 @@ fn private_builder() -> iroh::endpoint::Builder {
         .net_report_config(NetReportConfig::minimal())
         .dns_resolver(DnsResolver::builder().disable_fallback().build())
         .clear_ip_transports()
-}
-
-fn through_relay(
-    builder: iroh::endpoint::Builder,
-    url: &RelayUrl,
-    invitation: Option<Hash>,
-) -> iroh::endpoint::Builder {
-    let mut relay = RelayConfig::new(url.clone(), None);
-    relay.auth_token = invitation.map(|secret| secret.to_string());
-    let mut probes = NetReportConfig::minimal();
-    // An endpoint settles on a relay only once it has probed it.
-    probes.https_probes = true;
-    builder
-        .relay_mode(RelayMode::Custom(relay.into()))
-        .net_report_config(probes)
-        .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
 }
 
 fn transport() -> QuicTransportConfig {

@@ -10,6 +10,7 @@ mod error;
 mod frame;
 mod limiter;
 mod listen;
+mod relay;
 mod request;
 
 pub use ask::Asker;
@@ -19,4 +20,5 @@ pub use frame::{encode_frame, frames, read_frame, read_frame_bytes, write_frame}
 pub use iroh::endpoint::{RecvStream, SendStream};
 pub use limiter::Limiter;
 pub use listen::Listener;
+pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use assay_commit::{PieceRef, PieceTable, Root, Statement};
+use assay_commit::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ pub enum Ask {
     Kept { job: JobId, skip: u64 },
     /// The asking worker's standing.
     Credit,
+    /// The relay only: whether this node is a member, or could enrol with this invitation's secret.
+    Admits { node: NodeId, invitation: Option<Hash> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub enum Reply {
         outputs: Vec<KeptOutput>,
     },
     Credit(Credit),
+    /// If not, why not.
+    Admits(Result<(), String>),
 }
 
 /// What the store should hold for a job.

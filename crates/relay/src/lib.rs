@@ -1,0 +1,76 @@
+//! The grid's own relay: how nodes behind NAT find each other, and the path of last resort between them.
+//!
+//! What passes through is encrypted from end to end, so the relay is trusted with nothing but the secrets of
+//! the invitations that it is shown. It keeps no state, and can be restarted or moved at any time.
+
+pub mod cli;
+mod door;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use anyhow::{Context, ensure};
+use assay_commit::SecretKey;
+use assay_net::Endpoint;
+use assay_protocol::Roster;
+use iroh_relay::server::{CertConfig, QuicConfig, RelayConfig, Server, ServerConfig, TlsConfig};
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use serde::{Deserialize, Serialize};
+
+use crate::door::Door;
+
+/// Four times the fleet. The library's default reserves room for a million.
+const KEYS_CACHED_MAX: usize = 100_000;
+/// What comes before an Ed25519 seed in PKCS #8 (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub key: SecretKey,
+    /// Used for both TCP and UDP.
+    pub bind: SocketAddr,
+    pub roster: Roster,
+}
+
+/// A running relay. It stops when dropped.
+pub struct Relay(Server);
+
+impl Relay {
+    pub async fn start(config: Config) -> anyhow::Result<Self> {
+        let Config { key, bind, roster } = config;
+        let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
+        let expected = named.parse::<assay_net::Relay>()?.id;
+        ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
+
+        let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
+        let endpoint = Endpoint::bind(&asking, &key).await?;
+        // The library insists on a plain HTTP port too. Nobody uses it.
+        let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
+        relay.tls = Some(TlsConfig::new(bind, CertConfig::Manual { server_config: tls(&key)? }));
+        relay.key_cache_capacity = Some(KEYS_CACHED_MAX);
+        relay.access = Arc::new(Door::new(endpoint, roster));
+        let mut server = ServerConfig::default();
+        server.relay = Some(relay);
+        server.quic = Some(QuicConfig::new(bind));
+        let server = Server::spawn(server).await;
+        Ok(Self(
+            server.with_context(|| format!("cannot relay on {bind}; is that port free for TCP and UDP?"))?,
+        ))
+    }
+
+    /// Returns only if the relay fails.
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        Ok(self.0.join().await??)
+    }
+}
+
+/// Endpoints check the key and nothing else, so a self-signed certificate does.
+fn tls(key: &SecretKey) -> anyhow::Result<rustls::ServerConfig> {
+    let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
+    let signer = rcgen::KeyPair::try_from(&key)?;
+    let certificate = rcgen::CertificateParams::new(["relay".to_owned()])?.self_signed(&signer)?;
+    Ok(rustls::ServerConfig::builder_with_provider(iroh_relay::tls::default_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.into()], key.into())?)
+}
