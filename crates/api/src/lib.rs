@@ -1,7 +1,25 @@
 //! The JSON that clients exchange with coordinators and notaries. Only data: both sides compile against it.
+//!
+//! Every request is safe to send twice, and to two nodes at once. That is what lets a client fail over without
+//! knowing whether a silent node is dead or only slow. A coordinator lists its routes at `/v1/openapi.json`.
 
+mod admin;
+mod explain;
+mod grid;
+pub mod notary;
 mod problem;
+mod receipt;
 #[cfg(feature = "axum")]
 pub mod server;
+mod status;
+mod upload;
 
+pub use admin::{
+    InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope, TokenInfo,
+};
+pub use explain::{Explanation, StageTaint, Taint};
+pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState};
 pub use problem::{Cause, Problem};
+pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
+pub use status::{Activity, JobStatus, Phase, Progress, StageStatus, StatusQuery};
+pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 #[error("{message}")]
 pub struct Problem {
     pub cause: Cause,
+    #[serde(rename = "error")]
     pub message: String,
 }
 
@@ -39,6 +40,18 @@ impl Cause {
             Self::Conflict => 409,
             Self::Unavailable => 503,
             Self::Full => 507,
+        }
+    }
+
+    pub fn of_http_status(status: u16) -> Self {
+        match status {
+            401 => Self::Unauthorized,
+            403 => Self::Forbidden,
+            404 => Self::NotFound,
+            409 => Self::Conflict,
+            507 => Self::Full,
+            408 | 429 | 500.. => Self::Unavailable,
+            _ => Self::Invalid,
         }
     }
 

@@ -45,12 +45,17 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::start(cli.log_format);
-    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
+    choose_tls_provider();
     let runtime = tokio::runtime::Runtime::new().expect("the system lets us start threads");
     let outcome = runtime.block_on(run(cli.command));
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
     runtime.shutdown_background();
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake")]
+fn choose_tls_provider() {
+    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

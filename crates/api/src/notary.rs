@@ -1,0 +1,94 @@
+//! A notary's HTTP API: where a client puts a job's input, and gets its result.
+//!
+//! Every route under `/v1/jobs` takes a [`Pass`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
+//! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
+//! final, except that 401 asks for a fresh pass. Failures carry a [`Refusal`].
+//!
+//! | Request | Pass | Answer |
+//! |---|---|---|
+//! | `GET` [`part_path`] | upload | `Signed<Saved>`, or 404 if it has to be sent |
+//! | `PUT` [`part_path`], the bytes | upload | `Signed<Saved>` |
+//! | `PUT` [`attachment_path`], the bytes | upload | `Signed<Saved>`. Send these before any part |
+//! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
+//! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
+//! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
+//! | `GET` [`TRAFFIC_PATH`] | none | [`Traffic`] |
+//! | `GET /metrics`, `GET /healthz` | none | |
+
+use assay_commit::{PieceRef, Signed};
+use assay_dataflow::JobId;
+use assay_kernel::InputSummary;
+use assay_protocol::{Pass, Saved};
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+/// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
+pub const PART_BYTES_MAX: u64 = 128 << 20;
+/// The most files in one batch. A result of 400,000 shards takes 100 requests.
+pub const BATCH_FILES_MAX: usize = 4096;
+pub const TRAFFIC_PATH: &str = "/v1/traffic";
+
+pub fn part_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/parts/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn attachment_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/attachments/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn import_path(job: JobId) -> String {
+    format!("/v1/jobs/{job}/import")
+}
+
+pub fn file_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/files/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn files_path(job: JobId) -> String {
+    format!("/v1/jobs/{job}/files")
+}
+
+/// A pass as one word, for an `Authorization` header.
+pub fn bearer(pass: &Signed<Pass>) -> String {
+    BASE64URL_NOPAD.encode(&postcard::to_stdvec(pass).expect("a pass always serializes"))
+}
+
+/// The inverse of [`bearer`]. The signature is still to be checked.
+pub fn parse_bearer(word: &str) -> Option<Signed<Pass>> {
+    postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
+}
+
+/// Asks a notary to cut files that lie in a bucket, so that they need not pass through the client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key.
+    pub urls: Vec<String>,
+    pub part_bytes: u64,
+}
+
+/// News of an import. It stops if the client hangs up, and a repeat skips the parts already saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Imported {
+    /// Sent first, and then about once a second.
+    Progress { read_bytes: u64, total_bytes: u64 },
+    /// The next part, in order.
+    Part(Signed<Saved>),
+    /// The last line of a success.
+    Done(Vec<InputSummary>),
+    /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
+    Failed { error: String, retry: bool },
+}
+
+/// Why a request failed, in words for the person who made it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub error: String,
+}
+
+/// Payload bytes between this notary and workers, since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub to_workers_bytes: u64,
+    pub from_workers_bytes: u64,
+}

@@ -1,0 +1,168 @@
+//! The grid's signed word on a finalized job.
+//!
+//! A receipt is a function of the ledger's frozen record, and Ed25519 signs deterministically, so every
+//! coordinator gives the same bytes for ever. There is one way to write it, so no byte of the file can change
+//! unnoticed: not even white space.
+
+use assay_commit::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
+use assay_dataflow::{Cover, JobId, Listing, Pipeline, ProgramRef, ResultFile};
+use assay_kernel::InputSummary;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Conviction;
+
+pub const RECEIPT_FILE: &str = "receipt.json";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    #[schema(value_type = String)]
+    pub root: Hash,
+    /// Names the list of every file of the result, each with its hash and size.
+    #[schema(value_type = Object)]
+    pub listing: PieceRef,
+    #[schema(value_type = Object)]
+    pub program: ProgramRef,
+    /// The files, as the submitter described them.
+    #[schema(value_type = Vec<Object>)]
+    pub inputs: Vec<InputSummary>,
+    /// Pins the input that the grid really read: the root of the table of its parts.
+    #[schema(value_type = String)]
+    pub input_root: Hash,
+    pub stages: Vec<StageProof>,
+    pub risk: RemainingRisk,
+    pub convictions: Vec<Conviction>,
+}
+
+impl Statement for Receipt {
+    const DOMAIN: &'static str = "assay receipt";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageProof {
+    pub name: String,
+    pub tasks: u32,
+    #[schema(value_type = Object)]
+    pub cover: Cover,
+    pub proven_by: String,
+}
+
+impl StageProof {
+    pub fn of(pipeline: &Pipeline) -> Vec<Self> {
+        let proof = |stage: &assay_dataflow::Stage| Self {
+            name: stage.name.clone(),
+            tasks: stage.tasks,
+            cover: stage.cover,
+            proven_by: Self::describe(stage.cover),
+        };
+        pipeline.stages.iter().map(proof).collect()
+    }
+
+    pub fn describe(cover: Cover) -> String {
+        match cover {
+            Cover::NextSeal => "the next stage's seal, which is checked against the input itself".into(),
+            Cover::Seal => "a notary's seal on every output".into(),
+            Cover::NotaryRun => "a notary's own run of every task".into(),
+            Cover::FullAudit(0) => "nothing: the workers were taken at their word".into(),
+            Cover::FullAudit(1) => "1 audit of every task".into(),
+            Cover::FullAudit(auditors) => format!("{auditors} agreeing audits of every task"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RemainingRisk {
+    /// The chance that some task's producer and all its auditors colluded. 0 if no proof rests on a worker.
+    pub collusion: f64,
+    /// The chance that one forged output passes a seal. 0 if nothing is sealed.
+    pub forgery_per_try: f64,
+    pub assumptions: Vec<String>,
+}
+
+impl RemainingRisk {
+    pub fn of(pipeline: &Pipeline) -> Self {
+        const TWO_TO_THE_MINUS_64: f64 = 1.0 / u64::MAX as f64;
+        let covers = || pipeline.stages.iter().map(|stage| stage.cover);
+        let sealed = covers().any(|cover| cover == Cover::Seal);
+        let unproven = covers().any(|cover| cover == Cover::FullAudit(0));
+        let collusion = if unproven { 1.0 } else { pipeline.collusion_risk() };
+        let mut assumptions = vec![
+            "The grid's coordinators and notaries are honest, and their keys are secret.".into(),
+            "BLAKE3 and Ed25519 are sound.".into(),
+        ];
+        if sealed {
+            assumptions.push("AES is sound, and no worker learned the job's tally key or tallies.".into());
+        }
+        if unproven {
+            assumptions.push("No worker lied. Some stages were not proven at all.".into());
+        } else if collusion > 0.0 {
+            let percent = pipeline.risk.hostile_share * 100.0;
+            assumptions.push(format!("At most {percent:.1}% of the accounts that answer audits collude."));
+        }
+        Self { collusion, forgery_per_try: if sealed { TWO_TO_THE_MINUS_64 } else { 0.0 }, assumptions }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignedReceipt {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    #[schema(value_type = String)]
+    pub grid_key: NodeId,
+    #[schema(value_type = Vec<String>)]
+    pub signature: [Hash; 2],
+    /// The listing spelled out, so that a check can name the file at fault. Coordinators never see it, so
+    /// they leave this empty; it is signed through its hash.
+    #[schema(value_type = Vec<Object>)]
+    pub files: Vec<ResultFile>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadReceipt {
+    #[error("it is not a receipt ({0})")]
+    Malformed(#[from] serde_json::Error),
+    #[error("it was edited after it was fetched")]
+    Rewritten,
+    #[error("its signature does not match its contents")]
+    Forged,
+    #[error("it is signed by grid key {signer}, not by the pinned key {pinned}")]
+    OtherGrid { signer: NodeId, pinned: NodeId },
+}
+
+impl SignedReceipt {
+    pub fn sign(receipt: Receipt, grid: &SecretKey) -> Self {
+        let Signed { body, signer, signature } = grid.sign(receipt);
+        Self { receipt: body, grid_key: signer, signature, files: Vec::new() }
+    }
+
+    /// Without a `pinned` key, this shows only that the key named in the receipt signed it.
+    pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
+        let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
+        signed.verify(self.grid_key).map_err(|_| BadReceipt::Forged)?;
+        match pinned {
+            Some(pinned) if pinned != self.grid_key => {
+                Err(BadReceipt::OtherGrid { signer: self.grid_key, pinned })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The contents of `receipt.json`.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = serde_json::to_vec_pretty(self).expect("a receipt always serializes");
+        bytes.push(b'\n');
+        bytes
+    }
+
+    /// Accepts exactly what [`Self::encode`] writes, genuinely signed.
+    pub fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<Self, BadReceipt> {
+        let signed: Self = serde_json::from_slice(bytes)?;
+        signed.verify(pinned)?;
+        let listing = Listing::new(signed.files.clone());
+        let is_listed =
+            listing.files() == signed.files && PieceRef::of(&listing.encode()) == signed.receipt.listing;
+        if is_listed && signed.encode() == bytes { Ok(signed) } else { Err(BadReceipt::Rewritten) }
+    }
+}

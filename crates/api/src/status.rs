@@ -1,0 +1,98 @@
+//! How a job stands.
+//!
+//! All but [`Activity`] is read linearizably from the ledger and only ever moves forward.
+
+use assay_commit::{Hash, NodeId};
+use assay_dataflow::JobId;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    #[schema(value_type = String)]
+    pub id: JobId,
+    pub phase: Phase,
+    /// Null until the job is finalized, and then fixed.
+    #[schema(value_type = Option<String>)]
+    pub root: Option<Hash>,
+    pub failure: Option<String>,
+    pub program: String,
+    /// Unix time.
+    pub submitted_at: u64,
+    pub progress: Progress,
+    pub stages: Vec<StageStatus>,
+    /// The workers convicted of a lie in this job, in the order of their convictions.
+    #[schema(value_type = Vec<String>)]
+    pub convicted: Vec<NodeId>,
+    pub activity: Activity,
+}
+
+/// A job only moves down this list, and stops at either of the last two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    Accepted,
+    Running,
+    Verifying,
+    Finalized,
+    Failed,
+}
+
+impl Phase {
+    pub fn is_final(self) -> bool {
+        self >= Self::Finalized
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Accepted => "accepted",
+            Self::Running => "running",
+            Self::Verifying => "verifying",
+            Self::Finalized => "finalized",
+            Self::Failed => "failed",
+        }
+    }
+}
+
+/// None of these ever falls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    pub tasks: u64,
+    /// Tasks that have ever had a commitment.
+    pub committed: u64,
+    /// Runs of any kind whose answer was recorded.
+    pub runs: u64,
+    pub audits: u64,
+    /// Tasks run again because a lie tainted them.
+    pub recomputed: u64,
+    /// Tasks run again because their output was lost.
+    pub regenerated: u64,
+    pub notary_runs: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageStatus {
+    pub name: String,
+    pub tasks: u32,
+    /// Tasks that have ever had a commitment.
+    pub committed: u32,
+    /// Tasks whose output is proven. A proof is never withdrawn.
+    pub proven: u32,
+}
+
+/// Figures that rise and fall. They are the leader's latest word, and zero while there is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    pub workers_online: u64,
+    /// Attempts at this job's tasks that are under way.
+    pub running: u64,
+    pub open_audits: u64,
+    pub open_disputes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct StatusQuery {
+    /// Hold the reply until the job ends, but no longer than this (at most 30,000).
+    #[serde(default)]
+    pub wait_ms: u64,
+}

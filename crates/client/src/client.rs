@@ -1,0 +1,254 @@
+//! The coordinators' API, a method for each route.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use assay_api::{
+    Account, Acknowledged, Admission, Cluster, Conviction, Explanation, Fleet, InvitationInfo,
+    IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
+    Pardon, Scope, SignedReceipt, Submission, TokenInfo, Upload,
+};
+use assay_commit::Hash;
+use assay_dataflow::JobId;
+use bytes::Bytes;
+use futures::future::join_all;
+use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    error::{Error, Miss, send},
+    failover::Failover,
+};
+
+/// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
+const PATIENCE: Duration = Duration::from_secs(7);
+/// Large bodies get extra time, as if the link were this slow: 4 Mbit/s.
+const SLOW_LINK_BYTES_PER_S: f64 = 500_000.0;
+/// The end of a job is reported at once. This only sets how often its progress is.
+const POLL: Duration = Duration::from_millis(400);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where the grid is, and who is asking.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The coordinators' URLs.
+    pub api: Vec<String>,
+    pub token: String,
+    /// A PEM file. If given, no other certificate authority is trusted.
+    pub ca: Option<PathBuf>,
+}
+
+/// Cheap to clone. Every call fails over by itself, and gives up after a few seconds.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) http: reqwest::Client,
+    coordinators: Arc<Failover>,
+    token: Arc<str>,
+}
+
+impl Client {
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        let urls = settings.api.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Settings("no coordinator is named".into()));
+        }
+        let token = settings.token.trim();
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(Error::Settings("the token has characters that no token has; paste it again".into()));
+        }
+        let http = http_client(settings.ca, urls.iter().any(|url| url.starts_with("https:")))?;
+        Ok(Self { http, coordinators: Arc::new(Failover::new(urls)), token: token.into() })
+    }
+
+    pub async fn status(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.get(&format!("/v1/jobs/{job}")).await
+    }
+
+    /// Every job, oldest first.
+    pub async fn jobs(&self) -> Result<Vec<JobStatus>, Error> {
+        self.get("/v1/jobs").await
+    }
+
+    /// Returns the job's last status, finalized or failed. `watch` sees each one before it, and each outage:
+    /// jobs outlast outages, and so does this, unless no coordinator was ever heard from.
+    pub async fn wait(
+        &self,
+        job: JobId,
+        mut watch: impl FnMut(Result<&JobStatus, &Error>),
+    ) -> Result<JobStatus, Error> {
+        let path = format!("/v1/jobs/{job}?wait_ms={}", POLL.as_millis());
+        let mut heard = false;
+        loop {
+            match self.call::<JobStatus>(Method::GET, &path, Bytes::new(), POLL).await {
+                Ok(status) if status.phase.is_final() => return Ok(status),
+                Ok(status) => watch(Ok(&status)),
+                Err(Error::Unavailable(outage)) if heard || outage.heard => watch(Err(&outage.into())),
+                Err(error) => return Err(error),
+            }
+            heard = true;
+        }
+    }
+
+    pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.post(&format!("/v1/jobs/{job}/cancel"), &()).await
+    }
+
+    pub async fn explain(&self, job: JobId) -> Result<Explanation, Error> {
+        self.get(&format!("/v1/jobs/{job}/explanation")).await
+    }
+
+    /// The signature is still to be checked.
+    pub async fn receipt(&self, job: JobId) -> Result<SignedReceipt, Error> {
+        self.get(&format!("/v1/jobs/{job}/receipt")).await
+    }
+
+    pub async fn open_upload(&self, upload: &NewUpload) -> Result<Upload, Error> {
+        self.post("/v1/uploads", upload).await
+    }
+
+    pub async fn abandon_upload(&self, job: JobId) -> Result<(), Error> {
+        self.delete(&format!("/v1/uploads/{job}")).await
+    }
+
+    pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
+        self.post("/v1/jobs", submission).await
+    }
+
+    pub async fn upload_pass(&self, job: JobId) -> Result<Admission, Error> {
+        self.get(&format!("/v1/uploads/{job}/pass")).await
+    }
+
+    pub async fn download_pass(&self, job: JobId) -> Result<Admission, Error> {
+        self.get(&format!("/v1/jobs/{job}/pass")).await
+    }
+
+    pub async fn fleet(&self) -> Result<Fleet, Error> {
+        self.get("/v1/fleet").await
+    }
+
+    /// The grid's own machines, each asked how it is.
+    pub async fn cluster(&self) -> Result<Cluster, Error> {
+        let mut cluster: Cluster = self.get("/v1/cluster").await?;
+        let nodes = cluster.coordinators.iter_mut().chain(&mut cluster.notaries);
+        join_all(nodes.map(|node| self.check_health(node))).await;
+        Ok(cluster)
+    }
+
+    async fn check_health(&self, node: &mut NodeHealth) {
+        let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
+        (node.state, node.detail) = match send(request).await {
+            Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
+            Ok(_) => (NodeState::Ready, None),
+            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
+            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why)),
+        };
+    }
+
+    pub async fn accounts(&self) -> Result<Vec<Account>, Error> {
+        self.get("/v1/accounts").await
+    }
+
+    pub async fn convictions(&self) -> Result<Vec<Conviction>, Error> {
+        self.get("/v1/convictions").await
+    }
+
+    pub async fn pardon(&self, account: &str) -> Result<(), Error> {
+        self.post("/v1/pardons", &Pardon { account: account.into() }).await
+    }
+
+    /// One invitation for each of `accounts`, in order.
+    pub async fn invite(
+        &self,
+        accounts: impl IntoIterator<Item = String>,
+        expires_in: Option<Duration>,
+    ) -> Result<Vec<IssuedInvitation>, Error> {
+        let expires_in_s = expires_in.map(|lifetime| lifetime.as_secs());
+        let invitation =
+            |account| NewInvitation { account, expires_in_s, secret: Some(Hash(rand::random())) };
+        let invitations: Vec<_> = accounts.into_iter().map(invitation).collect();
+        let mut issued = Vec::new();
+        for batch in invitations.chunks(NewInvitation::BATCH_MAX) {
+            issued.append(&mut self.post("/v1/invitations", &batch).await?);
+        }
+        Ok(issued)
+    }
+
+    pub async fn invitations(&self) -> Result<Vec<InvitationInfo>, Error> {
+        self.get("/v1/invitations").await
+    }
+
+    pub async fn revoke_invitation(&self, id: Hash) -> Result<(), Error> {
+        self.delete(&format!("/v1/invitations/{id}")).await
+    }
+
+    pub async fn create_token(&self, name: &str, scope: Scope) -> Result<IssuedToken, Error> {
+        let token = NewToken { name: name.into(), scope, secret: Some(Hash(rand::random())) };
+        self.post("/v1/tokens", &token).await
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.get("/v1/tokens").await
+    }
+
+    pub async fn revoke_token(&self, id: Hash) -> Result<(), Error> {
+        self.delete(&format!("/v1/tokens/{id}")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.call(Method::GET, path, Bytes::new(), Duration::ZERO).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), Error> {
+        self.call(Method::DELETE, path, Bytes::new(), Duration::ZERO).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).expect("our own types always serialize");
+        let expected = Duration::from_secs_f64(body.len() as f64 / SLOW_LINK_BYTES_PER_S);
+        self.call(Method::POST, path, body.into(), expected).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        expected: Duration,
+    ) -> Result<T, Error> {
+        let request = |url: &str| {
+            let request = self.http.request(method.clone(), format!("{url}{path}")).bearer_auth(&self.token);
+            let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+            async move { Ok(send(request).await?.json().await?) }
+        };
+        self.coordinators.ask(expected, PATIENCE, request).await
+    }
+}
+
+fn parse_url(text: &str) -> Result<String, Error> {
+    match Url::parse(text.trim()) {
+        Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(url.as_str().trim_end_matches('/').into()),
+        _ => Err(Error::Settings(format!("\"{text}\" is not a URL like https://grid.example.org:7400"))),
+    }
+}
+
+fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
+    #[expect(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
+    )]
+    let _already_chosen = rustls::crypto::ring::default_provider().install_default();
+    let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+    let builder = match ca {
+        Some(path) => builder.tls_certs_only(read_certificates(&path)?),
+        None if uses_tls => builder,
+        // Reading the system's authorities is slow, and fails on a machine that has none.
+        None => builder.tls_certs_only([]),
+    };
+    builder.build().map_err(|error| Error::Settings(format!("cannot set up TLS ({error}); try --ca FILE")))
+}
+
+fn read_certificates(path: &std::path::Path) -> Result<Vec<Certificate>, Error> {
+    let unusable = |why: String| Error::Settings(format!("the certificate file {}: {why}", path.display()));
+    let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+    let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+    certificates.ok_or_else(|| unusable("it holds no PEM certificate".into()))
+}

@@ -1,0 +1,73 @@
+//! What can go wrong, sorted by what the caller should do next.
+
+use assay_api::{Cause, Problem};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The grid answered no. Asking again will not help.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// No node could answer. Asking again later may help.
+    #[error(transparent)]
+    Unavailable(#[from] Outage),
+    /// The client's own settings are unusable.
+    #[error("{0}")]
+    Settings(String),
+}
+
+impl Error {
+    pub fn is(&self, cause: Cause) -> bool {
+        matches!(self, Self::Refused(problem) if problem.cause == cause)
+    }
+}
+
+/// The last word from each node that was tried.
+#[derive(Debug, thiserror::Error)]
+#[error("{summary}{}", .nodes.iter().map(|(url, why)| format!("\n  {url}: {why}")).collect::<String>())]
+pub struct Outage {
+    pub summary: &'static str,
+    pub nodes: Vec<(String, String)>,
+    /// Whether any node answered at all, if only to say that it could not serve.
+    pub heard: bool,
+}
+
+impl Outage {
+    pub(crate) fn of(summary: &'static str, urls: &[String]) -> Self {
+        Self {
+            summary,
+            nodes: urls.iter().map(|url| (url.clone(), "no answer".into())).collect(),
+            heard: false,
+        }
+    }
+}
+
+/// How one request to one node failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Miss {
+    /// The node answered.
+    #[error(transparent)]
+    Problem(Problem),
+    /// It did not, or not with what was asked for.
+    #[error("{0}")]
+    Silence(String),
+}
+
+impl From<reqwest::Error> for Miss {
+    fn from(error: reqwest::Error) -> Self {
+        // The outer layers only repeat the URL. The innermost says "connection refused".
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        Self::Silence(causes.last().map(ToString::to_string).unwrap_or_default())
+    }
+}
+
+/// Turns a reply that is not a success into its [`Problem`], even if a proxy wrote it.
+pub(crate) async fn send(request: reqwest::RequestBuilder) -> Result<reqwest::Response, Miss> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body: serde_json::Value = serde_json::from_slice(&response.bytes().await?).unwrap_or_default();
+    let message = body["error"].as_str().map_or_else(|| format!("HTTP {status}"), str::to_owned);
+    Err(Miss::Problem(Cause::of_http_status(status.as_u16()).because(message)))
+}

@@ -1,0 +1,139 @@
+//! Finding a coordinator that answers.
+//!
+//! A dead coordinator refuses the connection and one that is catching up says so, but a frozen one just stays
+//! silent. So no request waits on one node: after a moment the next is asked too, and the first answer wins.
+//! The slow request is not cancelled, so a slow link or a large body costs time but never fails.
+
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use assay_api::Cause;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::error::{Error, Miss, Outage};
+
+/// A healthy coordinator answers within a few round trips. Four frozen ones in a row cost 2 s.
+const HEDGE_AFTER: Duration = Duration::from_millis(500);
+/// Between two requests to a node that said no. An election takes a few of these.
+const RETRY_AFTER: Duration = Duration::from_millis(150);
+const UNAVAILABLE: &str = "the grid is unavailable: a majority of its coordinators must be up and reachable";
+
+pub(crate) struct Failover {
+    urls: Vec<String>,
+    /// The node that answered last is asked first.
+    preferred: AtomicUsize,
+}
+
+impl Failover {
+    pub fn new(urls: Vec<String>) -> Self {
+        Self { urls, preferred: AtomicUsize::new(0) }
+    }
+
+    /// Sends `request` to one node after another until one gives a final answer, or `patience` runs out.
+    /// `expected` is how long a healthy node is meant to take, beyond the usual.
+    pub async fn ask<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        expected: Duration,
+        patience: Duration,
+        request: impl Fn(&str) -> F,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + expected + patience;
+        let attempt = |node: usize, pause: Duration| {
+            let reply = request(&self.urls[node]);
+            async move {
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+                (node, reply.await)
+            }
+        };
+        let mut untried: VecDeque<usize> = (0..self.urls.len()).collect();
+        untried.rotate_left(self.preferred.load(Relaxed));
+        let mut pending = FuturesUnordered::new();
+        let mut outage = Outage::of(UNAVAILABLE, &self.urls);
+        loop {
+            pending.extend(untried.pop_front().map(|node| attempt(node, Duration::ZERO)));
+            let (node, reply) = tokio::select! {
+                Some(finished) = pending.next() => finished,
+                () = sleep(expected + HEDGE_AFTER), if !untried.is_empty() => continue,
+                () = sleep_until(deadline) => return Err(outage.into()),
+            };
+            outage.nodes[node].1 = match reply {
+                Err(Miss::Silence(why)) => why,
+                Err(Miss::Problem(problem)) if problem.cause == Cause::Unavailable => {
+                    outage.heard = true;
+                    problem.message
+                }
+                Err(Miss::Problem(problem)) => return Err(problem.into()),
+                Ok(answer) => {
+                    self.preferred.store(node, Relaxed);
+                    return Ok(answer);
+                }
+            };
+            pending.push(attempt(node, RETRY_AFTER));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(7);
+
+    /// Each node behaves as its name says.
+    async fn behave(node: String, start: Instant) -> Result<String, Miss> {
+        match node.as_str() {
+            "dead" => Err(Miss::Silence("connection refused".into())),
+            "frozen" => std::future::pending().await,
+            "behind" => Err(Miss::Problem(Cause::Unavailable.because("catching up"))),
+            "electing" if start.elapsed() < Duration::from_secs(3) => {
+                Err(Miss::Problem(Cause::Unavailable.because("no leader")))
+            }
+            "strict" => Err(Miss::Problem(Cause::Unauthorized.because("bad token"))),
+            "slow" => Ok(sleep(Duration::from_secs(5)).await).map(|()| node),
+            _ => Ok(node),
+        }
+    }
+
+    async fn ask(nodes: &Failover) -> (Result<String, Error>, Duration) {
+        let start = Instant::now();
+        (nodes.ask(Duration::ZERO, PATIENCE, |node| behave(node.into(), start)).await, start.elapsed())
+    }
+
+    fn nodes(names: &[&str]) -> Failover {
+        Failover::new(names.iter().map(ToString::to_string).collect())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn passes_dead_frozen_and_catching_up_nodes_and_remembers_the_good_one() {
+        let nodes = nodes(&["dead", "frozen", "behind", "good"]);
+        let (answer, took) = ask(&nodes).await;
+        assert_eq!(answer.unwrap(), "good");
+        assert!(took <= HEDGE_AFTER, "{took:?} of virtual time");
+        assert_eq!(ask(&nodes).await.1, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn outlasts_an_election_and_a_slow_link() {
+        assert_eq!(ask(&nodes(&["frozen", "electing"])).await.0.unwrap(), "electing");
+        assert_eq!(ask(&nodes(&["slow", "dead"])).await.0.unwrap(), "slow");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gives_up_on_time_and_says_what_each_node_said() {
+        let (answer, took) = ask(&nodes(&["dead", "frozen", "behind"])).await;
+        let message = answer.unwrap_err().to_string();
+        assert!(message.ends_with("dead: connection refused\n  frozen: no answer\n  behind: catching up"));
+        assert_eq!(took, PATIENCE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_is_final() {
+        assert!(ask(&nodes(&["strict", "good"])).await.0.unwrap_err().is(Cause::Unauthorized));
+    }
+}

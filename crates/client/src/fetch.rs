@@ -1,0 +1,229 @@
+//! Downloading a result.
+//!
+//! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
+//! arrives and a notary with a rotten copy is simply passed over. Files are gathered in a hidden folder and
+//! moved into place at the end, the receipt last: a folder with a receipt holds a whole result.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use assay_api::{
+    RECEIPT_FILE, SignedReceipt,
+    notary::{BATCH_FILES_MAX, file_path, files_path},
+};
+use assay_commit::{NodeId, PieceRef};
+use assay_dataflow::{JobId, Listing, ResultFile};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use reqwest::{Method, Response};
+use tokio::io::{AsyncWriteExt, BufWriter};
+
+use crate::{
+    Client,
+    error::{Miss, send},
+    notaries::{Direction, Notaries, Notary},
+    verify::verify_files,
+};
+
+const STAGING: &str = ".assay-partial";
+/// Small files travel together, up to this much a request.
+const BATCH_BYTES: u64 = 8 << 20;
+const BATCHES_IN_FLIGHT: usize = 8;
+
+impl Client {
+    /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or this very result.
+    pub async fn fetch(
+        &self,
+        job: JobId,
+        out: &Path,
+        pinned: Option<NodeId>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<SignedReceipt> {
+        let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_pass(job))?;
+        signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
+        ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
+        if !is_vacant(out).with_context(|| format!("cannot write to {}", out.display()))? {
+            return match verify_files(out, pinned) {
+                Ok(present) if present.signature == signed.signature => Ok(present),
+                _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
+            };
+        }
+
+        let notaries = Notaries::new(self, job, Direction::Download, admission);
+        let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
+        progress.set_length(listing.files().iter().map(|file| file.piece.bytes).sum());
+        let cannot_write = || format!("cannot write the result to {}", out.display());
+        let staging = Staging::create(out, &listing).with_context(cannot_write)?;
+        let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
+            let written = notaries.run(|notary| get_files(notary, job, files, &staging.dir, progress));
+            written.await?.with_context(cannot_write)
+        };
+        let downloads: Vec<_> = batches(listing.files()).map(download).collect();
+        stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
+
+        signed.files = listing.files().to_vec();
+        staging.publish(&signed).with_context(cannot_write)?;
+        Ok(signed)
+    }
+}
+
+fn is_vacant(dir: &Path) -> io::Result<bool> {
+    match fs::read_dir(dir) {
+        Ok(mut entries) => Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGING))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+fn batches(mut files: &[ResultFile]) -> impl Iterator<Item = &[ResultFile]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |file: &&ResultFile| {
+            bytes += file.piece.bytes;
+            bytes <= BATCH_BYTES
+        };
+        let count = files.iter().take(BATCH_FILES_MAX).take_while(has_room).count().max(1);
+        files.split_off(..count)
+    })
+}
+
+fn corrupt(what: &str) -> Miss {
+    Miss::Silence(format!("its copy of {what} does not match the receipt"))
+}
+
+async fn get_listing(notary: Notary, job: JobId, name: PieceRef) -> Result<Listing, Miss> {
+    let mut body = Body::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
+    let mut bytes = Vec::new();
+    while (bytes.len() as u64) < name.bytes {
+        bytes.extend(body.take(name.bytes - bytes.len() as u64).await?);
+    }
+    let listing = (PieceRef::of(&bytes) == name).then(|| Listing::decode(&bytes)).flatten();
+    listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))
+}
+
+/// The grid checked these paths at submission. With no pinned key, though, anybody may have signed them.
+fn stays_inside(listing: &Listing) -> bool {
+    let is_plain = |part| matches!(part, std::path::Component::Normal(_));
+    listing.files().iter().all(|file| Path::new(&file.path).components().all(is_plain))
+}
+
+/// The inner error is our own disk's, which no other notary can cure.
+async fn get_files(
+    notary: Notary,
+    job: JobId,
+    files: &[ResultFile],
+    dir: &Path,
+    progress: &ProgressBar,
+) -> Result<io::Result<()>, Miss> {
+    let names: Vec<PieceRef> = files.iter().map(|file| file.piece).collect();
+    let mut body = Body::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
+    let mut counted = Provisional { progress, bytes: 0 };
+    for file in files {
+        match save(&mut body, file, dir, &mut counted).await {
+            Ok(saved) => saved?,
+            Err(error) => return Ok(Err(error)),
+        }
+    }
+    counted.bytes = 0;
+    Ok(Ok(()))
+}
+
+async fn save(
+    body: &mut Body,
+    file: &ResultFile,
+    dir: &Path,
+    counted: &mut Provisional<'_>,
+) -> io::Result<Result<(), Miss>> {
+    let mut disk = BufWriter::with_capacity(1 << 20, tokio::fs::File::create(dir.join(&file.path)).await?);
+    let mut hasher = blake3::Hasher::new();
+    while hasher.count() < file.piece.bytes {
+        let bytes = match body.take(file.piece.bytes - hasher.count()).await {
+            Ok(bytes) => bytes,
+            Err(miss) => return Ok(Err(miss)),
+        };
+        hasher.update(&bytes);
+        disk.write_all(&bytes).await?;
+        counted.add(bytes.len() as u64);
+    }
+    disk.flush().await?;
+    Ok(if file.piece.hash == hasher.finalize().into() { Ok(()) } else { Err(corrupt(&file.path)) })
+}
+
+/// A response that holds several files, end to end.
+struct Body {
+    response: Response,
+    unread: Bytes,
+}
+
+impl Body {
+    fn new(response: Response) -> Self {
+        Self { response, unread: Bytes::new() }
+    }
+
+    async fn take(&mut self, bytes_max: u64) -> Result<Bytes, Miss> {
+        if self.unread.is_empty() {
+            let cut_short = || Miss::Silence("its reply was cut short".into());
+            self.unread = self.response.chunk().await?.ok_or_else(cut_short)?;
+        }
+        Ok(self.unread.split_to(bytes_max.min(self.unread.len() as u64) as usize))
+    }
+}
+
+/// Progress that is taken back if its transfer has to start again.
+struct Provisional<'a> {
+    progress: &'a ProgressBar,
+    bytes: u64,
+}
+
+impl Provisional<'_> {
+    fn add(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.progress.inc(bytes);
+    }
+}
+
+impl Drop for Provisional<'_> {
+    fn drop(&mut self) {
+        self.progress.dec(self.bytes);
+    }
+}
+
+/// The hidden folder. Dropped unpublished, it leaves things as it found them.
+struct Staging {
+    dir: PathBuf,
+    out: PathBuf,
+    made_out: bool,
+}
+
+impl Staging {
+    fn create(out: &Path, listing: &Listing) -> io::Result<Self> {
+        let staging = Self { dir: out.join(STAGING), out: out.into(), made_out: !out.exists() };
+        let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
+        fs::create_dir_all(&staging.dir)?;
+        let mut folders: Vec<_> = listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+        folders.dedup();
+        folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
+        Ok(staging)
+    }
+
+    fn publish(self, receipt: &SignedReceipt) -> io::Result<()> {
+        let names: Vec<_> =
+            fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
+        let mut names = names.into_iter().chain([RECEIPT_FILE.into()]);
+        names.try_for_each(|name| fs::rename(self.dir.join(&name), self.out.join(&name)))
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.dir);
+        if self.made_out {
+            let _fails_unless_empty = fs::remove_dir(&self.out);
+        }
+    }
+}
