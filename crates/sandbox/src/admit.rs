@@ -1,0 +1,165 @@
+//! Which modules may run.
+//!
+//! The verdict depends on the module's bytes alone. The client asks first, to refuse a job with a good message.
+//! Runners ask again, since anyone with a token can bypass the client.
+
+use std::collections::BTreeSet;
+
+use wasmparser::{
+    BinaryReaderError, FunctionBody, Operator, Parser, Payload, ValType, Validator, WasmFeatures,
+    types::{EntityType, TypesRef},
+};
+
+use crate::{abi, depth, params::Kernel};
+
+/// What today's C and Rust compilers emit, less floats. Without reference types no table can grow, and without
+/// tail calls or exceptions every frame is left by way of its caller, which `depth` relies on.
+pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
+    .union(WasmFeatures::BULK_MEMORY)
+    .union(WasmFeatures::SIMD)
+    .difference(WasmFeatures::FLOATS.union(WasmFeatures::GC_TYPES));
+
+// Compiling burns no fuel, so these bound what it can cost a volunteer.
+pub const MODULE_BYTES_MAX: u64 = 1 << 20;
+const FUNCTION_BYTES_MAX: usize = 128 << 10;
+/// The compiler tracks every local through every block, so a few kilobytes could otherwise ask for gigabytes.
+const LOCALS_TIMES_BLOCKS_MAX: u64 = 1 << 20;
+/// One short instruction can push a whole signature's worth of values.
+const SIGNATURE_VALUES_MAX: usize = 32;
+const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
+
+/// A module that is safe to compile, and gives the same outcome everywhere.
+pub struct Admitted<'a> {
+    pub wasm: &'a [u8],
+    /// How many globals it defines.
+    pub globals: u32,
+    pub exports: Exports,
+}
+
+/// What a module offers to, and needs from, a stage.
+#[derive(Clone)]
+pub struct Exports {
+    kernels: BTreeSet<String>,
+    initial_memory_bytes: u64,
+}
+
+pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
+    check_size(wasm.len() as u64)?;
+    if !Parser::is_core_wasm(wasm) {
+        return Err("is not a WebAssembly module; build it with `clang --target=wasm32`".into());
+    }
+    let types = Validator::new_with_features(FEATURES).validate_all(wasm).map_err(describe)?;
+    let types = types.as_ref();
+    check_imports(types)?;
+    check_shape(types)?;
+    check_code(wasm)?;
+    Ok(Admitted { wasm, globals: types.global_count(), exports: Exports::of(types)? })
+}
+
+pub fn check_size(bytes: u64) -> Result<(), String> {
+    if bytes > MODULE_BYTES_MAX {
+        return Err(format!("is over the limit of {MODULE_BYTES_MAX} bytes; link it with --strip-all"));
+    }
+    Ok(())
+}
+
+fn describe(error: BinaryReaderError) -> String {
+    let hint = if error.message().contains("floating") { "; use integers or fixed point" } else { "" };
+    format!("at byte {:#x}: {}{hint}", error.offset(), error.message())
+}
+
+fn has_signature(types: TypesRef, entity: EntityType, params: usize, results: usize) -> bool {
+    let EntityType::Func(id) = entity else { return false };
+    let function = types[id].unwrap_func();
+    function.params() == vec![ValType::I32; params] && function.results() == vec![ValType::I32; results]
+}
+
+fn check_imports(types: TypesRef) -> Result<(), String> {
+    for (module, name, entity) in types.core_imports().into_iter().flatten() {
+        let offered = abi::IMPORTS.iter().find(|import| (module, name) == (abi::MODULE, import.name));
+        let Some(import) = offered else {
+            let names = abi::IMPORTS.map(|import| import.name).join(", ");
+            return Err(format!("imports {module}.{name}, but the sandbox offers only assay.{{{names}}}"));
+        };
+        if !has_signature(types, entity, import.params, import.results) {
+            return Err(format!("imports {module}.{name} with the wrong type; declare it as assay.h does"));
+        }
+    }
+    Ok(())
+}
+
+fn check_shape(types: TypesRef) -> Result<(), String> {
+    if (0..types.table_count()).any(|table| types.table_at(table).initial > TABLE_ELEMENTS_MAX) {
+        return Err(format!("has a table of over {TABLE_ELEMENTS_MAX} functions"));
+    }
+    for index in 0..types.core_type_count_in_module() {
+        let function = types[types.core_type_at_in_module(index)].unwrap_func();
+        if function.params().len() + function.results().len() > SIGNATURE_VALUES_MAX {
+            return Err(format!("type {index} has over {SIGNATURE_VALUES_MAX} parameters and results"));
+        }
+    }
+    Ok(())
+}
+
+fn check_code(wasm: &[u8]) -> Result<(), String> {
+    let mut complexity = 0;
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload.map_err(describe)? {
+            // It would run during instantiation, whose cost in fuel may depend on the operating system.
+            Payload::StartSection { .. } => {
+                return Err("has a start function; call it from the kernel".into());
+            }
+            Payload::CodeSectionEntry(body) => {
+                complexity += locals_times_blocks(&body).map_err(describe)?;
+                if body.range().len() > FUNCTION_BYTES_MAX || complexity > LOCALS_TIMES_BLOCKS_MAX {
+                    let at = body.range().start;
+                    return Err(format!("at byte {at:#x}: too complex to compile safely; inline less"));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn locals_times_blocks(body: &FunctionBody) -> wasmparser::Result<u64> {
+    let mut blocks = 1;
+    for operator in body.get_operators_reader()? {
+        blocks += match operator? {
+            Operator::BrTable { targets } => 1 + u64::from(targets.len()),
+            // Each of these ends a basic block, if only to check the fuel or the depth.
+            Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
+            Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
+            _ => 0,
+        };
+    }
+    Ok(blocks * u64::from(1 + depth::locals(body)?))
+}
+
+impl Exports {
+    fn of(types: TypesRef) -> Result<Self, String> {
+        let mut kernels = BTreeSet::new();
+        let mut pages = None;
+        for (name, entity) in types.core_exports().into_iter().flatten() {
+            match entity {
+                _ if name == depth::ROOM_EXPORT => return Err(format!("exports the reserved name {name}")),
+                EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
+                _ if has_signature(types, entity, abi::KERNEL_PARAMS, 0) => drop(kernels.insert(name.into())),
+                _ => {}
+            }
+        }
+        let pages = pages.ok_or("does not export its memory as \"memory\"")?;
+        Ok(Self { kernels, initial_memory_bytes: pages << 16 })
+    }
+
+    pub fn check(&self, kernel: &Kernel) -> Result<(), String> {
+        if !self.kernels.contains(&kernel.function) {
+            return Err(format!("exports no function {}(task, tasks, inputs, consumers)", kernel.function));
+        }
+        if self.initial_memory_bytes > kernel.memory_bytes {
+            let mib = self.initial_memory_bytes.div_ceil(1 << 20);
+            return Err(format!("starts with {mib} MiB of memory, which is more than memory_mib"));
+        }
+        Ok(())
+    }
+}

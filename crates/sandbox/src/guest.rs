@@ -1,0 +1,127 @@
+//! One run of a module, and whose fault it is if it stops early.
+//!
+//! Only an outcome known to be the same everywhere becomes a rejection, which is signed. Anything else, including
+//! any error we did not foresee, is this machine's fault and is not.
+
+use std::{io, panic, sync::mpsc, thread};
+
+use assay_commit::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+use assay_kernel::{Fault, Room, Sink};
+use wasmtime::{Error, Instance, ResourceLimiter, Store, Trap};
+
+use crate::{
+    abi::{self, Host, Inputs, Outputs},
+    depth,
+    engine::{Compiled, local},
+    params::Kernel,
+};
+
+/// For our own frames, under and over the module's.
+const HOST_STACK_BYTES: usize = 2 << 20;
+const BATCHES_QUEUED_MAX: usize = 4;
+
+pub struct Guest<'a> {
+    pub module: &'a Compiled,
+    pub kernel: &'a Kernel,
+    pub pipeline: &'a Pipeline,
+    pub task: TaskId,
+}
+
+impl Guest<'_> {
+    /// The module gets a thread of its own, because the caller's stack is of unknown size.
+    pub fn run(&self, inputs: &[Piece], sink: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        let (to_sink, batches) = mpsc::sync_channel(BATCHES_QUEUED_MAX);
+        let bytes_max = self.pipeline.stage(self.task.stage).output_bytes_max;
+        let host = Host {
+            memory: None,
+            memory_limit: MemoryLimit { job: self.kernel.memory_bytes, machine: room.memory_bytes },
+            params: self.kernel.params.clone(),
+            inputs: Inputs::new(inputs),
+            outputs: Outputs::new(self.pipeline.pieces(self.task), bytes_max, to_sink),
+        };
+        thread::scope(|scope| {
+            let thread = thread::Builder::new().stack_size(depth::NATIVE_STACK_BYTES + HOST_STACK_BYTES);
+            let running = thread.name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
+            let delivered = batches.into_iter().try_for_each(|batch| batch.deliver(sink));
+            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
+        })
+    }
+
+    fn call(&self, host: Host) -> Result<(), Fault> {
+        let mut store = Store::new(self.module.code.module().engine(), host);
+        store.limiter(|host| &mut host.memory_limit);
+        // Setting up memory is free: whether it is copied or mapped depends on the operating system.
+        store.set_fuel(u64::MAX).map_err(local)?;
+        let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
+        store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
+        store.set_fuel(self.kernel.fuel).map_err(local)?;
+        let function = instance.get_typed_func(&mut store, &self.kernel.function).map_err(local)?;
+        match function.call(&mut store, self.arguments()) {
+            Ok(()) => Ok(store.data_mut().outputs.flush()?),
+            Err(_) if is_too_deep(&instance, &mut store) => Err(rejected("nested its calls too deeply")),
+            Err(error) => Err(self.blame(error)),
+        }
+    }
+
+    fn arguments(&self) -> (u32, u32, u32, u32) {
+        let Self { pipeline, task, .. } = *self;
+        let inputs = pipeline.reads(task).producers.len() as u32;
+        (task.index, pipeline.stage(task.stage).tasks, inputs, pipeline.consumers(task).len() as u32)
+    }
+
+    fn blame(&self, error: Error) -> Fault {
+        match error.downcast_ref::<Trap>() {
+            Some(Trap::OutOfFuel) => rejected(&format!("used all {} units of its fuel", self.kernel.fuel)),
+            Some(
+                trap @ (Trap::UnreachableCodeReached
+                | Trap::MemoryOutOfBounds
+                | Trap::TableOutOfBounds
+                | Trap::IndirectCallToNull
+                | Trap::BadSignature
+                | Trap::IntegerOverflow
+                | Trap::IntegerDivisionByZero),
+            ) => rejected(&format!("trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))),
+            // Among the rest is the native stack's overflow, which another processor might not have met.
+            _ => error.downcast::<Fault>().unwrap_or_else(local),
+        }
+    }
+}
+
+fn rejected(what: &str) -> Fault {
+    Fault::Rejected(format!("the module {what}"))
+}
+
+fn is_too_deep(instance: &Instance, store: &mut Store<Host>) -> bool {
+    let counter = instance.get_global(&mut *store, depth::ROOM_EXPORT);
+    counter.and_then(|counter| counter.get(store).i32()).is_some_and(|room| room < 0)
+}
+
+/// `memory.grow` never returns -1 here. A module that could see the host refuse could act on it.
+pub struct MemoryLimit {
+    job: u64,
+    machine: usize,
+}
+
+impl ResourceLimiter for MemoryLimit {
+    fn memory_growing(&mut self, _: usize, desired: usize, own_max: Option<usize>) -> Result<bool, Error> {
+        let limit = own_max.map_or(self.job, |own_max| self.job.min(own_max as u64));
+        if desired as u64 > limit {
+            return Err(rejected(&format!("asked for over {limit} bytes of memory; see memory_mib")).into());
+        }
+        if desired > self.machine {
+            let cause = format!("the module needs {desired} bytes; this machine spares {}", self.machine);
+            return Err(Fault::Local(io::Error::new(io::ErrorKind::OutOfMemory, cause)).into());
+        }
+        Ok(true)
+    }
+
+    fn memory_grow_failed(&mut self, error: Error) -> Result<(), Error> {
+        Err(local(error).into())
+    }
+
+    /// Admission has bounded the one table, and no admitted instruction grows it.
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> Result<bool, Error> {
+        Ok(true)
+    }
+}

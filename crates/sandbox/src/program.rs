@@ -1,0 +1,86 @@
+//! The sandbox as the engine sees it: one more [`Program`].
+
+use std::{io, sync::Arc};
+
+use assay_commit::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+
+use crate::{
+    cut,
+    engine::{Compiler, unfit},
+    guest::Guest,
+    params::{Kernel, Params},
+};
+
+pub const NAME: &str = "wasm";
+/// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
+pub const VERSION: u32 = 1;
+
+/// Loads users' pipelines. A process needs only one, and its jobs then share compiled modules.
+#[derive(Clone, Default)]
+pub struct Sandbox(Arc<Compiler>);
+
+impl Catalog for Sandbox {
+    fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        let program = &pipeline.program;
+        if (program.name.as_str(), program.version) != (NAME, VERSION) {
+            let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
+            return Err(io::Error::other(cause).into());
+        }
+        if !attachments.iter().map(Piece::name).eq(program.attachments.iter().copied()) {
+            return Err(io::Error::other("these are not the modules that the job pins").into());
+        }
+        Ok(Arc::new(Modules {
+            compiler: self.0.clone(),
+            params: params_of(pipeline),
+            pipeline: pipeline.clone(),
+            modules: attachments.to_vec(),
+        }))
+    }
+}
+
+struct Modules {
+    compiler: Arc<Compiler>,
+    /// A job that was submitted with unfit parameters still loads, and fails by having its tasks rejected.
+    params: Result<Params, String>,
+    pipeline: Pipeline,
+    modules: Vec<Piece>,
+}
+
+fn params_of(pipeline: &Pipeline) -> Result<Params, String> {
+    let params: Params = serde_json::from_str(&pipeline.program.params).map_err(|error| error.to_string())?;
+    params.input.check()?;
+    params.kernels.iter().try_for_each(Kernel::check)?;
+    let has_module = |kernel: &Kernel| kernel.module < pipeline.program.attachments.len();
+    if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(has_module) {
+        return Err("each stage needs one module".into());
+    }
+    Ok(params)
+}
+
+impl Modules {
+    fn params(&self) -> Result<&Params, Fault> {
+        self.params.as_ref().map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
+    }
+}
+
+impl Program for Modules {
+    /// The pipeline's own part size is used, so that the grid and the reference cut alike.
+    fn cut(
+        &self,
+        files: &[InputFile],
+        _part_bytes: usize,
+        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        let params = self.params().map_err(|unfit| CutError::Emit(io::Error::other(unfit)))?;
+        cut::cut(params.input, files, emit)
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        let kernel = &self.params()?.kernels[usize::from(task.stage)];
+        let module = self.compiler.compile(&self.modules[kernel.module])?;
+        module.exports.check(kernel).map_err(unfit)?;
+        Guest { module: &module, kernel, pipeline: &self.pipeline, task }.run(inputs, output, room)
+    }
+}

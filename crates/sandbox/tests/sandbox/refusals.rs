@@ -1,0 +1,87 @@
+//! What never becomes a job.
+
+use assay_dataflow::Cover;
+
+use super::*;
+
+#[track_caller]
+fn assert_refused(toml: &str, wasm: &[u8], line: u32, cause: &str) {
+    let refusal = read(toml, wasm).err().expect("it was accepted");
+    assert!(refusal.place.ends_with(&format!("p.toml:{line}")) && refusal.cause.contains(cause), "{refusal}");
+}
+
+/// Stages with these names and keys. The `n`th starts on line `3 + 6n`, if each has two lines of keys.
+fn stages(stages: &[(&str, &str)]) -> String {
+    let stage = |(name, keys): &(&str, &str)| {
+        format!("[[stage]]\nname = '{name}'\nmodule = 'm.wasm'\nfunction = 'run'\n{keys}\n")
+    };
+    format!("[input]\nsplit = 'lines'\n{}", stages.iter().map(stage).collect::<String>())
+}
+
+#[test]
+fn unfit_modules_are_refused() {
+    let tangle = format!("(func (local {}) {})", "i32 ".repeat(2000), "(block) ".repeat(600));
+    let cases = [
+        (module("(drop (f64.const 1))", ""), "floating"),
+        (module("(drop (f32x4.sqrt (v128.const i64x2 0 0)))", ""), "floating"),
+        (
+            module("(drop (i8x16.relaxed_swizzle (v128.const i64x2 0 0) (v128.const i64x2 0 0)))", ""),
+            "relaxed",
+        ),
+        (module("(drop (i32.atomic.load (i32.const 0)))", ""), "threads"),
+        (module("(return_call $f)", "(func $f)"), "tail calls"),
+        (module("(drop (table.grow (ref.null func) (i32.const 1)))", "(table 1 funcref)"), "reference types"),
+        (module("", r#"(import "wasi" "clock" (func))"#), "imports wasi.clock"),
+        (module("", r#"(import "assay" "read" (global i32))"#), "wrong type"),
+        (module("", "(func $f) (start $f)"), "start function"),
+        (module("", "(table 1000000 funcref)"), "table of over"),
+        (module("", r#"(func (export "assay.stack"))"#), "reserved"),
+        (module("", &tangle), "too complex"),
+        (module("", &format!(r#"(data "{}")"#, "x".repeat(1 << 20))), "over the limit"),
+        (wat::parse_str("(module)").unwrap(), "export its memory"),
+        (wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap(), "no function run("),
+        (b"\x7fELF".to_vec(), "not a WebAssembly module"),
+    ];
+    for (wasm, cause) in cases {
+        assert_refused(ONE_STAGE, &wasm, 5, "stage \"run\": m.wasm: ");
+        assert_refused(ONE_STAGE, &wasm, 5, cause);
+    }
+}
+
+#[test]
+fn unfit_keys_are_refused() {
+    let wasm = module("", "");
+    let with = |keys: &str| format!("{ONE_STAGE}{keys}");
+    assert_refused(&with("fule = 1"), &wasm, 10, "unknown field `fule`");
+    assert_refused(&with("memory_mib = 0"), &wasm, 5, "starts with 1 MiB");
+    assert_refused(&with("memory_mib = 4096"), &wasm, 5, "memory_mib is over");
+    assert_refused(&with(&format!("blake3 = '{}'", "0".repeat(64))), &wasm, 5, "not the one pinned");
+    assert_refused(&ONE_STAGE.replace("m.wasm", "absent.wasm"), &wasm, 5, "build it first");
+    assert_refused(&ONE_STAGE.replace("\"out\"", "'../out'"), &wasm, 5, "not a plain relative path");
+    assert_refused(&ONE_STAGE.replace("\"lines\"", "{ record_bytes = 0 }"), &wasm, 2, "record_bytes");
+}
+
+#[test]
+fn unfit_shapes_are_refused() {
+    let wasm = module("", "");
+    let first = ("a", "tasks = 2\n");
+    let refused =
+        |rest: &[_], line, cause| assert_refused(&stages(&[&[first], rest].concat()), &wasm, line, cause);
+    refused(&[("b", "tasks = 1\nfrom = 'c'"), ("c", "tasks = 1\n")], 9, "\"b\": is in a cycle");
+    refused(&[("b", "tasks = 1\nfrom = 'b'")], 9, "\"b\": is in a cycle");
+    refused(&[("b", "tasks = 1\nfrom = 'z'")], 9, "no such stage");
+    refused(&[("a", "tasks = 1\n")], 9, "name is taken");
+    refused(&[("b", "tasks = 1\n"), ("c", "tasks = 1\nfrom = 'a'")], 15, "already reads from \"a\"");
+    refused(&[("b", "tasks = 3\nfiles = ['{}']")], 9, "cannot fan in from 2 tasks to 3");
+    refused(&[("b", "tasks = 1\nfiles = ['x']\nedge = 'fan-out'")], 9, "cannot fan out from 2 tasks to 1");
+}
+
+#[test]
+fn stages_run_in_the_order_of_their_data_and_are_fully_audited() {
+    let toml = stages(&[("b", "tasks = 1\nfrom = 'a'\nfiles = ['x']"), ("a", "tasks = 999\nfrom = 'input'")]);
+    let user = read(&toml, &module("", "")).unwrap();
+    // 1,000 tasks * 0.02^6 is under one in a million, and 1,000 * 0.02^5 is not.
+    let stages: Vec<_> = user.draft.stages.iter().map(|stage| (stage.name.as_str(), stage.cover)).collect();
+    assert_eq!(stages, [("a", Cover::FullAudit(5)), ("b", Cover::FullAudit(5))]);
+    assert_eq!(user.modules.len(), 1);
+}
