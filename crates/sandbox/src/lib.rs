@@ -19,6 +19,8 @@ mod file;
 mod guest;
 mod params;
 mod program;
+mod reference;
 
 pub use file::{Refusal, UserPipeline};
 pub use program::{NAME, Sandbox, VERSION};
+pub use reference::{ReferenceError, reference};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The gentle default of a worker is 1 GB a task, so a job that needs more would find no volunteers.
-const MEMORY_BYTES_MAX: u64 = 1 << 30;
+pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
 /// Ten minutes or so of a desktop core. It is also how long an endless loop can hold a volunteer's.
 const FUEL_MAX: u64 = 2_000_000_000_000;
 pub const PART_BYTES_MAX: u64 = 32 << 20;

@@ -2,6 +2,7 @@
 
 mod cutting;
 mod hostile;
+mod reference;
 mod refusals;
 
 use std::{fs, path::PathBuf, sync::Arc};

@@ -1,0 +1,172 @@
+//! A whole pipeline on one machine, with no grid: the result that the grid's must equal.
+//!
+//! Stages run one after another, on every core. Each piece is a file until its one consumer has read it, so a job
+//! needs disk for two stages' output, and memory only for the tasks that are running.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    num::NonZero,
+    panic,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread,
+};
+
+use assay_commit::{Extent, Piece};
+use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
+use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Sink};
+
+use crate::params::{MEMORY_BYTES_MAX, PART_BYTES_MAX};
+
+/// How much of one task's output waits in memory.
+const PENDING_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReferenceError {
+    #[error(transparent)]
+    Input(#[from] CutError),
+    #[error(transparent)]
+    Pipeline(#[from] InvalidPipeline),
+    #[error("stage \"{stage}\", task {index}: {fault}")]
+    Task { stage: String, index: u32, fault: Fault },
+    #[error(transparent)]
+    Load(#[from] Fault),
+    #[error("cannot write the result: {0}")]
+    Disk(#[from] io::Error),
+}
+
+/// Runs `draft` on `files` and leaves its result files in `out`. The root is the hash of their listing.
+pub fn reference(
+    catalog: &dyn Catalog,
+    draft: &Pipeline,
+    attachments: &[Piece],
+    files: &[InputFile],
+    out: &Path,
+) -> Result<Listing, ReferenceError> {
+    fs::create_dir_all(out)?;
+    // Beside the result, since the system's temporary folder is often in memory.
+    let scratch = tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?;
+    let disk = Disk(scratch.path());
+
+    let mut pipeline = Pipeline { parts: 0, ..draft.clone() };
+    catalog.load(draft, attachments)?.cut(files, PART_BYTES_MAX as usize, &mut |part| {
+        pipeline.parts += 1;
+        fs::write(disk.part(pipeline.parts - 1), part)
+    })?;
+    pipeline.validate()?;
+
+    let run = Run { program: &*catalog.load(&pipeline, attachments)?, pipeline: &pipeline, disk };
+    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage))?;
+    Ok(run.publish(out)?)
+}
+
+struct Run<'a> {
+    program: &'a dyn Program,
+    pipeline: &'a Pipeline,
+    disk: Disk<'a>,
+}
+
+impl Run<'_> {
+    fn stage(&self, at: u8) -> Result<(), ReferenceError> {
+        let stage = self.pipeline.stage(at);
+        let (next, end) = (AtomicU64::new(0), u64::from(stage.tasks));
+        let work = || {
+            let take = || Some(next.fetch_add(1, Relaxed)).filter(|&index| index < end);
+            std::iter::from_fn(take).try_for_each(|index| {
+                self.task(TaskId::new(at, index as u32)).map_err(|fault| {
+                    next.store(end, Relaxed);
+                    ReferenceError::Task { stage: stage.name.clone(), index: index as u32, fault }
+                })
+            })
+        };
+        thread::scope(|scope| {
+            let cores = thread::available_parallelism().map_or(1, NonZero::get);
+            let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|p| panic::resume_unwind(p)))
+        })
+    }
+
+    fn task(&self, task: TaskId) -> Result<(), Fault> {
+        let reads = self.pipeline.reads(task);
+        let path_from = |producer| match task.stage.checked_sub(1) {
+            None => self.disk.part(producer),
+            Some(before) => self.disk.piece(TaskId::new(before, producer), reads.piece),
+        };
+        let paths: Vec<_> = reads.producers.clone().map(path_from).collect();
+        let inputs = paths.iter().map(|path| piece_at(path)).collect::<io::Result<Vec<_>>>()?;
+
+        let pending = vec![Vec::new(); self.pipeline.pieces(task) as usize];
+        let mut output = Output { disk: self.disk, task, pending, pending_bytes: 0 };
+        let room = Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: self.disk.0.into() };
+        self.program.run(task, &inputs, &mut output, &room)?;
+        output.spill()?;
+        Ok(paths.iter().try_for_each(fs::remove_file)?)
+    }
+
+    /// Nothing reaches `out` until every task has run, so a failure leaves no half result.
+    fn publish(&self, out: &Path) -> io::Result<Listing> {
+        let mut files = Vec::new();
+        for task in self.pipeline.tasks() {
+            for (piece, extra) in self.pipeline.extras(task) {
+                let Extra::File(template) = extra else { continue };
+                let written = self.disk.piece(task, piece);
+                let file = ResultFile::new(template, task.index, piece_at(&written)?.name());
+                let path = out.join(&file.path);
+                fs::create_dir_all(path.parent().unwrap_or(out))?;
+                fs::rename(written, path)?;
+                files.push(file);
+            }
+        }
+        Ok(Listing::new(files))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Disk<'a>(&'a Path);
+
+impl Disk<'_> {
+    fn part(self, index: u32) -> PathBuf {
+        self.0.join(format!("part-{index}"))
+    }
+
+    fn piece(self, task: TaskId, piece: u32) -> PathBuf {
+        self.0.join(format!("{}-{}-{piece}", task.stage, task.index))
+    }
+}
+
+fn piece_at(path: &Path) -> io::Result<Piece> {
+    Piece::from_file(Extent::start_of(path.to_owned()), path.metadata()?.len())
+}
+
+/// It holds no file open between spills, as a task may write more pieces than a process may open files.
+struct Output<'a> {
+    disk: Disk<'a>,
+    task: TaskId,
+    pending: Vec<Vec<u8>>,
+    pending_bytes: usize,
+}
+
+impl Output<'_> {
+    fn spill(&mut self) -> io::Result<()> {
+        self.pending_bytes = 0;
+        (0..).zip(&mut self.pending).try_for_each(|(piece, bytes)| {
+            let mut file =
+                File::options().create(true).append(true).open(self.disk.piece(self.task, piece))?;
+            file.write_all(&std::mem::take(bytes))
+        })
+    }
+}
+
+impl Sink for Output<'_> {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self.pending.write(piece, bytes)?;
+        self.pending_bytes += bytes.len();
+        if self.pending_bytes > PENDING_BYTES_MAX {
+            self.spill()?;
+        }
+        Ok(())
+    }
+}
