@@ -36,7 +36,6 @@ const SUMMARY_BYTES_MAX: u64 = 256 << 20;
 
 pub(crate) const COUNT: u8 = 0;
 pub(crate) const SHUFFLE: u8 = 1;
-pub(crate) const GRAPH: u8 = 2;
 
 pub(crate) const SPECTRUM_FILE: &str = "spectrum.histo";
 pub(crate) const SUMMARY_FILE: &str = "summary.json";
