@@ -39,6 +39,8 @@ pub struct InvitationInfo {
     pub account: String,
     /// Unix time.
     pub expires_at: Option<u64>,
+    /// How many workers it has admitted.
+    pub workers: u32,
     pub revoked: bool,
 }
 
@@ -91,7 +93,7 @@ pub struct TokenInfo {
     pub revoked: bool,
 }
 
-/// Lets an account, and its convicted workers, work again. The convictions stay on record.
+/// Lifts an account's suspension. The convictions stay on record.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Pardon {
     pub account: String,

@@ -19,6 +19,8 @@ pub struct Taint {
     pub worker: NodeId,
     pub story: String,
     pub stages: Vec<StageTaint>,
+    /// The account's own outputs that stood, because a seal, a notary or another worker had confirmed them.
+    pub confirmed: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -26,4 +28,6 @@ pub struct StageTaint {
     pub stage: String,
     pub tainted: u32,
     pub spared: u32,
+    /// The indexes of the first few tainted tasks: enough for a picture.
+    pub sample: Vec<u32>,
 }

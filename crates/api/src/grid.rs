@@ -67,6 +67,10 @@ pub struct Conviction {
     pub job: JobId,
     pub stage: String,
     pub task: u32,
+    /// What brought the task before a notary: `audit`, `seal` or `notary-run`.
+    pub caught_by: String,
+    /// Unix time.
+    pub at: u64,
     #[schema(value_type = Object)]
     pub lie: Signed<Commitment>,
     #[schema(value_type = Object)]
@@ -74,13 +78,14 @@ pub struct Conviction {
 }
 
 impl Conviction {
-    /// Whether the two signatures are genuine, and contradict each other about one and the same run.
+    /// Whether the two signatures are genuine, and contradict each other about one task. Their manifests
+    /// may differ, if a producer was redone in between and changed only pieces that this task does not read.
     pub fn is_evident(&self) -> bool {
         let (Ok(lie), Ok(truth)) = (self.lie.verify(self.worker), self.truth.verify(self.truth.signer))
         else {
             return false;
         };
-        let subject = |signed: &Commitment| (signed.job, signed.task, signed.program, signed.manifest);
+        let subject = |signed: &Commitment| (signed.job, signed.task, signed.program);
         subject(lie) == subject(truth) && lie.root != truth.root
     }
 }

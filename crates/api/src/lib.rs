@@ -21,5 +21,5 @@ pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState};
 pub use problem::{Cause, Problem};
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
-pub use status::{Activity, JobStatus, Phase, Progress, StageStatus, StatusQuery};
+pub use status::{Activity, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery};
 pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

@@ -70,24 +70,40 @@ pub struct Progress {
     pub notary_runs: u64,
 }
 
+/// None of these ever falls, either.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StageStatus {
     pub name: String,
     pub tasks: u32,
     /// Tasks that have ever had a commitment.
     pub committed: u32,
-    /// Tasks whose output is proven. A proof is never withdrawn.
-    pub proven: u32,
+    pub recomputed: u32,
+    pub convictions: u32,
 }
 
-/// Figures that rise and fall. They are the leader's latest word, and zero while there is none.
+/// Figures that rise and fall.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
+    /// By the leader's latest word, like `running`.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
     pub running: u64,
-    pub open_audits: u64,
-    pub open_disputes: u64,
+    pub stages: Vec<StageActivity>,
+}
+
+/// How many of a stage's tasks are in each state just now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageActivity {
+    /// Committed, and not tainted.
+    pub standing: u32,
+    pub proven: u32,
+    /// Its result files are in the store.
+    pub stored: u32,
+    pub auditing: u32,
+    pub disputed: u32,
+    pub broken_seals: u32,
+    /// The size of the standing outputs.
+    pub bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 pub struct NewUpload {
     /// The same key names the same upload, and later the same job.
     pub key: String,
+    /// Any hash of the request. The same key with another fingerprint, or another program, is refused.
+    #[schema(value_type = String)]
+    pub fingerprint: Hash,
     /// The program and the width of the first sealed stage are final; the rest may change at submission.
     #[schema(value_type = Object)]
     pub draft: Pipeline,

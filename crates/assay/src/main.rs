@@ -2,10 +2,13 @@
 //!
 //! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage.
 
+mod catalog;
 mod logging;
 
-use std::{io, process::ExitCode};
+use std::{io, process::ExitCode, sync::Arc};
 
+use assay_client::cli::Usage;
+use assay_kernel::Catalog;
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// A volunteer compute grid whose answers can be trusted, though its machines cannot.
@@ -21,6 +24,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Client(assay_client::cli::Command),
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
@@ -29,7 +34,9 @@ enum Command {
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
+    let catalog: Arc<dyn Catalog> = Arc::new(catalog::Programs::default());
     match command {
+        Command::Client(command) => assay_client::cli::run(command, catalog).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }
@@ -64,5 +71,5 @@ fn report(error: anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     eprintln!("error: {error:#}");
-    ExitCode::FAILURE
+    if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
 }

@@ -204,7 +204,8 @@ impl Staging {
         let staging = Self { dir: out.join(STAGING), out: out.into(), made_out: !out.exists() };
         let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
         fs::create_dir_all(&staging.dir)?;
-        let mut folders: Vec<_> = listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+        let mut folders: Vec<_> =
+            listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
         folders.dedup();
         folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
         Ok(staging)

@@ -3,9 +3,33 @@
 //! A [`Client`] knows several coordinators and finds one that answers. Job data never passes through them: it
 //! goes to and comes from notaries, and all that comes back is checked against the grid's signed receipt.
 
+pub mod cli;
 mod client;
 mod error;
 mod failover;
+mod fetch;
+mod input;
+mod notaries;
+mod plan;
+mod submit;
+mod upload;
+mod verify;
 
 pub use client::{Client, Settings};
-pub use error::Error;
+pub use error::{Error, Outage};
+pub use indicatif::ProgressBar;
+pub use input::{Input, LocalFile};
+pub use plan::{Plan, Sample, TidewaterPlan};
+pub use submit::JobRequest;
+pub use verify::{Rejection, verify};
+
+/// Callers run jobs side by side on a threaded runtime, and a stray borrow in a closure would quietly forbid it.
+const _: () = {
+    fn is_send(_: impl Send) {}
+    let _ = |client: &Client, request, catalog, job, out, bar| {
+        is_send(client.submit(request, catalog, bar));
+        is_send(client.wait(job, |_| ()));
+        is_send(client.fetch(job, out, None, bar));
+        is_send(client.cluster());
+    };
+};

@@ -98,7 +98,8 @@ impl Notaries {
             if let Some(problem) = full.pop() {
                 return Err(problem.into());
             }
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE && round + 1 >= ROUNDS_MIN {
+            if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE && round + 1 >= ROUNDS_MIN
+            {
                 break;
             }
             sleep(RETRY_AFTER).await;

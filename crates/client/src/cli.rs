@@ -1,0 +1,55 @@
+//! The commands of scientists and operators.
+//!
+//! Data goes to stdout, as text for people or with `--json` as one value. Progress and advice go to stderr.
+
+mod admin;
+mod connect;
+mod job;
+mod output;
+mod result;
+mod show;
+mod submit;
+
+use std::sync::Arc;
+
+use assay_kernel::Catalog;
+use connect::Remote;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Submit jobs, watch them, and fetch their results
+    Job(Remote<job::Command>),
+    /// Verify or export a fetched result, offline
+    #[command(subcommand)]
+    Result(result::Command),
+    /// Compute a job's result in one process, with no grid
+    Reference(result::Reference),
+    /// See how the grid's own machines and its fleet are doing
+    Cluster(Remote<admin::Cluster>),
+    /// Invite volunteers
+    Invitation(Remote<admin::Invitation>),
+    /// List volunteers' accounts, and pardon them
+    Account(Remote<admin::Account>),
+    /// List the workers that were caught lying
+    Conviction(Remote<admin::Conviction>),
+    /// Manage the tokens that clients use
+    Token(Remote<admin::Token>),
+}
+
+/// The command line, the environment or the configuration file is wrong. The exit code is 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(pub String);
+
+pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    match command {
+        Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,
+        Command::Result(command) => command.run(),
+        Command::Reference(reference) => reference.run(),
+        Command::Cluster(cluster) => cluster.command.run(&cluster.grid.connect()?, cluster.output).await,
+        Command::Invitation(invite) => invite.command.run(&invite.grid.connect()?, invite.output).await,
+        Command::Account(account) => account.command.run(&account.grid.connect()?, account.output).await,
+        Command::Conviction(liars) => liars.command.run(&liars.grid.connect()?, liars.output).await,
+        Command::Token(token) => token.command.run(&token.grid.connect()?, token.output).await,
+    }
+}

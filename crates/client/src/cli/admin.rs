@@ -1,0 +1,166 @@
+//! The operator's commands.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use assay_api::{NodeState, Scope};
+use assay_commit::Hash;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde_json::json;
+
+use super::{output::Output, show};
+use crate::Client;
+
+#[derive(clap::Subcommand)]
+pub enum Cluster {
+    /// Ask every coordinator and notary how it is. Exit 1 if no majority of coordinators is ready
+    Status,
+}
+
+impl Cluster {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let cluster = client.cluster().await?;
+        output.print(&cluster, show::cluster(&cluster))?;
+        let states = cluster.coordinators.iter().map(|node| node.state);
+        let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
+        let all = cluster.coordinators.len();
+        ensure!(ready > all / 2, "only {ready} of {all} coordinators are ready, so jobs are paused");
+        Ok(())
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Invitation {
+    /// Print an invitation for each account. Auditors are drawn by account, so give each person just one
+    Create {
+        /// Created if new
+        #[arg(required = true, value_name = "ACCOUNT")]
+        accounts: Vec<String>,
+        /// Admit no new worker after this long, as in 14d or 2h. Those who joined stay
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
+    },
+    /// List invitations, without their secrets
+    List,
+    /// Turn away an invitation, and every worker that came with it
+    Revoke {
+        /// Its id, or the first few digits
+        id: String,
+    },
+}
+
+impl Invitation {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Create { accounts, expires_in } => {
+                let issued = client.invite(accounts, expires_in).await?;
+                eprintln!(
+                    "An invitation is shown only once. A volunteer joins with: assay worker run --invitation ..."
+                );
+                output.print(&issued, show::issued_invitations(&issued))
+            }
+            Self::List => {
+                let invitations = client.invitations().await?;
+                output.print(&invitations, show::invitations(&invitations))
+            }
+            Self::Revoke { id } => {
+                let id = find("invitation", &id, client.invitations().await?.iter().map(|found| found.id))?;
+                client.revoke_invitation(id).await?;
+                output.print(&json!({ "id": id }), format!("Revoked invitation {id:.12}."))
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Account {
+    /// List accounts, those with the most proven work first
+    List,
+    /// Let a suspended account work again. Its convictions stay on record
+    Pardon { account: String },
+}
+
+impl Account {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::List => {
+                let accounts = client.accounts().await?;
+                output.print(&accounts, show::accounts(&accounts))
+            }
+            Self::Pardon { account } => {
+                client.pardon(&account).await?;
+                output.print(&json!({ "account": account }), format!("Pardoned {account}."))
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Conviction {
+    /// List every conviction, oldest first. With --json, each has its signed evidence
+    List,
+}
+
+impl Conviction {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let convictions = client.convictions().await?;
+        output.print(&convictions, show::convictions(&convictions))
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Print a new token
+    Create {
+        /// Who or what it is for
+        name: String,
+        /// Each scope allows all that those before it do
+        #[arg(long, default_value = "submit", value_parser = scope_parser())]
+        scope: Scope,
+    },
+    /// List tokens, without their secrets
+    List,
+    /// Refuse a token from now on, at every coordinator
+    Revoke {
+        /// Its id, or the first few digits
+        id: String,
+    },
+}
+
+fn scope_parser() -> impl TypedValueParser<Value = Scope> {
+    const SCOPES: [Scope; 3] = [Scope::Read, Scope::Submit, Scope::Admin];
+    PossibleValuesParser::new(SCOPES.map(Scope::name))
+        .try_map(|name| SCOPES.into_iter().find(|scope| scope.name() == name).ok_or("unknown scope"))
+}
+
+impl Token {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Create { name, scope } => {
+                let issued = client.create_token(&name, scope).await?;
+                eprintln!("A token is shown only once. To revoke it: assay token revoke {:.12}", issued.id);
+                output.print(&issued, &issued.token)
+            }
+            Self::List => {
+                let tokens = client.tokens().await?;
+                output.print(&tokens, show::tokens(&tokens))
+            }
+            Self::Revoke { id } => {
+                let id = find("token", &id, client.tokens().await?.iter().map(|found| found.id))?;
+                client.revoke_token(id).await?;
+                output.print(&json!({ "id": id }), format!("Revoked token {id:.12}."))
+            }
+        }
+    }
+}
+
+/// The one id that starts with `prefix`.
+fn find(kind: &str, prefix: &str, ids: impl Iterator<Item = Hash>) -> anyhow::Result<Hash> {
+    let matching: Vec<Hash> =
+        ids.filter(|id| !prefix.is_empty() && id.to_string().starts_with(prefix)).collect();
+    match matching[..] {
+        [id] => Ok(id),
+        [] => bail!("there is no {kind} with id \"{prefix}\"; `assay {kind} list` shows the ids"),
+        _ => bail!("more than one {kind} has an id that starts with \"{prefix}\"; give more digits"),
+    }
+}

@@ -1,0 +1,135 @@
+//! `assay job`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{anyhow, bail};
+use assay_api::JobStatus;
+use assay_dataflow::JobId;
+use assay_kernel::Catalog;
+use indicatif::{HumanBytes, MultiProgress, ProgressBar};
+use serde_json::json;
+
+use super::{
+    connect::Grid,
+    output::{Output, bar, bytes_bar, interruptible},
+    show::{self, count},
+    submit::Submit,
+};
+use crate::{Client, Error};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Upload reads, and print the job's id once the grid has acknowledged it
+    Submit(Submit),
+    /// Show how far a job has come
+    Status { job: String },
+    /// Wait for a job to end: exit 0 if it is finalized, 1 if it failed
+    Wait { job: String },
+    /// List every job, oldest first
+    List,
+    /// Download a finalized job's result and receipt, checking every byte
+    Fetch {
+        job: String,
+        /// A new or empty folder
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Stop a job, and delete its input from the grid
+    Cancel { job: String },
+    /// Say why a job is not final yet, and what each conviction cost it
+    Explain { job: String },
+}
+
+impl Command {
+    pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
+        match self {
+            Self::Submit(submit) => submit.run(grid, output, catalog).await,
+            Self::Status { job } => {
+                let status = grid.connect()?.status(id(&job)?).await?;
+                output.print(&status, show::status(&status))
+            }
+            Self::Wait { job } => wait(&grid.connect()?, id(&job)?, output).await,
+            Self::List => {
+                let jobs = grid.connect()?.jobs().await?;
+                output.print(&jobs, show::jobs(&jobs))
+            }
+            Self::Fetch { job, out } => fetch(grid, id(&job)?, &out, output).await,
+            Self::Cancel { job } => {
+                let status = grid.connect()?.cancel(id(&job)?).await?;
+                output.print(&status, show::headline(&status))
+            }
+            Self::Explain { job } => {
+                let explanation = grid.connect()?.explain(id(&job)?).await?;
+                output.print(&explanation, show::explanation(&explanation))
+            }
+        }
+    }
+}
+
+fn id(text: &str) -> anyhow::Result<JobId> {
+    text.parse().map_err(|_| anyhow!("there is no job \"{text}\"; `assay job list` shows those there are"))
+}
+
+async fn wait(client: &Client, job: JobId, output: Output) -> anyhow::Result<()> {
+    let mut bars = StageBars::default();
+    let waiting = async { Ok(client.wait(job, |news| bars.show(news)).await?) };
+    let advice = format!("The job is still running. To stop it: assay job cancel {job}");
+    let status = interruptible(waiting, advice).await?;
+    drop(bars);
+    output.print(&status, show::headline(&status))?;
+    match status.failure {
+        Some(why) => bail!("job {job} failed: {why}"),
+        None => Ok(()),
+    }
+}
+
+async fn fetch(grid: &Grid, job: JobId, out: &Path, output: Output) -> anyhow::Result<()> {
+    let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
+    let fetching = client.fetch(job, out, grid.pin.grid_key()?, &bar);
+    let fetched = interruptible(fetching, "Nothing was written.").await;
+    bar.finish_and_clear();
+    let signed = fetched?;
+    let (root, files) = (signed.receipt.root, signed.files.len());
+    let bytes = signed.files.iter().map(|file| file.piece.bytes).sum();
+    let (amount, place) = (count(files as u64, "file"), out.display());
+    let text = format!("Fetched {amount} ({}) and their receipt to {place}\nroot {root}", HumanBytes(bytes));
+    output.print(&json!({ "id": job, "root": root, "files": files, "bytes": bytes }), text)
+}
+
+/// A bar for each stage, and a line for the job as a whole.
+#[derive(Default)]
+struct StageBars {
+    screen: MultiProgress,
+    bars: Vec<ProgressBar>,
+    in_outage: bool,
+}
+
+impl StageBars {
+    fn show(&mut self, news: Result<&JobStatus, &Error>) {
+        match news {
+            Ok(status) => self.draw(status),
+            Err(_) if self.in_outage => {}
+            Err(outage) => self.screen.suspend(|| eprintln!("{outage}\nThe job is safe. Still waiting.")),
+        }
+        self.in_outage = news.is_err();
+    }
+
+    fn draw(&mut self, status: &JobStatus) {
+        if self.bars.is_empty() {
+            let stages = status.stages.iter().map(|stage| {
+                let template = "{prefix:>10} {bar:32.cyan/dim} {human_pos}/{human_len}  {msg}";
+                bar(template, stage.tasks.into()).with_prefix(stage.name.clone())
+            });
+            let whole = bar("{prefix:>10} {elapsed}  {msg}", 0);
+            self.bars = stages.chain([whole]).map(|bar| self.screen.add(bar)).collect();
+        }
+        for ((bar, stage), now) in self.bars.iter().zip(&status.stages).zip(&status.activity.stages) {
+            bar.set_position(stage.committed.into());
+            bar.set_message(format!("{} proven", now.proven));
+        }
+        if let Some(whole) = self.bars.last() {
+            whole.set_prefix(status.phase.name());
+            whole.set_message(format!("{}; {}", show::fleet_at_work(status), show::checks(status)));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Data on stdout, and progress bars on stderr. Bars show only on a terminal.
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::anyhow;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print one JSON value
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    /// Prints `value`, or else `text` with its tab-separated cells lined up.
+    pub(super) fn print(self, value: &impl Serialize, text: impl AsRef<str>) -> anyhow::Result<()> {
+        if self.json {
+            return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?);
+        }
+        let mut aligned = TabWriter::new(io::stdout());
+        writeln!(aligned, "{}", text.as_ref().trim_end())?;
+        Ok(aligned.flush()?)
+    }
+}
+
+pub(super) fn bytes_bar(verb: &'static str) -> ProgressBar {
+    let bar = bar("{prefix:>10} {bar:32.cyan/dim} {bytes}/{total_bytes}  {bytes_per_sec}  {eta} left", 0);
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar.with_prefix(verb)
+}
+
+pub(super) fn bar(template: &str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("our own template").progress_chars("━╸─");
+    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// On Ctrl-C, drops `work`, which then cleans up after itself, and fails with `advice`.
+pub(super) async fn interruptible<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+    advice: impl AsRef<str>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        outcome = work => outcome,
+        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted. {}", advice.as_ref())),
+    }
+}

@@ -1,0 +1,116 @@
+//! `assay result` and `assay reference`. Neither needs a grid.
+
+use std::{
+    io::{self, BufWriter, Write},
+    num::NonZero,
+    path::PathBuf,
+    thread,
+};
+
+use anyhow::{Context, ensure};
+use assay_tidewater::Export;
+use serde_json::json;
+
+use super::{
+    connect::Pin,
+    output::{Output, bytes_bar},
+    show,
+    submit::Counting,
+};
+use crate::{LocalFile, verify};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Check every byte of a fetched result against its root, and the signature on its receipt
+    Verify {
+        dir: PathBuf,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        pin: Pin,
+    },
+    /// Print a result as text that other tools read
+    Export { format: Format, dir: PathBuf },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Format {
+    /// Each junction, with the counts of the k-mers on its left and right
+    Graph,
+    /// Each solid k-mer and its count, as kmc_dump prints them
+    Kmers,
+    /// Compacted unitigs in GFA 1, for Bandage
+    Gfa,
+}
+
+impl Command {
+    pub(super) fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Verify { dir, output, pin } => check(dir, &pin, output),
+            Self::Export { format, dir } => export(format, dir),
+        }
+    }
+}
+
+fn check(dir: PathBuf, pin: &Pin, output: Output) -> anyhow::Result<()> {
+    let pinned = pin.grid_key()?;
+    let signed =
+        verify(&dir, pinned).with_context(|| format!("{} is not a verified result", dir.display()))?;
+    if pinned.is_none() {
+        eprintln!(
+            "warning: no grid key is pinned, and anybody can sign a receipt with a key of their own.\n\
+             Get the grid's key from its operator, and pass --grid-key or set ASSAY_GRID_KEY."
+        );
+    }
+    let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.grid_key);
+    let verdict = json!({ "id": id, "root": root, "grid_key": grid_key, "pinned": pinned.is_some() });
+    output.print(&verdict, show::receipt(&signed))
+}
+
+fn export(format: Format, dir: PathBuf) -> anyhow::Result<()> {
+    ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
+    let what = match format {
+        Format::Graph => Export::Graph,
+        Format::Kmers => Export::Kmers,
+        Format::Gfa => Export::Gfa,
+    };
+    let mut stdout = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    match assay_tidewater::export(what, &dir, &mut stdout) {
+        // Unwrapped, so that a closed pipe is seen for what it is.
+        Err(assay_tidewater::Error::Output(error)) => Err(error)?,
+        exported => exported?,
+    }
+    Ok(stdout.flush()?)
+}
+
+#[derive(clap::Args)]
+pub struct Reference {
+    /// FASTA or FASTQ, plain or gzip
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// A new or empty folder for the result
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    counting: Counting,
+    /// [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Reference {
+    pub(super) fn run(self) -> anyhow::Result<()> {
+        let params = self.counting.params()?;
+        let files = self.files.iter().map(|path| LocalFile::inspect(path)).collect::<Result<Vec<_>, _>>()?;
+        let bar = bytes_bar("reading");
+        bar.set_length(files.iter().map(|file| file.bytes).sum());
+        let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
+        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let root = assay_tidewater::reference(&files, params, &self.out, threads);
+        bar.finish_and_clear();
+        let root = root?;
+        self.output.print(&json!({ "root": root }), format!("root {root}"))
+    }
+}

@@ -1,0 +1,151 @@
+//! Replies as text for people. Tabs separate the cells of a table.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use assay_api::{
+    Account, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobStatus, NodeHealth,
+    NodeState, SignedReceipt, TokenInfo,
+};
+use indicatif::{HumanBytes, HumanCount};
+
+/// The last second that can be written as a date: the end of the year 9999.
+const UNIX_TIME_MAX: u64 = 253_402_300_799;
+
+pub fn count(amount: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(amount), if amount == 1 { "" } else { "s" })
+}
+
+fn time(unix: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix.min(UNIX_TIME_MAX))).to_string()
+}
+
+fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> String) -> String {
+    if rows.is_empty() {
+        return when_empty.into();
+    }
+    rows.iter().map(row).fold(heading.into(), |text: String, row| text + "\n" + &row)
+}
+
+pub fn headline(status: &JobStatus) -> String {
+    let JobStatus { id, phase, root, failure, .. } = status;
+    match (root, failure) {
+        (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
+        (_, Some(why)) => format!("Job {id} failed: {why}"),
+        _ => format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status)),
+    }
+}
+
+pub fn fleet_at_work(JobStatus { activity, .. }: &JobStatus) -> String {
+    format!(
+        "{} under way, {} online",
+        count(activity.running, "run"),
+        count(activity.workers_online, "worker")
+    )
+}
+
+pub fn checks(JobStatus { progress, convicted, .. }: &JobStatus) -> String {
+    let (audits, recomputed) = (count(progress.audits, "audit"), HumanCount(progress.recomputed));
+    format!("{audits}, {} convicted, {recomputed} recomputed", convicted.len())
+}
+
+pub fn status(status: &JobStatus) -> String {
+    let stages: Vec<_> = status.stages.iter().zip(&status.activity.stages).collect();
+    let stages = table("STAGE\tTASKS\tCOMMITTED\tPROVEN\tRECOMPUTED", &stages, "", |(stage, now)| {
+        let figures = [stage.tasks, stage.committed, now.proven, stage.recomputed];
+        format!("{}\t{}", stage.name, figures.map(|figure| HumanCount(figure.into()).to_string()).join("\t"))
+    });
+    let progress = status.progress;
+    let (runs, notary_runs) = (count(progress.runs, "run"), count(progress.notary_runs, "notary run"));
+    let (checks, regenerated) = (checks(status), HumanCount(progress.regenerated));
+    format!("{}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated", headline(status))
+}
+
+pub fn jobs(jobs: &[JobStatus]) -> String {
+    let none = "There are no jobs yet. Start one with: assay job submit READS...";
+    table("JOB\tSUBMITTED\tPROGRAM\tPHASE\tCOMMITTED\tCONVICTED\tROOT", jobs, none, |job| {
+        let JobStatus { id, program, progress, .. } = job;
+        let root = job.root.map_or("-".into(), |root| format!("{root:.12}"));
+        let (when, phase, convicted) = (time(job.submitted_at), job.phase.name(), job.convicted.len());
+        format!(
+            "{id}\t{when}\t{program}\t{phase}\t{}/{}\t{convicted}\t{root}",
+            progress.committed, progress.tasks
+        )
+    })
+}
+
+pub fn explanation(explanation: &Explanation) -> String {
+    let waiting = explanation.waiting_for.iter().map(|reason| format!("\n  - {reason}"));
+    let stories = explanation.convictions.iter().map(|taint| format!("\n\n{}", taint.story));
+    [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
+}
+
+pub fn receipt(SignedReceipt { receipt, grid_key, files, .. }: &SignedReceipt) -> String {
+    let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
+    format!(
+        "Verified: {}, exactly as job {} was finalized.\n\
+         root\t{}\ngrid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}",
+        count(files.len() as u64, "file"),
+        receipt.job,
+        receipt.root,
+        receipt.convictions.len(),
+        stages.collect::<String>(),
+    )
+}
+
+pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet }: &Cluster) -> String {
+    let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
+    let nodes = table("NODE\tURL\tSTATE", &nodes, "", |node| {
+        let state = match node.state {
+            NodeState::Leader => "leader",
+            NodeState::Ready => "ready",
+            NodeState::NotReady => "not ready",
+            NodeState::Unreachable => "unreachable",
+            NodeState::Unknown => "unknown",
+        };
+        let detail = node.detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
+        format!("{}\t{}\t{state}{detail}", node.name, node.url)
+    });
+    let [workers, cores, accounts] =
+        [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
+    format!("{nodes}\n\n{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}")
+}
+
+/// A single invitation stands alone, so that a script can capture it.
+pub fn issued_invitations(issued: &[IssuedInvitation]) -> String {
+    match issued {
+        [only] => only.invitation.clone(),
+        _ => table("ACCOUNT\tINVITATION", issued, "", |one| format!("{}\t{}", one.account, one.invitation)),
+    }
+}
+
+pub fn invitations(invitations: &[InvitationInfo]) -> String {
+    let none = "There are no invitations yet. Make one with: assay invitation create ACCOUNT";
+    table("ID\tACCOUNT\tWORKERS\tEXPIRES", invitations, none, |invitation| {
+        let InvitationInfo { id, account, workers, revoked, expires_at } = invitation;
+        let end = if *revoked { "revoked".into() } else { expires_at.map_or("never".into(), time) };
+        format!("{id:.12}\t{account}\t{workers}\t{end}")
+    })
+}
+
+pub fn accounts(accounts: &[Account]) -> String {
+    let none = "There are no accounts yet. Make one with: assay invitation create ACCOUNT";
+    table("ACCOUNT\tWORKERS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
+        let Account { name, workers, suspended, tasks, bytes } = account;
+        let standing = if *suspended { "suspended" } else { "good" };
+        format!("{name}\t{workers}\t{}\t{}\t{standing}", HumanCount(*tasks), HumanBytes(*bytes))
+    })
+}
+
+pub fn convictions(convictions: &[Conviction]) -> String {
+    table("WHEN\tWORKER\tACCOUNT\tJOB\tTASK\tCAUGHT BY", convictions, "Nobody has been convicted.", |one| {
+        let Conviction { worker, account, job, stage, task, caught_by, .. } = one;
+        format!("{}\t{worker:.12}\t{account}\t{job}\t{stage} {task}\t{caught_by}", time(one.at))
+    })
+}
+
+pub fn tokens(tokens: &[TokenInfo]) -> String {
+    let none = "There is only the root token. Make another with: assay token create NAME";
+    table("ID\tNAME\tSCOPE", tokens, none, |TokenInfo { id, name, scope, revoked }| {
+        format!("{id:.12}\t{name}\t{}{}", scope.name(), if *revoked { " (revoked)" } else { "" })
+    })
+}

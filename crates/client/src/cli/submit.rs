@@ -1,0 +1,77 @@
+//! `assay job submit`.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use assay_api::Acknowledged;
+use assay_kernel::Catalog;
+use assay_tidewater::{Params, plan::Overrides};
+use clap::value_parser;
+
+use super::{
+    Usage,
+    connect::Grid,
+    output::{Output, bytes_bar, interruptible},
+};
+use crate::{Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
+
+const WIDTHS: &str = "Widths (planned from the input and the fleet; they never change the result)";
+
+#[derive(clap::Args)]
+pub struct Submit {
+    /// FASTA or FASTQ, plain or gzip: local files, or s3://BUCKET/KEY (a final / takes a whole folder)
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    counting: Counting,
+    /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
+    #[arg(long, value_name = "IDEMPOTENCY-KEY")]
+    key: Option<String>,
+    /// Tasks that cut reads into k-mers
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    mappers: Option<u32>,
+    /// Tasks that merge counts
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    reducers: Option<u32>,
+    /// Tasks that build the graph
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    graph_tasks: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Counting {
+    /// The length of a k-mer: odd, from 11 to 31
+    #[arg(short, long, default_value_t = Params::default().k)]
+    k: u32,
+    /// Leave k-mers seen less often than this out of the graph
+    #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
+    min_count: u64,
+}
+
+impl Counting {
+    pub fn params(&self) -> Result<Params, Usage> {
+        Params::new(self.k, self.min_count).map_err(|bad| Usage(bad.to_string()))
+    }
+}
+
+impl Submit {
+    pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
+        let (plan, input) = (self.plan()?, Input::inspect(&self.files)?);
+        let client = grid.connect()?;
+        let key = self.key.unwrap_or_else(JobRequest::fresh_key);
+        let resume = format!("To resume, run the same command with --key {key}");
+        let (request, bar) = (JobRequest { plan, input, key }, bytes_bar("uploading"));
+        let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
+        bar.finish_and_clear();
+        let id = submitted
+            .map_err(|error| if is_outage(&error) { anyhow!("{error:#}\n{resume}") } else { error })?;
+        eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
+        output.print(&Acknowledged { id }, id.to_string())
+    }
+
+    fn plan(&self) -> anyhow::Result<Box<dyn Plan>> {
+        let widths =
+            Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
+        Ok(Box::new(TidewaterPlan { params: self.counting.params()?, widths }))
+    }
+}
