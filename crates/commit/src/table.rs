@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Hash, hash::encode};
+
+const DOMAIN: &str = "assay piece table";
 
 /// The name of some bytes: their hash, and how many there are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,7 +27,17 @@ pub struct PieceTable(pub Vec<PieceRef>);
 
 impl PieceTable {
     pub fn root(&self) -> Root {
-        Root(Hash::of_value("assay piece table", self))
+        Root(Hash::of_value(DOMAIN, self))
+    }
+
+    /// The stored form, whose hash is the root.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(DOMAIN, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (domain, table): (&str, Self) = postcard::from_bytes(bytes).ok()?;
+        (domain == DOMAIN).then_some(table)
     }
 
     /// The size of the whole output. It saturates, because the sizes are a worker's claim.

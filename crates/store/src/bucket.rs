@@ -1,0 +1,79 @@
+//! S3 buckets: as the store of a large grid, and as a place to import input from.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// How long a silent server is waited for. There is no limit on a whole request, as a file may be terabytes.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// Few enough that a wrong address is reported within seconds.
+const RETRIES_MAX: usize = 4;
+
+/// What is left out is taken from the usual `AWS_*` variables, or from the instance's role.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bucket {
+    pub name: String,
+    /// For servers other than Amazon's, such as `https://s3.example.org`.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub access_key_id: Option<String>,
+    pub secret_access_key: Option<String>,
+}
+
+impl Bucket {
+    /// Connects, and makes sure that the bucket can be listed.
+    pub async fn connect(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let reached = async {
+            let objects = self.builder().build()?;
+            objects.list(None).next().await.transpose()?;
+            Ok(Arc::new(objects) as _)
+        };
+        reached.await.map_err(|cause: object_store::Error| self.unusable(&cause))
+    }
+
+    pub(crate) fn unusable(&self, cause: &dyn fmt::Display) -> Error {
+        Error::Unavailable(format!(
+            "cannot use {self:?}: check its endpoint, region and keys, and that it exists ({cause})"
+        ))
+    }
+
+    fn builder(&self) -> AmazonS3Builder {
+        // An error only says that the process has chosen a provider already.
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let is_plain = self.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
+        let options = ClientOptions::new()
+            .with_allow_http(is_plain)
+            .with_timeout_disabled()
+            .with_read_timeout(SILENCE_MAX);
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(&self.name)
+            .with_client_options(options)
+            .with_retry(RetryConfig { max_retries: RETRIES_MAX, ..RetryConfig::default() });
+        if let Some(endpoint) = &self.endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        if let Some(id) = &self.access_key_id {
+            builder = builder.with_access_key_id(id);
+        }
+        if let Some(secret) = &self.secret_access_key {
+            builder = builder.with_secret_access_key(secret);
+        }
+        builder
+    }
+}
+
+/// Leaves the keys out.
+impl fmt::Debug for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "bucket \"{}\" at {}", self.name, self.endpoint.as_deref().unwrap_or("Amazon S3"))
+    }
+}

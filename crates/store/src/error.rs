@@ -1,0 +1,61 @@
+//! Why the store could not do something. Errors travel between notaries, so they hold only text.
+
+use std::{error::Error as _, io, iter};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// Every notary answered, and none has it.
+    #[error("the store does not hold {0}")]
+    Missing(Key),
+    #[error("a copy of {0} does not match its name")]
+    Rotten(Key),
+    #[error("a notary's disk is full: free some space on it, or add notaries")]
+    Full,
+    /// It may work later, or through another notary.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    /// Of two notaries' failures, the one to report. `Missing` stands only if all say so.
+    pub(crate) fn worse(self, other: Self) -> Self {
+        let gravity = |error: &Self| match error {
+            Self::Missing(_) => 0,
+            Self::Rotten(_) => 1,
+            Self::Unavailable(_) => 2,
+            Self::Full => 3,
+        };
+        if gravity(&other) > gravity(&self) { other } else { self }
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        if is_full(&error) { Self::Full } else { Self::Unavailable(error.to_string()) }
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        let mut causes = iter::successors(error.source(), |&cause| cause.source());
+        if causes.any(|cause| cause.downcast_ref().is_some_and(is_full)) {
+            Self::Full
+        } else {
+            Self::Unavailable(error.to_string())
+        }
+    }
+}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        Self::other(error)
+    }
+}

@@ -1,0 +1,91 @@
+//! Deleting what ended jobs no longer need. Only the ledger's explicit word deletes: silence never does.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_commit::{Hash, PieceRef};
+use assay_dataflow::{JobId, Listing};
+use futures::future::BoxFuture;
+
+use crate::{Error, Key, Kind, Store};
+
+/// For jobs whose end we were not told of, and for writes that landed after it.
+const COLLECT_EVERY: Duration = Duration::from_secs(15);
+
+/// What the store must hold for a job. It only ever shrinks, so acting on an old answer is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Needed {
+    Everything,
+    /// The listing, and the files that it names.
+    Result {
+        listing: PieceRef,
+    },
+    Nothing,
+}
+
+/// The ledger, as the store sees it.
+pub trait Needs: Send + Sync {
+    fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>>;
+}
+
+/// [`Needed`], with the listing read.
+pub(crate) enum Wanted {
+    Everything,
+    Results(BTreeSet<Hash>),
+}
+
+impl Wanted {
+    pub fn contains(&self, key: Key) -> bool {
+        match self {
+            Self::Everything => true,
+            Self::Results(names) => key.kind == Kind::Result && names.contains(&key.name),
+        }
+    }
+}
+
+impl Store {
+    /// Brings the next collection forward.
+    pub fn a_job_ended(&self) {
+        self.job_ended.notify_one();
+    }
+
+    pub(crate) async fn keep_collecting(&self, needs: &dyn Needs) {
+        loop {
+            if let Err(error) = self.collect(needs).await {
+                tracing::debug!(%error, "garbage is left for later");
+            }
+            tokio::time::timeout(COLLECT_EVERY, self.job_ended.notified()).await.ok();
+        }
+    }
+
+    /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
+    pub async fn collect(&self, needs: &dyn Needs) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for job in self.volume.jobs().await? {
+            if !self.volume.is_tidy(job) {
+                outcome = outcome.and(self.collect_job(job, needs).await);
+            }
+        }
+        outcome
+    }
+
+    async fn collect_job(&self, job: JobId, needs: &dyn Needs) -> Result<(), Error> {
+        match self.wanted(job, needs).await? {
+            Wanted::Everything => Ok(()),
+            wanted => self.volume.prune(job, |key| wanted.contains(key)).await,
+        }
+    }
+
+    pub(crate) async fn wanted(&self, job: JobId, needs: &dyn Needs) -> Result<Wanted, Error> {
+        Ok(match needs.of(job).await? {
+            Needed::Everything => Wanted::Everything,
+            Needed::Nothing => Wanted::Results(BTreeSet::new()),
+            Needed::Result { listing } => {
+                let key = Kind::Result.key(job, listing.hash);
+                let files = Listing::decode(&self.load(key).await?).ok_or(Error::Rotten(key))?;
+                Wanted::Results(
+                    files.files().iter().map(|file| file.piece.hash).chain([listing.hash]).collect(),
+                )
+            }
+        })
+    }
+}

@@ -1,0 +1,29 @@
+//! The store keeps what a grid cannot recompute: a job's input, piece tables, tallies and result.
+//!
+//! It lies either on the notaries' own disks or in an S3 bucket. Either way:
+//!
+//! - Objects never change, and every read is checked against the object's name.
+//! - A save returns once the object would survive a power cut and the loss of any one notary.
+//! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`].
+//!
+//! The store opens no socket between notaries. It is given a way to [`Dial`] them, and [`Store::answer`]s theirs.
+
+mod bucket;
+mod error;
+mod garbage;
+mod key;
+mod object;
+mod peer;
+mod placement;
+mod repair;
+mod store;
+mod volume;
+mod wire;
+
+pub use bucket::Bucket;
+pub use error::Error;
+pub use garbage::{Needed, Needs};
+pub use key::{Key, Kind};
+pub use object::Object;
+pub use peer::{Dial, Duplex};
+pub use store::Store;

@@ -1,0 +1,182 @@
+//! Another notary's volume: how we use it, how we answer it, and whether it is worth waiting for.
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_commit::{Hash, NodeId};
+use assay_dataflow::JobId;
+use futures::future::BoxFuture;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Error, Key, Kind, Object, Store,
+    volume::Volume,
+    wire::{self, Reply, Request},
+};
+
+const PING_EVERY: Duration = Duration::from_secs(1);
+const PING_PATIENCE: Duration = Duration::from_secs(3);
+const DIAL_PATIENCE: Duration = Duration::from_secs(10);
+/// A notary silent for longer than a reboot takes is written off, and its share is copied to the others.
+const GONE_AFTER: Duration = Duration::from_secs(600);
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Duplex for T {}
+
+/// Opens a stream to a notary, which hands its end to [`Store::answer`]. Each side must have authenticated
+/// the other: an impostor could not forge an object, but could claim to have saved one.
+pub trait Dial: Send + Sync {
+    fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>>;
+
+    /// The notary missed a ping. If it restarted, a connection kept from before will never answer.
+    fn start_afresh(&self, _notary: NodeId) {}
+}
+
+pub(crate) struct Peer {
+    pub id: NodeId,
+    dial: Arc<dyn Dial>,
+    silent_since: Mutex<Option<Instant>>,
+    /// It missed a write of ours, and has not been told yet.
+    behind: AtomicBool,
+}
+
+impl Peer {
+    pub fn new(id: NodeId, dial: Arc<dyn Dial>) -> Self {
+        // We may have crashed before telling it, so it starts out behind.
+        Self { id, dial, silent_since: Mutex::new(None), behind: AtomicBool::new(true) }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent_since.lock().unwrap().is_some()
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.silent_since.lock().unwrap().is_some_and(|since| since.elapsed() > GONE_AFTER)
+    }
+
+    pub fn missed_a_write(&self) {
+        self.behind.store(true, Relaxed);
+    }
+
+    /// Pings for ever, so that no reader or writer has to find out by waiting that this notary is down.
+    pub async fn watch(&self, volume: &Volume) {
+        let mut was_gone = false;
+        loop {
+            let behind = self.behind.swap(false, Relaxed);
+            if let Ok(Ok(_)) = timeout(PING_PATIENCE, self.ask(Request::Ping { behind })).await {
+                if self.silent_since.lock().unwrap().take().is_some() {
+                    tracing::info!(notary = %self.id, "a notary is back");
+                    volume.damaged.notify_one();
+                }
+            } else {
+                self.behind.fetch_or(behind, Relaxed);
+                self.dial.start_afresh(self.id);
+                self.silent_since.lock().unwrap().get_or_insert_with(|| {
+                    tracing::warn!(notary = %self.id, "a notary is silent");
+                    Instant::now()
+                });
+            }
+            if self.is_gone() && !was_gone {
+                volume.damaged.notify_one();
+            }
+            was_gone = self.is_gone();
+            sleep(PING_EVERY).await;
+        }
+    }
+
+    async fn open(&self, request: Request) -> Result<Box<dyn Duplex>, Error> {
+        let dialled =
+            timeout(DIAL_PATIENCE, self.dial.dial(self.id)).await.unwrap_or_else(|late| Err(late.into()));
+        let mut stream = dialled
+            .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
+        wire::send(&mut stream, &request).await?;
+        Ok(stream)
+    }
+
+    async fn ask(&self, request: Request) -> Result<Reply, Error> {
+        wire::receive(&mut self.open(request).await?).await
+    }
+
+    pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+        let (mut from, mut to) =
+            tokio::io::split(self.open(Request::Put { key, bytes: object.bytes }).await?);
+        if let Err(error) = wire::send_object(&mut to, object).await {
+            // If it hung up, it said why: its disk may be full.
+            let why = timeout(PING_PATIENCE, wire::receive::<Reply>(&mut from)).await;
+            return Err(if let Ok(Ok(Reply::Failed(why))) = why { why } else { error });
+        }
+        match wire::receive(&mut from).await? {
+            Reply::Done => Ok(()),
+            other => Err(other.into_error()),
+        }
+    }
+
+    pub async fn get(&self, key: Key) -> Result<Object, Error> {
+        let mut stream = self.open(Request::Get(key)).await?;
+        match wire::receive(&mut stream).await? {
+            Reply::Object { bytes } => Ok(wire::receive_object(stream, key, bytes)),
+            other => Err(other.into_error()),
+        }
+    }
+
+    pub async fn confirm(&self, key: Key) -> Result<(), Error> {
+        match self.ask(Request::Confirm(key)).await? {
+            Reply::Done => Ok(()),
+            other => Err(other.into_error()),
+        }
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
+        match self.ask(Request::Jobs).await? {
+            Reply::Jobs(jobs) => Ok(jobs),
+            other => Err(other.into_error()),
+        }
+    }
+
+    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+        match self.ask(Request::Names(job, kind)).await? {
+            Reply::Names(names) => Ok(names),
+            other => Err(other.into_error()),
+        }
+    }
+}
+
+impl Store {
+    /// Answers one request from another notary, from our own volume alone.
+    pub async fn answer(&self, stream: impl Duplex) -> Result<(), Error> {
+        let volume = &self.volume;
+        let (mut from, mut to) = tokio::io::split(stream);
+        let reply = match wire::receive(&mut from).await? {
+            Request::Ping { behind } => {
+                if behind {
+                    volume.damaged.notify_one();
+                }
+                Ok(Reply::Done)
+            }
+            Request::Put { key, bytes } => {
+                volume.put(key, wire::receive_object(from, key, bytes)).await.map(|()| Reply::Done)
+            }
+            Request::Get(key) => match volume.get(key).await {
+                Ok(object) => {
+                    wire::send(&mut to, &Reply::Object { bytes: object.bytes }).await?;
+                    return wire::send_object(&mut to, object).await;
+                }
+                Err(error) => Err(error),
+            },
+            Request::Confirm(key) => volume.confirm(key).await.map(|()| Reply::Done),
+            Request::Jobs => volume.jobs().await.map(Reply::Jobs),
+            Request::Names(job, kind) => volume.names(job, kind).await.map(Reply::Names),
+        };
+        wire::send(&mut to, &reply.unwrap_or_else(Reply::Failed)).await
+    }
+}

@@ -1,0 +1,213 @@
+//! Saving and reading. A bucket is simply a store with one volume and no peers.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commit::{Hash, NodeId, Piece};
+use assay_dataflow::JobId;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future, stream};
+use object_store::ObjectStoreExt;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::timeout,
+};
+
+use crate::{
+    Bucket, Dial, Error, Key, Kind, Needs, Object,
+    object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
+    peer::Peer,
+    placement::{COPIES, Canvass, Holder},
+    volume::Volume,
+};
+
+/// Third copies finish after their save has returned. Beyond this many, a slow notary is left to repair itself.
+const TRAILING_KIB_MAX: u32 = 256 << 10;
+/// What a trailing copy counts for at the least, so that there are at most 1,024.
+const TRAILING_KIB_MIN: u32 = 256;
+/// How long to look for something that the caller can do without.
+const FIND_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Store {
+    pub(crate) me: NodeId,
+    pub(crate) volume: Arc<Volume>,
+    pub(crate) peers: Vec<Arc<Peer>>,
+    pub(crate) job_ended: Notify,
+    trailing_kib: Arc<Semaphore>,
+}
+
+impl Store {
+    /// A store spread over `notaries`, of which this is `me`, with its share in `dir`.
+    pub fn on_disks(dir: &Path, me: NodeId, notaries: &[NodeId], dial: Arc<dyn Dial>) -> Result<Self, Error> {
+        let peers = notaries.iter().filter(|&&id| id != me).map(|&id| Arc::new(Peer::new(id, dial.clone())));
+        Ok(Self::new(me, Volume::on_disk(dir)?, peers.collect()))
+    }
+
+    /// Fails unless the bucket can be both read and written.
+    pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
+        let objects = bucket.connect().await?;
+        let probe = format!("probe-{me}").into();
+        let written = async { objects.put(&probe, "".into()).await.and(objects.delete(&probe).await) };
+        written.await.map_err(|cause| bucket.unusable(&cause))?;
+        Ok(Self::new(me, Volume::in_bucket(objects), Vec::new()))
+    }
+
+    fn new(me: NodeId, volume: Volume, peers: Vec<Arc<Peer>>) -> Self {
+        let trailing_kib = Arc::new(Semaphore::new(TRAILING_KIB_MAX as usize));
+        Self { me, volume: Arc::new(volume), peers, job_ended: Notify::new(), trailing_kib }
+    }
+
+    /// Watches the other notaries, restores copies and collects garbage. It never returns.
+    pub async fn maintain(&self, needs: &dyn Needs) {
+        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(&self.volume)));
+        tokio::join!(
+            watching,
+            self.keep_repairing(needs),
+            self.keep_scrubbing(),
+            self.keep_collecting(needs)
+        );
+    }
+
+    /// How many notaries answer, this one included, and how many must for a save to succeed.
+    pub fn reach(&self) -> (usize, usize) {
+        (1 + self.peers.iter().filter(|peer| !peer.is_silent()).count(), self.quorum())
+    }
+
+    /// Saves a piece under its hash.
+    pub async fn save(&self, job: JobId, kind: Kind, piece: &Piece) -> Result<(), Error> {
+        assert_ne!(kind, Kind::Tally, "tallies are not named by their hash");
+        self.replicate(kind.key(job, piece.name().hash), piece).await
+    }
+
+    /// Saves a tally. All that is ever saved under one name must be interchangeable, since any copy may be read.
+    pub async fn save_tally(&self, job: JobId, name: Hash, ciphertext: &[u8]) -> Result<(), Error> {
+        let key = Kind::Tally.key(job, name);
+        self.replicate(key, &Piece::from_bytes(with_checksum(key, ciphertext))).await
+    }
+
+    async fn replicate(&self, key: Key, piece: &Piece) -> Result<(), Error> {
+        let mut holders = self.ranked(key.name);
+        holders.iter().take(COPIES).filter(|owner| owner.is_silent()).for_each(Holder::missed_a_write);
+        holders.sort_by_key(Holder::is_silent);
+        // Silent notaries are tried only if the save cannot do without them.
+        let (answering, quorum) = self.reach();
+        holders.truncate(if answering < quorum { holders.len() } else { answering });
+        let mut copies = Canvass::start(holders, COPIES, |holder| {
+            let (copy, object) = (UnfinishedCopy(Some(holder.clone())), Object::from_piece(piece));
+            async move { holder.put(key, object).await.map(|()| copy.finish()) }.boxed()
+        });
+        for _ in 0..quorum {
+            copies.next().await?;
+        }
+        let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
+        if let Ok(room) = self.trailing_kib.clone().try_acquire_many_owned(kib as u32) {
+            tokio::spawn(copies.running.count().map(|_| drop(room)));
+        }
+        Ok(())
+    }
+
+    /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
+    pub async fn is_saved(&self, key: Key) -> bool {
+        let mut copies = Canvass::start(self.readable(key, Effort::Brief), self.quorum(), |holder| {
+            async move { holder.confirm(key).await }.boxed()
+        });
+        let confirmed = async {
+            for _ in 0..self.quorum() {
+                copies.next().await?;
+            }
+            Ok::<_, Error>(())
+        };
+        matches!(timeout(FIND_PATIENCE, confirmed).await, Ok(Ok(())))
+    }
+
+    /// Streams an object of any size. If a long one breaks off, reading again gets it from another copy.
+    pub async fn read(&self, key: Key) -> Result<Object, Error> {
+        self.first_good(key, Effort::Full, |object| async move {
+            if object.bytes > CHUNK_BYTES {
+                return Ok(object);
+            }
+            Ok(Object { bytes: object.bytes, chunks: stream::iter([Ok(object.gather().await?)]).boxed() })
+        })
+        .await
+    }
+
+    /// Reads a whole object into memory.
+    pub async fn load(&self, key: Key) -> Result<Bytes, Error> {
+        self.gather(key, Effort::Full).await
+    }
+
+    /// Like [`load`](Self::load), for what the caller can do without: it waits for no silent notary.
+    pub async fn find(&self, key: Key) -> Option<Bytes> {
+        timeout(FIND_PATIENCE, self.gather(key, Effort::Brief)).await.ok()?.ok()
+    }
+
+    /// Where our own copy would be, for a caller that checks what it reads and reports to [`Store::distrust`].
+    pub fn file(&self, key: Key) -> Option<PathBuf> {
+        self.volume.file(key).filter(|_| !self.volume.is_rotten(key))
+    }
+
+    pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
+        self.volume.distrust(key, cause);
+    }
+
+    async fn gather(&self, key: Key, effort: Effort) -> Result<Bytes, Error> {
+        let stored = self.first_good(key, effort, Object::gather).await?;
+        Ok(if key.kind == Kind::Tally { stored.slice(CHECKSUM_BYTES..) } else { stored })
+    }
+
+    /// Offers one copy after another to `take`, until it succeeds.
+    pub(crate) async fn first_good<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        key: Key,
+        effort: Effort,
+        take: impl Fn(Object) -> F,
+    ) -> Result<T, Error> {
+        let mut copies = Canvass::start(self.readable(key, effort), 1, |holder| {
+            async move { holder.get(key).await }.boxed()
+        });
+        loop {
+            match take(copies.next().await?).await {
+                Ok(taken) => return Ok(taken),
+                Err(error) => copies.failed(error),
+            }
+        }
+    }
+
+    /// Whom to ask for an object: our own volume first, unless its copy is known to be bad.
+    fn readable(&self, key: Key, effort: Effort) -> Vec<Holder> {
+        let mut holders = self.ranked(key.name);
+        holders.retain(|holder| effort == Effort::Full || !holder.is_silent());
+        holders.sort_by_key(|holder| match holder {
+            Holder::Here(volume) if volume.is_rotten(key) => 2,
+            Holder::Here(_) => 0,
+            Holder::There(peer) if peer.is_silent() => 3,
+            Holder::There(_) => 1,
+        });
+        holders
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Effort {
+    /// Silent notaries are left out, so a failure does not show that the object is missing.
+    Brief,
+    Full,
+}
+
+/// A write under way. However it ends short, by failing or by being dropped, its holder is told to catch up.
+struct UnfinishedCopy(Option<Holder>);
+
+impl UnfinishedCopy {
+    fn finish(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for UnfinishedCopy {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Holder::missed_a_write);
+    }
+}

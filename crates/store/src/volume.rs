@@ -1,0 +1,211 @@
+//! One place that holds one copy of each object: this notary's disk, or the grid's bucket.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use assay_commit::Hash;
+use assay_dataflow::JobId;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::{
+    GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
+};
+use tokio::sync::Notify;
+
+use crate::{Error, Key, Kind, Object};
+
+/// Larger objects go up in parts of this size, or in 10,000 parts, which is as many as S3 takes.
+const UPLOAD_PART_BYTES: u64 = 8 << 20;
+const UPLOAD_PARTS_MAX: u64 = 10_000;
+const UPLOAD_PARTS_AT_ONCE: usize = 2;
+
+pub(crate) struct Volume {
+    objects: Arc<dyn ObjectStore>,
+    /// `None` for a bucket.
+    dir: Option<PathBuf>,
+    /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
+    rotten: Mutex<BTreeSet<Key>>,
+    /// Ended jobs with no garbage here. A late write takes its job out again.
+    tidy: Mutex<BTreeSet<JobId>>,
+    /// Prefixes whose own directory entries are known to be on disk.
+    synced: Mutex<BTreeSet<(JobId, Kind)>>,
+    /// Rung when this volume is found to lack something that it should hold.
+    pub damaged: Notify,
+}
+
+impl Volume {
+    pub fn on_disk(dir: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(dir)?;
+        let dir = dir.canonicalize()?;
+        dir.ancestors().take(3).try_for_each(sync_dir)?;
+        remove_unfinished(&dir)?;
+        // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
+        let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
+        Ok(Self { dir: Some(dir), ..Self::in_bucket(Arc::new(objects)) })
+    }
+
+    pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
+        let (rotten, tidy, synced, damaged) = Default::default();
+        Self { objects, dir: None, rotten, tidy, synced, damaged }
+    }
+
+    /// Stores an object durably. If its stream fails, nothing is left.
+    pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+        if object.bytes <= UPLOAD_PART_BYTES {
+            let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
+            self.objects.put(&key.path(), payload).await?;
+        } else {
+            self.put_in_parts(key, object).await?;
+        }
+        self.rotten.lock().unwrap().remove(&key);
+        self.tidy.lock().unwrap().remove(&key.job);
+        // A concurrent writer may have made the folders, and not yet synced them.
+        if !self.synced.lock().unwrap().contains(&(key.job, key.kind)) {
+            self.sync_folders(key).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_in_parts(&self, key: Key, mut object: Object) -> Result<(), Error> {
+        let part_bytes = UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX));
+        let upload = self.objects.put_multipart(&key.path()).await?;
+        let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
+        let sent = async {
+            while let Some(chunk) = object.chunks.try_next().await? {
+                upload.wait_for_capacity(UPLOAD_PARTS_AT_ONCE).await?;
+                upload.put(chunk);
+            }
+            Ok(())
+        };
+        match sent.await {
+            Ok(()) => Ok(upload.finish().await.map(drop)?),
+            Err(error) => {
+                upload.abort().await.ok();
+                Err(error)
+            }
+        }
+    }
+
+    async fn sync_folders(&self, key: Key) -> Result<(), Error> {
+        let Some(file) = self.file(key) else { return Ok(()) };
+        let sync = move || file.ancestors().skip(1).take(3).try_for_each(sync_dir);
+        tokio::task::spawn_blocking(sync).await.map_err(io::Error::other)??;
+        self.synced.lock().unwrap().insert((key.job, key.kind));
+        Ok(())
+    }
+
+    pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        // A copy that failed once proves itself before it is sent, so that no reader trips over it twice.
+        if self.is_rotten(key) {
+            self.open(key).await?.drain().await?;
+            self.rotten.lock().unwrap().remove(&key);
+        }
+        self.open(key).await
+    }
+
+    async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        let found = match self.objects.get(&key.path()).await {
+            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
+            found => found?,
+        };
+        let bytes = found.meta.size;
+        let object = match found.payload {
+            // The library would read it 8 KiB at a time, with a trip to another thread for each.
+            GetResultPayload::File(file, _) => Object::from_reader(bytes, file),
+            GetResultPayload::Stream(chunks) => Object { bytes, chunks: chunks.err_into().boxed() },
+        };
+        let volume = self.clone();
+        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
+        Ok(Object { bytes, chunks: chunks.boxed() })
+    }
+
+    /// Succeeds if a good copy is here, and would outlast a power cut.
+    pub async fn confirm(self: &Arc<Self>, key: Key) -> Result<(), Error> {
+        self.get(key).await?.drain().await?;
+        self.sync_folders(key).await
+    }
+
+    pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
+        if self.rotten.lock().unwrap().insert(key) {
+            tracing::warn!(%key, %cause, "a stored copy is bad");
+            self.damaged.notify_one();
+        }
+    }
+
+    pub fn is_rotten(&self, key: Key) -> bool {
+        self.rotten.lock().unwrap().contains(&key)
+    }
+
+    pub fn file(&self, key: Key) -> Option<PathBuf> {
+        self.dir.as_ref().map(|dir| dir.join(key.path().as_ref()))
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
+        let prefixes = self.objects.list_with_delimiter(None).await?.common_prefixes;
+        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+    }
+
+    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+        let listed = self.objects.list(Some(&kind.prefix(job)));
+        let names = listed.try_filter_map(|meta| {
+            future::ok(meta.location.filename().and_then(|name| name.parse::<Hash>().ok()))
+        });
+        Ok(names.try_collect().await?)
+    }
+
+    /// Deletes the job's objects but for those that `keep` picks, and notes it as tidy.
+    pub async fn prune(&self, job: JobId, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+        // First, so that a write which the listing misses undoes it.
+        self.tidy.lock().unwrap().insert(job);
+        for kind in Kind::ALL {
+            if let Err(error) = self.prune_kind(job, kind, &keep).await {
+                self.tidy.lock().unwrap().remove(&job);
+                return Err(error);
+            }
+            self.synced.lock().unwrap().remove(&(job, kind));
+        }
+        self.rotten.lock().unwrap().retain(|&key| key.job != job || keep(key));
+        Ok(())
+    }
+
+    async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+        let keys = self.names(job, kind).await?.into_iter().map(|name| kind.key(job, name));
+        let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
+        let mut deletions =
+            self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
+        while let Some(deletion) = deletions.next().await {
+            match deletion {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_tidy(&self, job: JobId) -> bool {
+        self.tidy.lock().unwrap().contains(&job)
+    }
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
+}
+
+/// Removes the `NAME#N` files that writes cut short by a crash leave behind. No listing shows them.
+fn remove_unfinished(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            remove_unfinished(&entry.path())?;
+            // Succeeds only if it is empty.
+            fs::remove_dir(entry.path()).ok();
+        } else if entry.file_name().as_encoded_bytes().contains(&b'#') {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! What notaries say to each other: on each stream one request and one reply, with an object after either.
+//!
+//! Every wait is bounded, so a frozen notary holds nothing of ours for long.
+
+use std::{io, time::Duration};
+
+use assay_commit::Hash;
+use assay_dataflow::JobId;
+use bytes::{BufMut, Bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{Error, Key, Kind, Object, object::CHUNK_BYTES};
+
+/// Long enough for a busy disk to sync a part, or to list 400,000 files.
+const STALL_MAX: Duration = Duration::from_secs(30);
+/// The names of eight million objects, twice the tasks that a job may have.
+const MESSAGE_BYTES_MAX: u32 = 256 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// `behind`: the receiver missed a write, and should look for what it lacks.
+    Ping {
+        behind: bool,
+    },
+    /// The bytes follow. `Done` means that they are durable.
+    Put {
+        key: Key,
+        bytes: u64,
+    },
+    Get(Key),
+    Confirm(Key),
+    Jobs,
+    Names(JobId, Kind),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    /// The bytes follow.
+    Object {
+        bytes: u64,
+    },
+    Jobs(Vec<JobId>),
+    Names(Vec<Hash>),
+    Failed(Error),
+}
+
+async fn unless_stalled<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Error> {
+    let stalled = |_| Error::Unavailable("a notary stopped answering".into());
+    Ok(tokio::time::timeout(STALL_MAX, step).await.map_err(stalled)??)
+}
+
+fn garbled() -> Error {
+    Error::Unavailable("a notary sent a garbled message; are all of the same version?".into())
+}
+
+pub(crate) async fn send(to: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> Result<(), Error> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("our own types always serialize");
+    let length = (frame.len() - 4) as u32;
+    frame[..4].copy_from_slice(&length.to_be_bytes());
+    unless_stalled(to.write_all(&frame)).await?;
+    unless_stalled(to.flush()).await
+}
+
+pub(crate) async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T, Error> {
+    let length = unless_stalled(from.read_u32()).await?;
+    if length > MESSAGE_BYTES_MAX {
+        return Err(garbled());
+    }
+    let mut frame = Vec::new();
+    unless_stalled(from.take(length.into()).read_to_end(&mut frame)).await?;
+    postcard::from_bytes(&frame).map_err(|_| garbled())
+}
+
+pub(crate) async fn send_object(to: &mut (impl AsyncWrite + Unpin), mut object: Object) -> Result<(), Error> {
+    while let Some(chunk) = object.chunks.try_next().await? {
+        unless_stalled(to.write_all(&chunk)).await?;
+    }
+    unless_stalled(to.flush()).await
+}
+
+pub(crate) fn receive_object(from: impl AsyncRead + Send + Unpin + 'static, key: Key, bytes: u64) -> Object {
+    let chunks = stream::try_unfold((from, bytes), |(mut from, left)| async move {
+        let wanted = left.min(CHUNK_BYTES);
+        let mut chunk = Vec::with_capacity(wanted as usize).limit(wanted as usize);
+        let fill = async {
+            while chunk.has_remaining_mut() {
+                if from.read_buf(&mut chunk).await? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            Ok(())
+        };
+        unless_stalled(fill).await?;
+        Ok((wanted > 0).then(|| (Bytes::from(chunk.into_inner()), (from, left - wanted))))
+    });
+    Object { bytes, chunks: chunks.boxed() }.verified(key)
+}
+
+impl Reply {
+    /// The error in a reply that was not the expected one.
+    pub fn into_error(self) -> Error {
+        match self {
+            Self::Failed(error) => error,
+            _ => garbled(),
+        }
+    }
+}
