@@ -2,7 +2,7 @@
 //!
 //! Every route under `/v1/jobs` takes a [`Pass`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
 //! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
-//! final, except that 401 asks for a fresh pass. Failures carry a [`Refusal`].
+//! final, except that 401 asks for a fresh pass. Failures carry a [`Problem`](crate::Problem).
 //!
 //! | Request | Pass | Answer |
 //! |---|---|---|
@@ -78,12 +78,6 @@ pub enum Imported {
     Done(Vec<InputSummary>),
     /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
     Failed { error: String, retry: bool },
-}
-
-/// Why a request failed, in words for the person who made it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusal {
-    pub error: String,
 }
 
 /// Payload bytes between this notary and workers, since it started.

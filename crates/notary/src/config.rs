@@ -1,0 +1,59 @@
+//! A notary's configuration file. It holds the node's keys, so it lives outside the data directory.
+
+use std::{fmt, net::SocketAddr, path::PathBuf};
+
+use assay_api::server::Tls;
+use assay_commit::{Hash, SecretKey};
+use assay_protocol::Roster;
+use assay_store::Bucket;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub key: SecretKey,
+    pub tally_secret: TallySecret,
+    /// Made if it is missing, and refilled from the other notaries if it is empty or old.
+    pub dir: PathBuf,
+    /// The UDP address for workers, coordinators and other notaries.
+    pub bind: SocketAddr,
+    /// The TCP address for clients.
+    pub http: SocketAddr,
+    /// Caps the traffic with workers, each way. Clients and other trusted nodes are not held back.
+    pub link_mbit: Option<f64>,
+    /// How many tallies and kernels run at once. By default, one for each core.
+    pub cores: Option<u32>,
+    pub tls: Option<Tls>,
+    /// Keeps the store in this bucket, and not on the notaries' disks. All notaries must agree.
+    pub store: Option<Bucket>,
+    /// The buckets that clients may name in `s3://` URLs. Whoever can submit a job can read these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub imports: Vec<Bucket>,
+    pub roster: Roster,
+}
+
+/// The source of every tally key. All notaries share it, and nobody else has it: with it, seals can be forged.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TallySecret(pub Hash);
+
+impl fmt::Debug for TallySecret {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the tally secret")
+    }
+}
+
+impl Config {
+    /// A configuration with every option at its default.
+    pub fn new(
+        key: SecretKey,
+        tally_secret: Hash,
+        dir: PathBuf,
+        bind: SocketAddr,
+        http: SocketAddr,
+        roster: Roster,
+    ) -> Self {
+        let (link_mbit, cores, tls, store, imports) = Default::default();
+        let tally_secret = TallySecret(tally_secret);
+        Self { key, tally_secret, dir, bind, http, link_mbit, cores, tls, store, imports, roster }
+    }
+}
