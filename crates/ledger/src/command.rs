@@ -1,0 +1,117 @@
+//! What goes into the log, and what comes out.
+
+use assay_commit::{Hash, NodeId, Root};
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::{Answer, Duty, Finding};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Admin, Submission, Upload};
+
+/// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
+pub type UnixTime = u64;
+
+/// Applying a command twice is harmless, so one whose fate is unknown may be proposed again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Admin(Admin),
+    /// Binds a worker to the account of an invitation, named by the hash of its secret.
+    Enroll {
+        worker: NodeId,
+        invitation: Hash,
+        at: UnixTime,
+    },
+    /// Starts an upload, or finds the upload or job that has the same key.
+    Open(Box<Upload>),
+    /// Gives up an upload that is not yet a job, and frees its key.
+    Abandon(JobId),
+    /// Turns an upload into a job. Once this is committed, the job is acknowledged.
+    Submit(Box<Submission>),
+    /// Ends a job without a result: it was cancelled, or even the notaries cannot do one of its tasks.
+    Fail {
+        job: JobId,
+        reason: String,
+        at: UnixTime,
+    },
+    /// A worker's signed answer.
+    Answer {
+        answer: Box<Answer>,
+        duty: Duty,
+    },
+    /// A notary's word on a task.
+    Finding {
+        job: JobId,
+        task: TaskId,
+        finding: Finding,
+        at: UnixTime,
+    },
+    /// Who audits a commitment, if anybody. Only the first draw to be logged counts.
+    Draw {
+        job: JobId,
+        task: TaskId,
+        root: Root,
+        auditors: Vec<AccountId>,
+    },
+    /// Ends an audit that has no answer.
+    EndAudit {
+        job: JobId,
+        task: TaskId,
+        auditor: AccountId,
+        why: Silence,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Silence {
+    /// The auditor left, declined or stalled. The audit is still owed.
+    Unanswered,
+    /// The audit is late, and a seal has proven the output meanwhile.
+    Overdue,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// The upload or job that the key names, which may be older than the command.
+    Opened(JobId),
+    /// The command is about a state of affairs that has passed. Nothing changed.
+    Stale,
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no such job")]
+    UnknownJob,
+    #[error("the job has already ended")]
+    JobEnded,
+    #[error("this key was used for other input or parameters; choose another key")]
+    KeyReused,
+    #[error("the job cannot run: {0}")]
+    InvalidJob(String),
+    #[error("this worker has not enrolled")]
+    UnknownWorker,
+    #[error("this grid does not know the invitation; ask its operator for one")]
+    UnknownInvitation,
+    #[error("the invitation has expired; ask the operator for a new one")]
+    InvitationExpired,
+    #[error("the invitation was revoked; ask the operator for a new one")]
+    InvitationRevoked,
+    #[error("the invitation has admitted all the workers that it may; ask the operator for a new one")]
+    InvitationSpent,
+    #[error("the account is suspended, because one of its workers signed a wrong result; ask the operator")]
+    Suspended,
+    #[error("there is no such account")]
+    UnknownAccount,
+    #[error("there is no such token")]
+    UnknownToken,
+}
+
+/// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A job began or ended, or an upload was abandoned.
+    Job(JobId),
+    Task(JobId, TaskId),
+    /// Some of the account's workers may no longer be admitted.
+    Account(AccountId),
+}

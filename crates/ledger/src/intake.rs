@@ -1,0 +1,119 @@
+//! From an upload to an acknowledged job.
+//!
+//! An upload has an id, so that notaries can store and tally its parts, but it is not a job: nobody lists it,
+//! and abandoning it leaves only a note that its bytes may be deleted.
+
+use std::sync::Arc;
+
+use assay_commit::{Hash, PieceRef};
+use assay_dataflow::{Cover, JobId, Pipeline};
+use assay_kernel::InputSummary;
+use assay_protocol::JobState;
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    pub job: JobId,
+    /// The client's idempotency key.
+    pub key: String,
+    /// Stands for the request, so that a retry can be told from a reuse of the key.
+    pub fingerprint: Hash,
+    pub draft: Arc<Pipeline>,
+    pub opened: UnixTime,
+}
+
+/// The proposer has checked that every part and attachment is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub job: JobId,
+    pub pipeline: Pipeline,
+    pub parts: Vec<PieceRef>,
+    pub inputs: Vec<InputSummary>,
+    pub audits: AuditPolicy,
+    pub at: UnixTime,
+}
+
+impl Ledger {
+    pub fn upload(&self, id: JobId) -> Option<&Upload> {
+        self.uploads.get(&id)
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = &Upload> {
+        self.uploads.values()
+    }
+
+    /// What the store should hold for `id`.
+    pub fn job_state(&self, id: JobId) -> JobState {
+        match (self.job(id), self.upload(id)) {
+            (Some(job), _) => match &job.ending {
+                None => JobState::Running { pipeline: job.pipeline.clone(), parts: job.parts.clone() },
+                Some(Ending::Finalized { listing, .. }) => JobState::Finalized { listing: *listing },
+                Some(Ending::Failed { .. }) => JobState::Discarded,
+            },
+            (None, Some(upload)) => JobState::Uploading { draft: upload.draft.clone() },
+            (None, None) if self.abandoned.contains(&id) => JobState::Discarded,
+            (None, None) => JobState::Unknown,
+        }
+    }
+
+    pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
+        if let Some(&id) = self.keys.get(&upload.key) {
+            let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
+            let same = earlier == upload.fingerprint;
+            return if same { Outcome::Opened(id) } else { Outcome::Refused(Refusal::KeyReused) };
+        }
+        if let Err(invalid) = upload.draft.validate() {
+            return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
+        }
+        let id = upload.job;
+        if self.job_state(id) != JobState::Unknown {
+            return Outcome::Stale;
+        }
+        self.keys.insert(upload.key.clone(), id);
+        self.uploads.insert(id, upload);
+        Outcome::Opened(id)
+    }
+
+    pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
+        let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
+        self.keys.remove(&upload.key);
+        self.abandoned.insert(id);
+        changes.push(Change::Job(id));
+        Outcome::Done
+    }
+
+    pub(crate) fn submit(&mut self, submission: Submission, changes: &mut Vec<Change>) -> Outcome {
+        let id = submission.job;
+        if self.jobs.contains_key(&id) {
+            return Outcome::Done;
+        }
+        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if let Err(cause) = submission.check_against(&upload.draft) {
+            return Outcome::Refused(Refusal::InvalidJob(cause));
+        }
+        let job = Job::new(self.jobs.len() as u64, upload.fingerprint, submission);
+        self.uploads.remove(&id);
+        self.jobs.insert(id, Arc::new(job));
+        self.running.insert(id);
+        changes.push(Change::Job(id));
+        Outcome::Done
+    }
+}
+
+impl Submission {
+    fn check_against(&self, draft: &Pipeline) -> Result<(), String> {
+        self.pipeline.validate().map_err(|invalid| invalid.to_string())?;
+        if self.parts.len() != self.pipeline.parts as usize {
+            return Err("the pipeline and the upload differ in their number of parts".into());
+        }
+        let sealed_width = |pipeline: &Pipeline| {
+            pipeline.stages.iter().find(|stage| stage.cover == Cover::Seal).map(|stage| stage.tasks)
+        };
+        if self.pipeline.program != draft.program || sealed_width(&self.pipeline) != sealed_width(draft) {
+            return Err("the program or the sealed stage differs from the draft that was tallied".into());
+        }
+        Ok(())
+    }
+}

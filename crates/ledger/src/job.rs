@@ -1,0 +1,215 @@
+//! An acknowledged job, as readers see it. Only `work` changes one.
+
+use std::sync::Arc;
+
+use assay_commit::{Hash, PieceRef, PieceTable, Root};
+use assay_dataflow::{Edge, JobId, Pipeline, TaskId};
+use assay_kernel::InputSummary;
+use assay_protocol::{KeptOutput, manifest};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    /// Its place in the order of submission.
+    pub number: u64,
+    pub fingerprint: Hash,
+    pub submitted: UnixTime,
+    pub pipeline: Arc<Pipeline>,
+    pub inputs: Arc<Vec<InputSummary>>,
+    /// Empty once the job has ended.
+    pub parts: Arc<Vec<PieceRef>>,
+    /// The hash of the list of parts, and their size in all.
+    pub input: PieceRef,
+    pub audits: AuditPolicy,
+    pub phase: Phase,
+    pub ending: Option<Ending>,
+    pub progress: Progress,
+    pub stages: Vec<StageCounts>,
+    /// One for each conviction that was made in this job, or touched it. It only grows.
+    pub taints: Vector<Taint>,
+    /// Counts the changes to outputs that belong to the result, so that a listing can be dated.
+    pub revision: u64,
+    pub tally_round: u8,
+    pub(crate) program: Hash,
+    /// By stage, then by index. Empty once the job has ended.
+    pub(crate) tasks: Vec<Vector<Arc<Task>>>,
+}
+
+/// How commitments are sampled for audit, apart from what a full audit demands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum AuditPolicy {
+    /// A base rate, raised for newcomers and by blast radius.
+    #[default]
+    Weighted,
+    /// This rate for every task, for experiments.
+    Fixed(f64),
+}
+
+/// It only moves rightwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Accepted,
+    Running,
+    /// Every task has had a commitment.
+    Verifying,
+    Finalized,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Finalized { root: Hash, listing: PieceRef, at: UnixTime },
+    Failed { reason: String, at: UnixTime },
+}
+
+/// Figures that never fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub tasks: u64,
+    /// Tasks that have ever had a commitment.
+    pub committed: u64,
+    /// Workers' answers of every kind.
+    pub runs: u64,
+    /// Audits answered.
+    pub audits: u64,
+    /// Outputs made again, because of a lie.
+    pub recomputed: u64,
+    /// Outputs made again, because they were lost.
+    pub regenerated: u64,
+    pub notary_runs: u64,
+}
+
+/// How many of a stage's tasks are in each state. The last three figures never fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageCounts {
+    /// Committed, and neither stale nor void.
+    pub standing: u32,
+    pub proven: u32,
+    pub stored: u32,
+    pub judged: u32,
+    pub auditing: u32,
+    pub disputed: u32,
+    pub broken: u32,
+    /// The size of the standing outputs.
+    pub bytes: u64,
+    pub committed: u32,
+    pub recomputed: u32,
+    pub convictions: u32,
+}
+
+impl StageCounts {
+    /// Adds a task's share to the figures, or with `-1` takes it away.
+    pub(crate) fn count(&mut self, task: &Task, sign: i32) {
+        let add = |figure: &mut u32, is: bool| *figure = figure.strict_add_signed(sign * i32::from(is));
+        add(&mut self.standing, task.standing == Standing::Good);
+        add(&mut self.proven, task.proven);
+        add(&mut self.stored, task.stored);
+        add(&mut self.judged, task.judged);
+        add(&mut self.auditing, !task.auditors.is_empty());
+        add(&mut self.disputed, task.disputed);
+        add(&mut self.broken, task.seal == SealState::Broken);
+        let bytes = task.root().and(task.output.as_ref()).map_or(0, |output| output.bytes);
+        self.bytes = if sign > 0 { self.bytes.wrapping_add(bytes) } else { self.bytes.wrapping_sub(bytes) };
+    }
+}
+
+impl Job {
+    pub(crate) fn new(number: u64, fingerprint: Hash, submission: Submission) -> Self {
+        let Submission { job: id, pipeline, parts, inputs, audits, at } = submission;
+        let blank = Arc::new(Task::default());
+        let parts = PieceTable(parts);
+        Self {
+            id,
+            number,
+            fingerprint,
+            submitted: at,
+            inputs: Arc::new(inputs),
+            input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
+            parts: Arc::new(parts.0),
+            audits,
+            phase: Phase::Accepted,
+            ending: None,
+            progress: Progress { tasks: pipeline.task_count(), ..Progress::default() },
+            stages: vec![StageCounts::default(); pipeline.stages.len()],
+            taints: Vector::new(),
+            revision: 0,
+            tally_round: 0,
+            program: pipeline.program.digest(),
+            tasks: pipeline
+                .stages
+                .iter()
+                .map(|stage| (0..stage.tasks).map(|_| blank.clone()).collect())
+                .collect(),
+            pipeline: Arc::new(pipeline),
+        }
+    }
+
+    /// A task of a job that is still running.
+    pub fn task(&self, id: TaskId) -> &Task {
+        &self.tasks[usize::from(id.stage)][id.index as usize]
+    }
+
+    /// Every task, producers first. There are none once the job has ended.
+    pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &Task)> {
+        self.pipeline.tasks().zip(self.tasks.iter().flatten().map(Arc::as_ref))
+    }
+
+    pub fn counts(&self, stage: u8) -> &StageCounts {
+        &self.stages[usize::from(stage)]
+    }
+
+    /// An input part, dressed as the output of a task so that the first stage reads like any other.
+    pub fn part(&self, index: u32) -> PieceTable {
+        PieceTable(vec![self.parts[index as usize]])
+    }
+
+    /// The manifest that an answer must have signed. There is none until all that the task reads is pinned.
+    pub fn manifest(&self, task: TaskId) -> Option<Hash> {
+        let producers = self.pipeline.reads(task).producers;
+        let Some(stage) = task.stage.checked_sub(1) else {
+            return Some(manifest(producers.map(|index| self.part(index).root())));
+        };
+        let pinned =
+            |task: &Arc<Task>| Some(task.output.as_ref()?.root).filter(|&root| root != Root::REJECTED);
+        let mut tasks = self.tasks[usize::from(stage)].focus();
+        producers.map(|index| pinned(tasks.index(index as usize))).collect::<Option<Vec<_>>>().map(manifest)
+    }
+
+    /// Whether all that the task reads is proven. The job's input is.
+    pub fn inputs_proven(&self, task: TaskId) -> bool {
+        if task.stage > 0 && self.pipeline.stage(task.stage).edge == Edge::AllToAll {
+            return self.stage_proven(task.stage - 1);
+        }
+        self.pipeline.producers(task).all(|producer| self.task(producer).proven)
+    }
+
+    pub fn stage_proven(&self, stage: u8) -> bool {
+        self.counts(stage).proven == self.pipeline.stage(stage).tasks
+    }
+
+    /// The outputs of the stages that write the result, in task order.
+    pub fn kept_outputs(&self) -> impl Iterator<Item = KeptOutput> {
+        self.tasks().filter(|(id, _)| self.pipeline.stage(id.stage).is_kept()).filter_map(|(id, task)| {
+            let output = task.output.as_ref()?;
+            Some(KeptOutput { task: id, root: output.root, table: output.table.clone() })
+        })
+    }
+
+    /// Each run that stands behind the result, with the size of its output.
+    pub(crate) fn proven_runs(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.tasks().flat_map(|(_, task)| {
+            let bytes = task.output.as_ref().map_or(0, |output| output.bytes);
+            task.signers.iter().map(move |signer| (signer.account, bytes))
+        })
+    }
+
+    /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
+    pub(crate) fn shed_tasks(&mut self) {
+        (self.tasks, self.parts) = Default::default();
+    }
+}

@@ -1,0 +1,163 @@
+//! The replicated state machine: every fact that the grid's promises rest on.
+//!
+//! The ledger is pure. It has no clock, no randomness and no I/O, so every coordinator that applies the same
+//! [`Command`]s holds the same ledger. It grows with tasks and workers, never with pieces, and it knows nothing
+//! of who is alive or who holds what. Signatures are checked before a command is proposed, and kept here only as
+//! evidence; everything else in a command is doubted, and one that no longer fits is [`Outcome::Stale`].
+//!
+//! Cloning a ledger is cheap, so readers and snapshots never hold up the log.
+
+mod command;
+mod conviction;
+mod intake;
+mod job;
+mod members;
+mod task;
+mod work;
+
+use std::sync::Arc;
+
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::{Answer, Duty, Finding};
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
+pub use conviction::{CaughtBy, Conviction, Taint};
+pub use intake::{Submission, Upload};
+pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
+pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
+pub use task::{Output, SealState, Signer, Standing, Task};
+use work::Work;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    members: Members,
+    uploads: OrdMap<JobId, Upload>,
+    abandoned: OrdSet<JobId>,
+    keys: OrdMap<String, JobId>,
+    jobs: OrdMap<JobId, Arc<Job>>,
+    running: OrdSet<JobId>,
+    convictions: Vector<Conviction>,
+}
+
+impl Ledger {
+    /// Applies one log entry, and appends to `changes` what the scheduler should look at again.
+    pub fn apply(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
+        match command {
+            Command::Admin(admin) => self.members.apply(admin, changes),
+            Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
+            Command::Open(upload) => self.open(*upload),
+            Command::Abandon(job) => self.abandon(job, changes),
+            Command::Submit(submission) => self.submit(*submission, changes),
+            Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
+            Command::Answer { answer, duty } => self.answer(*answer, duty, changes),
+            Command::Finding { job, task, finding, at } => self.finding(job, task, finding, at, changes),
+            Command::Draw { job, task, root, auditors } => {
+                let auditors = auditors.into_iter().filter(|&id| self.members.in_good_standing(id)).collect();
+                self.on_task(job, task, changes, |work| work.draw(task, root, auditors))
+            }
+            Command::EndAudit { job, task, auditor, why } => {
+                self.on_task(job, task, changes, |work| work.end_audit(task, auditor, why))
+            }
+        }
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    pub fn job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(Arc::as_ref)
+    }
+
+    /// Every acknowledged job. [`Job::number`] gives the order of submission.
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values().map(Arc::as_ref)
+    }
+
+    pub fn running_job(&self, id: JobId) -> Option<&Job> {
+        self.job(id).filter(|job| job.ending.is_none())
+    }
+
+    pub fn running_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.running.iter().filter_map(|&id| self.job(id))
+    }
+
+    /// Every conviction ever made, oldest first.
+    pub fn convictions(&self) -> &Vector<Conviction> {
+        &self.convictions
+    }
+
+    fn answer(&mut self, answer: Answer, duty: Duty, changes: &mut Vec<Change>) -> Outcome {
+        let account = match self.members.admit(answer.commitment.signer) {
+            Ok(account) => account,
+            Err(refusal) => return Outcome::Refused(refusal),
+        };
+        let (job, task) = (answer.commitment.body.job, answer.commitment.body.task);
+        self.on_task(job, task, changes, |work| work.answer(account, answer, duty))
+    }
+
+    fn finding(
+        &mut self,
+        job: JobId,
+        task: TaskId,
+        finding: Finding,
+        at: UnixTime,
+        changes: &mut Vec<Change>,
+    ) -> Outcome {
+        let first_conviction = self.convictions.len();
+        let mut liars = Vec::new();
+        let outcome = self.on_task(job, task, changes, |work| match finding {
+            Finding::Ran { answer, blame, rejection } => {
+                let verdict = work::Verdict { answer: *answer, blame, rejection, at };
+                work.verdict(task, verdict, first_conviction, &mut liars)
+            }
+            Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds),
+            Finding::Kept { root } => work.kept(task, root),
+            Finding::Published { revision, root, listing } => work.finalize(revision, root, listing, at),
+        });
+        for conviction in liars {
+            self.convict(conviction, changes);
+        }
+        outcome
+    }
+
+    fn on_task(
+        &mut self,
+        job: JobId,
+        task: TaskId,
+        changes: &mut Vec<Change>,
+        act: impl FnOnce(&mut Work) -> Outcome,
+    ) -> Outcome {
+        self.on_job(
+            job,
+            changes,
+            |work| if work.job.pipeline.contains(task) { act(work) } else { Outcome::Stale },
+        )
+    }
+
+    /// The only way to change a job. One that has ended is out of reach, so its root or failure is final.
+    fn on_job(
+        &mut self,
+        id: JobId,
+        changes: &mut Vec<Change>,
+        act: impl FnOnce(&mut Work) -> Outcome,
+    ) -> Outcome {
+        let Some(job) = self.jobs.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if job.ending.is_some() {
+            return Outcome::Refused(Refusal::JobEnded);
+        }
+        let job = Arc::make_mut(job);
+        let outcome = act(&mut Work { job, changes });
+        if job.ending.is_some() {
+            if job.phase == Phase::Finalized {
+                job.proven_runs().for_each(|(account, bytes)| self.members.credit(account, bytes));
+            }
+            job.shed_tasks();
+            self.running.remove(&id);
+            changes.push(Change::Job(id));
+        }
+        outcome
+    }
+}

@@ -1,0 +1,200 @@
+//! Who may take part: volunteers' accounts, their invitations and workers, and clients' tokens.
+//!
+//! Identities are free, so nothing that matters is decided by identity. The operator admits *accounts*.
+
+use assay_commit::{Hash, NodeId};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Outcome, Refusal, UnixTime};
+
+/// Keeps one account from filling the ledger with identities: 10,000 take under a megabyte.
+const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccountId(pub u32);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub name: String,
+    pub suspended: bool,
+    pub workers: u32,
+    /// Runs whose output went into a finalized result, and the bytes that they wrote.
+    pub proven_tasks: u64,
+    pub proven_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub account: AccountId,
+    /// It admits no new worker after this. Those already enrolled stay.
+    pub expires: Option<UnixTime>,
+    /// Revoking it also turns away the workers that it admitted.
+    pub revoked: bool,
+    pub workers: u32,
+}
+
+/// Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    Read,
+    Submit,
+    Admin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Token {
+    pub name: String,
+    pub scope: Scope,
+    pub revoked: bool,
+}
+
+/// What an operator can do. Invitations and tokens are named by `Hash::of` their secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    /// Creates the account too, if the name is new.
+    Invite {
+        invitation: Hash,
+        account: String,
+        expires: Option<UnixTime>,
+    },
+    RevokeInvitation(Hash),
+    /// Lifts a suspension. The convictions stay on record.
+    Pardon {
+        account: String,
+    },
+    IssueToken {
+        token: Hash,
+        name: String,
+        scope: Scope,
+    },
+    RevokeToken(Hash),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Members {
+    accounts: Vector<Account>,
+    by_name: OrdMap<String, AccountId>,
+    invitations: OrdMap<Hash, Invitation>,
+    /// The invitation that each worker came with.
+    workers: OrdMap<NodeId, Hash>,
+    tokens: OrdMap<Hash, Token>,
+}
+
+impl Members {
+    /// The account of a worker that may take part now.
+    pub fn admit(&self, worker: NodeId) -> Result<AccountId, Refusal> {
+        let invitation = self.workers.get(&worker).ok_or(Refusal::UnknownWorker)?;
+        self.usable(invitation).map(|invitation| invitation.account)
+    }
+
+    /// The account of a worker, admitted or not.
+    pub fn account_of(&self, worker: NodeId) -> Option<AccountId> {
+        self.workers.get(&worker).map(|invitation| self.invitations[invitation].account)
+    }
+
+    /// The invitation with this hash, if it would enroll a new worker at `at`.
+    pub fn check_invitation(&self, invitation: &Hash, at: UnixTime) -> Result<&Invitation, Refusal> {
+        match self.usable(invitation)? {
+            found if found.expires.is_some_and(|expires| expires <= at) => Err(Refusal::InvitationExpired),
+            found if found.workers >= WORKERS_PER_INVITATION_MAX => Err(Refusal::InvitationSpent),
+            found => Ok(found),
+        }
+    }
+
+    pub fn account(&self, id: AccountId) -> &Account {
+        &self.accounts[id.0 as usize]
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = (AccountId, &Account)> {
+        (0..).map(AccountId).zip(&self.accounts)
+    }
+
+    pub fn invitations(&self) -> &OrdMap<Hash, Invitation> {
+        &self.invitations
+    }
+
+    pub fn tokens(&self) -> &OrdMap<Hash, Token> {
+        &self.tokens
+    }
+
+    pub(crate) fn in_good_standing(&self, id: AccountId) -> bool {
+        self.accounts.get(id.0 as usize).is_some_and(|account| !account.suspended)
+    }
+
+    fn usable(&self, invitation: &Hash) -> Result<&Invitation, Refusal> {
+        match self.invitations.get(invitation).ok_or(Refusal::UnknownInvitation)? {
+            found if self.account(found.account).suspended => Err(Refusal::Suspended),
+            found if found.revoked => Err(Refusal::InvitationRevoked),
+            found => Ok(found),
+        }
+    }
+
+    /// A worker keeps its first account for life, so a fresh invitation does not launder a conviction.
+    pub(crate) fn enroll(&mut self, worker: NodeId, invitation: Hash, at: UnixTime) -> Outcome {
+        match self.admit(worker) {
+            Ok(_) => return Outcome::Done,
+            Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
+            Err(refusal) => return Outcome::Refused(refusal),
+        }
+        let account = match self.check_invitation(&invitation, at) {
+            Ok(found) => found.account,
+            Err(refusal) => return Outcome::Refused(refusal),
+        };
+        match self.account_of(worker) {
+            Some(first) if first != account => return Outcome::Refused(Refusal::InvitationRevoked),
+            Some(_) => {}
+            None => self.accounts[account.0 as usize].workers += 1,
+        }
+        self.invitations[&invitation].workers += 1;
+        self.workers.insert(worker, invitation);
+        Outcome::Done
+    }
+
+    pub(crate) fn apply(&mut self, admin: Admin, changes: &mut Vec<Change>) -> Outcome {
+        match admin {
+            Admin::Invite { invitation, account, expires } => {
+                let account = self.find_or_create(account);
+                let fresh = Invitation { account, expires, revoked: false, workers: 0 };
+                self.invitations.entry(invitation).or_insert(fresh);
+            }
+            Admin::RevokeInvitation(invitation) => match self.invitations.get_mut(&invitation) {
+                Some(found) => {
+                    found.revoked = true;
+                    changes.push(Change::Account(found.account));
+                }
+                None => return Outcome::Refused(Refusal::UnknownInvitation),
+            },
+            Admin::Pardon { account } => match self.by_name.get(&account) {
+                Some(id) => self.accounts[id.0 as usize].suspended = false,
+                None => return Outcome::Refused(Refusal::UnknownAccount),
+            },
+            Admin::IssueToken { token, name, scope } => {
+                self.tokens.entry(token).or_insert(Token { name, scope, revoked: false });
+            }
+            Admin::RevokeToken(token) => match self.tokens.get_mut(&token) {
+                Some(found) => found.revoked = true,
+                None => return Outcome::Refused(Refusal::UnknownToken),
+            },
+        }
+        Outcome::Done
+    }
+
+    fn find_or_create(&mut self, name: String) -> AccountId {
+        *self.by_name.entry(name.clone()).or_insert_with(|| {
+            self.accounts.push_back(Account { name, ..Account::default() });
+            AccountId(self.accounts.len() as u32 - 1)
+        })
+    }
+
+    pub(crate) fn suspend(&mut self, id: AccountId) {
+        self.accounts[id.0 as usize].suspended = true;
+    }
+
+    pub(crate) fn credit(&mut self, id: AccountId, bytes: u64) {
+        let account = &mut self.accounts[id.0 as usize];
+        account.proven_tasks += 1;
+        account.proven_bytes = account.proven_bytes.saturating_add(bytes);
+    }
+}

@@ -1,0 +1,49 @@
+//! The rules of a running job, a file for each part of the story:
+//!
+//! - `commit`: an answer becomes a task's output, or agrees with it, or dissents.
+//! - `audit`: who is drawn to check it, and what their silence means.
+//! - `verdict`: a notary's run settles a dispute and names the liars.
+//! - `lineage`: what a replaced output or a conviction undoes, and what it leaves alone.
+//! - `cover`: what counts as proof, and when the job may finalize.
+
+mod audit;
+mod commit;
+mod cover;
+mod lineage;
+mod verdict;
+
+use std::sync::Arc;
+
+use assay_dataflow::TaskId;
+pub(crate) use verdict::Verdict;
+
+use crate::{Change, Ending, Job, Outcome, Phase, Task, UnixTime};
+
+/// A running job, while one command changes it.
+pub(crate) struct Work<'a> {
+    pub job: &'a mut Job,
+    pub changes: &'a mut Vec<Change>,
+}
+
+impl Work<'_> {
+    /// The only way to change a task. The stage's figures, and all proofs that rest on the task, follow.
+    fn update(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
+        self.write(id, change);
+        self.review_proof(id);
+    }
+
+    fn write(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
+        let counts = &mut self.job.stages[usize::from(id.stage)];
+        let task = Arc::make_mut(&mut self.job.tasks[usize::from(id.stage)][id.index as usize]);
+        counts.count(task, -1);
+        change(task);
+        counts.count(task, 1);
+        self.changes.push(Change::Task(self.job.id, id));
+    }
+
+    pub fn fail(&mut self, reason: String, at: UnixTime) -> Outcome {
+        self.job.phase = Phase::Failed;
+        self.job.ending = Some(Ending::Failed { reason, at });
+        Outcome::Done
+    }
+}

@@ -1,0 +1,75 @@
+//! What has to be redone, and nothing else.
+//!
+//! Taint spreads one step at a time, and only along pieces that really changed. A conviction voids the liar's own
+//! outputs and touches nothing downstream. When one is redone its table is compared with the old, and only the
+//! readers of differing pieces go stale; when those are redone, the same again. A sealed output stops it.
+
+use assay_commit::NodeId;
+use assay_dataflow::{Edge, TaskId};
+
+use super::Work;
+use crate::{AccountId, Job, SealState, Standing, Taint};
+
+impl Job {
+    /// Whether one lie in this stage can reach every task of the next.
+    pub fn feeds_a_shuffle(&self, stage: u8) -> bool {
+        self.pipeline.stages.get(usize::from(stage) + 1).is_some_and(|next| next.edge == Edge::AllToAll)
+    }
+}
+
+impl Work<'_> {
+    pub(super) fn unsettle_readers(&mut self, producer: TaskId, changed_pieces: &[u32], taint: Option<u32>) {
+        let consumers = self.job.pipeline.consumers(producer);
+        for reader in changed_pieces.iter().filter_map(|&piece| consumers.clone().nth(piece as usize)) {
+            let task = self.job.task(reader);
+            let is_tainted = task.standing == Standing::Good && task.seal != SealState::Holds;
+            if task.output.is_some() || task.disputed {
+                self.update(reader, |task| task.forget_testimony());
+            }
+            if is_tainted {
+                self.discredit(reader, Standing::Stale, taint);
+            }
+        }
+    }
+
+    /// Strikes a convicted account from every task. Outputs that nobody else stands behind become void.
+    pub fn withdraw(&mut self, account: AccountId, worker: NodeId, conviction: usize) {
+        let touched: Vec<_> =
+            self.job.tasks().filter(|(_, task)| task.involves(account)).map(|(id, _)| id).collect();
+        for id in touched {
+            let had_signed = self.job.task(id).signers.iter().any(|signer| signer.account == account);
+            self.update(id, |task| {
+                task.signers.retain(|signer| signer.account != account);
+                task.auditors.retain(|&auditor| auditor != account);
+            });
+            if had_signed {
+                let (taint, task) = (self.taint_for(worker, conviction), self.job.task(id));
+                if task.signers.is_empty() && !task.judged && !self.job.is_sealed(id) {
+                    self.discredit(id, Standing::Void, Some(taint));
+                } else {
+                    self.job.taints[taint as usize].spared += 1;
+                }
+            }
+        }
+    }
+
+    fn discredit(&mut self, id: TaskId, standing: Standing, taint: Option<u32>) {
+        self.update(id, |task| {
+            (task.standing, task.taint, task.seal) = (standing, taint, SealState::Unchecked);
+            task.auditors.clear();
+        });
+        if let Some(taint) = taint {
+            self.job.taints[taint as usize].add(id);
+        }
+    }
+
+    /// The job's record of a conviction, begun if there is none.
+    pub(super) fn taint_for(&mut self, worker: NodeId, conviction: usize) -> u32 {
+        let taints = &mut self.job.taints;
+        taints.iter().rposition(|taint| taint.conviction == conviction).unwrap_or_else(|| {
+            let tainted = vec![0; self.job.stages.len()];
+            taints.push_back(Taint { conviction, worker, tainted, sample: Vec::new(), spared: 0 });
+            taints.len() - 1
+        }) as u32
+    }
+}

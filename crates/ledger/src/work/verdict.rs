@@ -1,0 +1,139 @@
+//! A notary's run of a task. Nobody votes: whoever signed another root for the same inputs is convicted.
+
+use assay_commit::Root;
+use assay_dataflow::{Cover, TaskId};
+use assay_protocol::Answer;
+
+use super::{Work, commit::Unfit};
+use crate::{CaughtBy, Conviction, Job, Outcome, SealState, Signer, UnixTime};
+
+pub(crate) struct Verdict {
+    pub answer: Answer,
+    pub blame: Option<Vec<u32>>,
+    pub rejection: Option<String>,
+    pub at: UnixTime,
+}
+
+impl Job {
+    /// Whether so many liars were caught in a stage that one has probably drawn a friend as its only auditor.
+    /// Five liars, among accounts of which 2% collude, make that a one-in-ten chance.
+    pub fn is_besieged(&self, stage: u8) -> bool {
+        self.counts(stage).convictions >= 5
+    }
+}
+
+impl Work<'_> {
+    /// Appends the liars to `convictions`. The first of them will be the ledger's conviction number `first`.
+    pub fn verdict(
+        &mut self,
+        id: TaskId,
+        verdict: Verdict,
+        first: usize,
+        convictions: &mut Vec<Conviction>,
+    ) -> Outcome {
+        let truth = &verdict.answer.commitment;
+        if !self.is_current(id, &truth.body) {
+            return Outcome::Stale;
+        }
+        let replacement = match self.replacement(id, &verdict.answer) {
+            Ok(replacement) => replacement,
+            Err(Unfit::Outdated | Unfit::Malformed) => return Outcome::Stale,
+        };
+        let (task, caught_by) = (self.job.task(id), self.caught_by(id));
+        let is_upheld = task.root() == Some(truth.body.root);
+        let testimony = task.signers.iter().chain(&task.dissenters).cloned();
+        let (honest, liars): (Vec<_>, Vec<_>) =
+            testimony.partition(|signer| signer.commitment.body.root == truth.body.root);
+
+        for Signer { account, commitment: lie, .. } in liars {
+            if convictions.iter().all(|earlier| earlier.worker() != lie.signer) {
+                self.charge(id, lie.signer, first + convictions.len(), lie.body.root);
+                convictions.push(Conviction {
+                    account,
+                    lie,
+                    truth: truth.clone(),
+                    caught_by,
+                    at: verdict.at,
+                });
+            }
+        }
+        if !is_upheld {
+            self.install(id, replacement);
+        }
+        // A rejection of unproven inputs may be the producers' fault. It is judged again once they are proven.
+        let judged = truth.body.root != Root::REJECTED;
+        self.update(id, |task| {
+            task.forget_testimony();
+            (task.signers, task.judged) = (honest, judged);
+        });
+        self.job.progress.notary_runs += 1;
+        if !judged || self.job.task(id).seal == SealState::Broken {
+            self.look_upstream(id, &verdict);
+        }
+        Outcome::Done
+    }
+
+    fn caught_by(&self, id: TaskId) -> CaughtBy {
+        let (task, pipeline) = (self.job.task(id), &self.job.pipeline);
+        let broke_next =
+            pipeline.stage(id.stage).cover == Cover::NextSeal && self.job.counts(id.stage + 1).broken > 0;
+        match task.dissenters.is_empty() {
+            false => CaughtBy::Audit,
+            true if task.seal == SealState::Broken || broke_next => CaughtBy::Seal,
+            true => CaughtBy::NotaryRun,
+        }
+    }
+
+    /// Books a conviction against this job. If the lie was the task's output, its replacement is the first taint.
+    fn charge(&mut self, id: TaskId, worker: assay_commit::NodeId, conviction: usize, lie: Root) {
+        let taint = self.taint_for(worker, conviction);
+        if self.job.task(id).root() == Some(lie) && self.job.task(id).taint.is_none() {
+            self.job.taints[taint as usize].add(id);
+            self.update(id, |task| task.taint = Some(taint));
+        }
+        let was_besieged = self.job.is_besieged(id.stage);
+        self.job.stages[usize::from(id.stage)].convictions += 1;
+        if !was_besieged && self.job.is_besieged(id.stage) && self.job.feeds_a_shuffle(id.stage) {
+            self.reopen_draws(id.stage);
+        }
+    }
+
+    /// The task was run rightly, and still its output is a rejection or breaks its seal.
+    fn look_upstream(&mut self, id: TaskId, verdict: &Verdict) {
+        if !self.job.inputs_proven(id) {
+            // Producers with a cover of their own will meet it in time. Those without are named by the diagnosis.
+            let is_uncovered = self.job.pipeline.stage(id.stage - 1).cover == Cover::NextSeal;
+            let Some(blame) = verdict.blame.as_ref().filter(|_| is_uncovered) else { return };
+            let is_suspect =
+                |producer: &TaskId| blame.contains(&producer.index) && !self.job.task(*producer).judged;
+            let suspects: Vec<_> = self.job.pipeline.producers(id).filter(is_suspect).collect();
+            for &suspect in &suspects {
+                self.update(suspect, |task| task.disputed = true);
+            }
+            if !suspects.is_empty() {
+                return;
+            }
+        }
+        let place = format!("task {} of stage \"{}\"", id.index, self.job.pipeline.stage(id.stage).name);
+        if self.job.task(id).is_rejection() {
+            let why = verdict.rejection.as_deref().unwrap_or("it rejected its input");
+            self.fail(format!("{place} fails on a notary too: {why}"), verdict.at);
+        } else if self.job.tally_round == 0 {
+            self.tally_afresh();
+        } else {
+            let reason =
+                format!("the seal of {place} broke under two keys with nobody to blame; check the notaries");
+            self.fail(reason, verdict.at);
+        }
+    }
+
+    /// Nobody lied, so a tally must be wrong. All that the old key proved is checked again under a new one.
+    fn tally_afresh(&mut self) {
+        self.job.tally_round += 1;
+        let checked =
+            self.job.tasks().filter(|(_, task)| task.seal != SealState::Unchecked && !task.is_rejection());
+        for id in checked.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.update(id, |task| task.seal = SealState::Unchecked);
+        }
+    }
+}
