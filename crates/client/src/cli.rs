@@ -6,6 +6,7 @@ mod admin;
 mod connect;
 mod job;
 mod output;
+mod pipeline;
 mod result;
 mod show;
 mod submit;
@@ -45,7 +46,7 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     match command {
         Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,
         Command::Result(command) => command.run(),
-        Command::Reference(reference) => reference.run(),
+        Command::Reference(reference) => reference.run(catalog.as_ref()),
         Command::Cluster(cluster) => cluster.command.run(&cluster.grid.connect()?, cluster.output).await,
         Command::Invitation(invite) => invite.command.run(&invite.grid.connect()?, invite.output).await,
         Command::Account(account) => account.command.run(&account.grid.connect()?, account.output).await,

@@ -1,8 +1,9 @@
-//! What the submit path needs to know about a kind of job, and the answers for Tidewater.
+//! What the submit path needs to know about a kind of job, and the answers for Tidewater and for users' own.
 
 use assay_api::Fleet;
 use assay_commit::Piece;
 use assay_dataflow::Pipeline;
+use assay_sandbox::UserPipeline;
 use assay_tidewater::{Params, plan};
 
 /// A file's size, and its first byte if it has one.
@@ -56,4 +57,27 @@ impl Plan for TidewaterPlan {
 
 fn bases(input: &[Sample]) -> u64 {
     input.iter().map(|(bytes, head)| plan::estimate_bases(*bytes, head)).sum()
+}
+
+/// The user has chosen every width, and the size of a part too, so there is nothing left to plan.
+impl Plan for UserPipeline {
+    fn draft(&self, _: &[Sample], _: Fleet) -> Pipeline {
+        self.draft.clone()
+    }
+
+    fn part_bytes(&self, _: &Pipeline, _: &[Sample]) -> usize {
+        self.part_bytes
+    }
+
+    fn finish(&self, draft: &Pipeline, part_sizes: &[u64]) -> Pipeline {
+        Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..draft.clone() }
+    }
+
+    fn choices(&self) -> String {
+        serde_json::to_string(&self.draft.stages).expect("stages always serialize")
+    }
+
+    fn attachments(&self) -> &[Piece] {
+        &self.modules
+    }
 }

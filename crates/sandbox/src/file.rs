@@ -30,6 +30,7 @@ pub struct UserPipeline {
     pub draft: Pipeline,
     /// The draft's attachments.
     pub modules: Vec<Piece>,
+    pub part_bytes: usize,
     /// How many accounts must repeat each task, to bring the job under its risk.
     pub auditors: u8,
 }
@@ -115,7 +116,7 @@ impl Source<'_> {
                 None => self.refuse(invalid),
             }
         })?;
-        Ok(UserPipeline { draft, modules, auditors })
+        Ok(UserPipeline { draft, modules, part_bytes: input.part_bytes as usize, auditors })
     }
 
     /// Puts the stages in the order that data flows through them.

@@ -1,12 +1,11 @@
 //! A whole pipeline on one machine, with no grid: the result that the grid's must equal.
 //!
-//! Stages run one after another, on every core. Each piece is a file until its one consumer has read it, so a job
+//! Stages run one after another. Each piece is a file until its one consumer has read it, so a job
 //! needs disk for two stages' output, and memory only for the tasks that are running.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
-    num::NonZero,
     panic,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,7 +16,7 @@ use assay_commit::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
 use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Sink};
 
-use crate::params::{MEMORY_BYTES_MAX, PART_BYTES_MAX};
+use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 
 /// How much of one task's output waits in memory.
 const PENDING_BYTES_MAX: usize = 16 << 20;
@@ -32,32 +31,37 @@ pub enum ReferenceError {
     Task { stage: String, index: u32, fault: Fault },
     #[error(transparent)]
     Load(#[from] Fault),
-    #[error("cannot write the result: {0}")]
+    #[error("{} is not empty; name a new folder for the result", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("cannot write the result")]
     Disk(#[from] io::Error),
 }
 
-/// Runs `draft` on `files` and leaves its result files in `out`. The root is the hash of their listing.
+/// Runs a pipeline on `files` and leaves its result files in `out`. The root is the hash of their listing.
 pub fn reference(
     catalog: &dyn Catalog,
-    draft: &Pipeline,
-    attachments: &[Piece],
+    UserPipeline { draft, modules, part_bytes, .. }: &UserPipeline,
     files: &[InputFile],
     out: &Path,
+    threads: usize,
 ) -> Result<Listing, ReferenceError> {
     fs::create_dir_all(out)?;
+    if fs::read_dir(out)?.next().is_some() {
+        return Err(ReferenceError::NotEmpty(out.into()));
+    }
     // Beside the result, since the system's temporary folder is often in memory.
     let scratch = tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?;
     let disk = Disk(scratch.path());
 
     let mut pipeline = Pipeline { parts: 0, ..draft.clone() };
-    catalog.load(draft, attachments)?.cut(files, PART_BYTES_MAX as usize, &mut |part| {
+    catalog.load(draft, modules)?.cut(files, *part_bytes, &mut |part| {
         pipeline.parts += 1;
         fs::write(disk.part(pipeline.parts - 1), part)
     })?;
     pipeline.validate()?;
 
-    let run = Run { program: &*catalog.load(&pipeline, attachments)?, pipeline: &pipeline, disk };
-    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage))?;
+    let run = Run { program: &*catalog.load(&pipeline, modules)?, pipeline: &pipeline, disk };
+    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage, threads))?;
     Ok(run.publish(out)?)
 }
 
@@ -68,7 +72,7 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn stage(&self, at: u8) -> Result<(), ReferenceError> {
+    fn stage(&self, at: u8, threads: usize) -> Result<(), ReferenceError> {
         let stage = self.pipeline.stage(at);
         let (next, end) = (AtomicU64::new(0), u64::from(stage.tasks));
         let work = || {
@@ -81,8 +85,7 @@ impl Run<'_> {
             })
         };
         thread::scope(|scope| {
-            let cores = thread::available_parallelism().map_or(1, NonZero::get);
-            let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
             threads
                 .into_iter()
                 .try_for_each(|thread| thread.join().unwrap_or_else(|p| panic::resume_unwind(p)))

@@ -8,12 +8,15 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use assay_dataflow::Risk;
+use assay_kernel::Catalog;
 use assay_tidewater::Export;
 use serde_json::json;
 
 use super::{
     connect::Pin,
     output::{Output, bytes_bar},
+    pipeline::PipelineFile,
     show,
     submit::Counting,
 };
@@ -85,7 +88,7 @@ fn export(format: Format, dir: PathBuf) -> anyhow::Result<()> {
 
 #[derive(clap::Args)]
 pub struct Reference {
-    /// FASTA or FASTQ, plain or gzip
+    /// FASTA or FASTQ, plain or gzip, or a pipeline's input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// A new or empty folder for the result
@@ -93,6 +96,8 @@ pub struct Reference {
     out: PathBuf,
     #[command(flatten)]
     counting: Counting,
+    #[command(flatten)]
+    pipeline: PipelineFile,
     /// [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -101,14 +106,21 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub(super) fn run(self) -> anyhow::Result<()> {
-        let params = self.counting.params()?;
+    pub(super) fn run(self, catalog: &dyn Catalog) -> anyhow::Result<()> {
+        let (params, user) = (self.counting.params()?, self.pipeline.read(Risk::default())?);
         let files = self.files.iter().map(|path| LocalFile::inspect(path)).collect::<Result<Vec<_>, _>>()?;
         let bar = bytes_bar("reading");
         bar.set_length(files.iter().map(|file| file.bytes).sum());
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        let root = assay_tidewater::reference(&files, params, &self.out, threads);
+        let root = match user {
+            Some(user) => assay_sandbox::reference(catalog, &user, &files, &self.out, threads)
+                .map(|listing| listing.hash())
+                .map_err(anyhow::Error::from),
+            None => {
+                assay_tidewater::reference(&files, params, &self.out, threads).map_err(anyhow::Error::from)
+            }
+        };
         bar.finish_and_clear();
         let root = root?;
         self.output.print(&json!({ "root": root }), format!("root {root}"))

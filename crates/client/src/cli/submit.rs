@@ -12,18 +12,24 @@ use super::{
     Usage,
     connect::Grid,
     output::{Output, bytes_bar, interruptible},
+    pipeline::{self, PipelineFile, Terms},
 };
 use crate::{Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
 
 const WIDTHS: &str = "Widths (planned from the input and the fleet; they never change the result)";
 
 #[derive(clap::Args)]
+#[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
-    /// FASTA or FASTQ, plain or gzip: local files, or s3://BUCKET/KEY (a final / takes a whole folder)
+    /// FASTA or FASTQ, plain or gzip, or a pipeline's input: local files, or s3://BUCKET/KEY (a final / takes a whole folder)
     #[arg(required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
     counting: Counting,
+    #[command(flatten)]
+    pipeline: PipelineFile,
+    #[command(flatten)]
+    terms: Terms,
     /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
     #[arg(long, value_name = "IDEMPOTENCY-KEY")]
     key: Option<String>,
@@ -70,6 +76,10 @@ impl Submit {
     }
 
     fn plan(&self) -> anyhow::Result<Box<dyn Plan>> {
+        if let Some(user) = self.pipeline.read(self.terms.risk()?)? {
+            eprintln!("{}", pipeline::price(&user));
+            return Ok(Box::new(user));
+        }
         let widths =
             Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
         Ok(Box::new(TidewaterPlan { params: self.counting.params()?, widths }))
