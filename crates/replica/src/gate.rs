@@ -1,0 +1,253 @@
+//! The rejoin gate: when a member that has just booted may take part in Raft. Pure, so that the model checker
+//! runs this very code.
+//!
+//! Raft assumes that a disk remembers every vote and acknowledgement. A wiped or restored one does not, and
+//! looks valid from inside. So every boot starts **closed**, and says nothing to Raft. It ends with a *barrier*:
+//! a place in the log that is committed after the boot, and that no forgotten promise can undo. The member
+//! then **follows** leaders of the barrier's term or later, and **opens**, to vote and answer, once it has applied
+//! the barrier. There are two ways to get one.
+//!
+//! - **Admission**, in a live cluster. The leader commits an empty entry while the member is closed, and so
+//!   without it. That majority overlaps every quorum in which the member promised anything, even one that is
+//!   still being gathered.
+//! - **A roll**, when too few are open for that. The open ones close too. A member that hears from
+//!   [enough](is_enough) closed members twice, with unchanged nonces, knows that they were all closed at one
+//!   instant. Nothing could be committed then, and at least one of them remembers each earlier commit and
+//!   election. The newest log *convenes*: it stands for election above every reported term, and its term is the
+//!   barrier. A nonce answers one convener only, so a roll cannot be used again after a later loss.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+/// A member's place in the list of members.
+pub type Seat = usize;
+
+/// Names one spell of being closed. Random, since a counter on disk would roll back with the disk.
+pub type Nonce = u64;
+
+/// A place in the log. The greater is the newer, as in an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// How far a member's disk can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Trust {
+    /// Was found empty, and has not caught up since.
+    Wiped,
+    /// Looks whole, and so would a backup.
+    Unproven,
+    /// Has been open since this process started.
+    Proven,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    Closed { nonce: Nonce, pledges: u64 },
+    Convening(Roll),
+    Following { barrier: Position },
+    Open,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Gate {
+    phase: Phase,
+    trust: Trust,
+    forced: bool,
+}
+
+/// Identifies a request for admission, so that an answer which has been overtaken is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(Nonce, u64);
+
+/// What to do with a request for a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ballot {
+    Ignore,
+    /// Leave it to Raft.
+    Consider,
+    /// Likewise, but no leader is alive, so do not wait for one's lease to end.
+    Summons,
+}
+
+impl Gate {
+    pub fn boot(nonce: Nonce, trust: Trust) -> Self {
+        Self { phase: Phase::Closed { nonce, pledges: 0 }, trust, forced: false }
+    }
+
+    pub fn phase(&self) -> &Phase {
+        &self.phase
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.phase == Phase::Open
+    }
+
+    fn nonce(&self) -> Option<Nonce> {
+        self.ticket().map(|ticket| ticket.0)
+    }
+
+    /// What must be applied before the gate opens, once that is known.
+    pub fn barrier(&self) -> Option<Position> {
+        match &self.phase {
+            Phase::Convening(roll) => Some(Position { term: roll.term, index: 0 }),
+            Phase::Following { barrier } => Some(*barrier),
+            Phase::Closed { .. } | Phase::Open => None,
+        }
+    }
+
+    /// Whether a leader of this term may replicate to us, or we as that leader to others.
+    pub fn replicates(&self, term: u64) -> bool {
+        self.is_open() || self.barrier().is_some_and(|barrier| term >= barrier.term)
+    }
+
+    /// Whether we may ask for votes in this term.
+    pub fn campaigns(&self, term: u64) -> bool {
+        self.is_open() || matches!(&self.phase, Phase::Convening(roll) if roll.term == term)
+    }
+
+    /// The nonce to send to `voter` with our request for its vote, if it is on our roll.
+    pub fn summons_for(&self, voter: Seat) -> Option<Nonce> {
+        let Phase::Convening(roll) = &self.phase else { return None };
+        roll.present.iter().find(|(seat, _)| *seat == voter).map(|&(_, nonce)| nonce)
+    }
+
+    pub fn on_ballot(&mut self, term: u64, summons: Option<Nonce>) -> Ballot {
+        if self.is_open() {
+            return Ballot::Consider;
+        }
+        if summons.is_none() || summons != self.nonce() {
+            return Ballot::Ignore;
+        }
+        self.phase = Phase::Following { barrier: Position { term, index: 0 } };
+        Ballot::Summons
+    }
+
+    /// Take this before asking a leader for admission. `None` unless the gate is closed.
+    pub fn ticket(&self) -> Option<Ticket> {
+        let Phase::Closed { nonce, pledges } = self.phase else { return None };
+        Some(Ticket(nonce, pledges))
+    }
+
+    /// A leader has committed `barrier` at our request.
+    pub fn admit(&mut self, ticket: Ticket, barrier: Position) {
+        if self.ticket() == Some(ticket) {
+            self.phase = Phase::Following { barrier };
+        }
+    }
+
+    /// We are being counted on a roll. An admission still on its way would let the old leader, whom the roll
+    /// may have missed, commit behind the convener's back: so void it.
+    pub fn pledge(&mut self) {
+        if let Phase::Closed { pledges, .. } = &mut self.phase {
+            *pledges += 1;
+        }
+    }
+
+    /// Becomes the convener of a confirmed roll, unless we have moved on since it was taken.
+    pub fn convene(&mut self, roll: Roll) -> bool {
+        let current = self.nonce().is_some_and(|nonce| roll.present.contains(&(roll.convener, nonce)));
+        if current {
+            self.phase = Phase::Convening(roll);
+        }
+        current
+    }
+
+    /// Returns whether this opened the gate.
+    pub fn on_applied(&mut self, applied: Position) -> bool {
+        let reached = self.barrier().is_some_and(|barrier| applied >= barrier);
+        if reached {
+            *self = Self { phase: Phase::Open, trust: Trust::Proven, forced: false };
+        }
+        reached
+    }
+
+    /// Always safe: it is a reboot that forgets nothing.
+    pub fn close(&mut self, nonce: Nonce) {
+        self.phase = Phase::Closed { nonce, pledges: 0 };
+    }
+
+    /// The operator vouches that the members which are up have every acknowledged write. Holds until we open.
+    pub fn force(&mut self) {
+        self.forced = !self.is_open();
+    }
+
+    pub fn report(&self, seat: Seat, term: u64, last: Option<Position>) -> Report {
+        let (closed, open) = (self.nonce(), self.is_open());
+        Report { seat, closed, open, trust: self.trust, forced: self.forced, term, last }
+    }
+}
+
+/// What a member says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub seat: Seat,
+    pub closed: Option<Nonce>,
+    pub open: bool,
+    pub trust: Trust,
+    pub forced: bool,
+    pub term: u64,
+    pub last: Option<Position>,
+}
+
+pub fn majority(members: usize) -> usize {
+    members / 2 + 1
+}
+
+/// How many must report, given what these say of their disks: 3 of 3, or 4 of 5.
+///
+/// A majority meets every earlier quorum in one member, and each report beyond it in one more. One of those may
+/// be an old backup, and each wiped disk surely is no witness. With everybody present, any minority may be.
+pub fn needed(members: usize, reports: &[Report]) -> usize {
+    let wiped = reports.iter().filter(|report| report.trust == Trust::Wiped).count();
+    let needed = majority(members) + wiped.max(1);
+    if wiped < majority(members) { needed.min(members) } else { needed }
+}
+
+/// Whether these members between them remember everything that was ever committed.
+pub fn is_enough(members: usize, reports: &[Report]) -> bool {
+    let proven = reports.iter().filter(|report| report.trust == Trust::Proven).count();
+    let forced = reports.iter().any(|report| report.forced);
+    let witnesses = proven >= majority(members)
+        || reports.len() >= if forced { majority(members) } else { needed(members, reports) };
+    witnesses && reports.iter().any(|report| report.last.is_some())
+}
+
+/// Whether the members that are not closed should close: they cannot elect a leader, but a roll could.
+pub fn needs_roll(members: usize, reports: &[Report]) -> bool {
+    reports.iter().filter(|report| report.open).count() < majority(members) && is_enough(members, reports)
+}
+
+/// Enough members that were closed, and the election that they are to hold.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Roll {
+    pub convener: Seat,
+    pub term: u64,
+    pub present: Vec<(Seat, Nonce)>,
+}
+
+impl Roll {
+    pub fn call(members: usize, reports: &[Report]) -> Option<Self> {
+        let closed: Vec<_> = reports.iter().copied().filter(|report| report.closed.is_some()).collect();
+        if !is_enough(members, &closed) {
+            return None;
+        }
+        Some(Self {
+            convener: closed.iter().max_by_key(|report| (report.last, Reverse(report.seat)))?.seat,
+            // The convener needs the term in between to get there: see `Node::abstain`.
+            term: closed.iter().map(|report| report.term).max()?.saturating_add(2),
+            present: closed.iter().filter_map(|report| Some((report.seat, report.closed?))).collect(),
+        })
+    }
+
+    /// The roll as the pledges give it, counting only members that have stayed closed since it was called.
+    pub fn confirm(&self, members: usize, pledges: &[Report]) -> Option<Self> {
+        let unmoved =
+            |report: &Report| report.closed.is_some_and(|n| self.present.contains(&(report.seat, n)));
+        let pledges: Vec<_> = pledges.iter().copied().filter(unmoved).collect();
+        Self::call(members, &pledges).filter(|roll| roll.convener == self.convener)
+    }
+}

@@ -1,0 +1,54 @@
+//! A state machine kept alike on a few members, by Raft. It knows nothing of what the machine is for.
+//!
+//! A [`Replica`] guarantees that
+//! - a command whose outcome was returned is on a majority of disks, and is applied once, in the same order,
+//!   everywhere;
+//! - a [read](Replica::read) on any member sees every command that was acknowledged before it began;
+//! - both still hold when members come back with an empty or an old disk, as long as those members and the
+//!   unreachable ones are together a minority.
+//!
+//! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [gate], which keeps a member
+//! out after every boot until whatever it may have forgotten no longer matters.
+//!
+//! # Replacing a member
+//! A member is a *seat*, its place in [`Config::members`], and seats never change. To replace a dead member,
+//! start a new host in its seat with an empty folder. If it has the old key and address, that is all.
+//! Otherwise put the new ones in every member's list and restart them, which also locks the old key out.
+
+mod error;
+mod feed;
+pub mod gate;
+mod health;
+mod link;
+mod node;
+mod rejoin;
+mod replica;
+mod requests;
+mod serve;
+mod storage;
+mod transport;
+mod types;
+mod upkeep;
+mod wire;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+pub use crate::{
+    error::{ProposeError, StartError, Unavailable},
+    feed::{Feed, Lapsed},
+    health::{Health, Leader},
+    replica::{Config, Replica},
+    storage::format,
+};
+
+/// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.
+pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send;
+    /// What the proposer of a command gets back.
+    type Outcome: Serialize + DeserializeOwned + Send;
+    /// What a [`Feed`] tells of a command.
+    type Change: Send;
+
+    /// Must be deterministic and must never panic, since every member replays every command.
+    fn apply(&mut self, command: Self::Command, changes: &mut Vec<Self::Change>) -> Self::Outcome;
+}

@@ -1,0 +1,137 @@
+//! Raft's way out. The gate is asked before each message leaves and again when its reply arrives, so a member
+//! that has closed gathers no more votes or acknowledgements.
+
+use std::{fs::File, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use openraft::{
+    RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    impls::EmptyNode,
+    network::RPCOption,
+    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+};
+use tokio::{io::AsyncReadExt, sync::watch};
+
+use crate::{
+    gate::{Gate, Seat},
+    transport::Transport,
+    types::{Snapshot, Types, Vote, entry_bytes},
+    wire::{Chunk, MESSAGE_BYTES, Reply, Request},
+};
+
+/// For a message that carries nothing. Missing it also makes the transport dial afresh.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The slowest link, disk or decoder that we wait for.
+const BYTES_PER_SECOND_MIN: f64 = 500_000.0;
+
+#[derive(Clone)]
+pub struct Links {
+    pub transport: Arc<dyn Transport>,
+    pub gate: watch::Receiver<Gate>,
+}
+
+pub struct Link {
+    links: Links,
+    to: Seat,
+}
+
+impl RaftNetworkFactory<Types> for Links {
+    type Network = Link;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
+        Link { links: self.clone(), to: target as Seat }
+    }
+}
+
+impl Link {
+    async fn call(
+        &self,
+        request: Request,
+        bytes: u64,
+        allowed: impl Fn(&Gate) -> bool,
+    ) -> Result<Reply, Unreachable<Types>> {
+        let check = || allowed(&self.links.gate.borrow()).then_some(()).ok_or_else(refused);
+        let timeout = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        check()?;
+        let reply = self.links.transport.call(self.to, request, timeout).await;
+        check()?;
+        reply.map_err(|failure| Unreachable::new(&failure))
+    }
+
+    async fn canvass(&self, term: u64, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request, 0, |gate| gate.campaigns(term)).await? {
+            Reply::Voted(response) => Ok(response),
+            _ => Err(refused().into()),
+        }
+    }
+
+    async fn send_file(&self, vote: Vote, file: File) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let mut file = tokio::fs::File::from_std(file);
+        let (transfer, mut offset) = (rand::random(), 0);
+        loop {
+            let mut bytes = Vec::with_capacity(MESSAGE_BYTES);
+            let read = (&mut file).take(MESSAGE_BYTES as u64).read_to_end(&mut bytes).await;
+            let length = read.map_err(|error| Unreachable::new(&error))? as u64;
+            let chunk = Request::Snapshot(Chunk { vote, transfer, offset, bytes: Bytes::from(bytes) });
+            // The last chunk is answered only once the whole file is installed.
+            let work = if length == 0 { offset } else { length };
+            match self.call(chunk, work, |gate| gate.replicates(vote.leader_id.term)).await? {
+                Reply::ChunkSaved => offset += length,
+                Reply::Installed(response) => return Ok(response),
+                _ => return Err(refused()),
+            }
+        }
+    }
+}
+
+fn refused() -> Unreachable<Types> {
+    Unreachable::from_string("one of the two members is rejoining")
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = File;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let term = request.vote.leader_id.term;
+        let bytes = request.entries.iter().map(entry_bytes).sum::<usize>() as u64;
+        match self.call(Request::Append(request), bytes, |gate| gate.replicates(term)).await? {
+            Reply::Appended(result) => Ok(result.into()),
+            _ => Err(refused().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let summons = self.links.gate.borrow().summons_for(self.to);
+        self.canvass(request.vote.leader_id.term, Request::Vote { request, summons }).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(request.vote.leader_id.term, Request::PreVote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            sent = self.send_file(vote, snapshot.snapshot) => Ok(sent?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! One running member: Raft, the gate around it, and what its tasks share.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use openraft::{
+    Instant as _, Raft, RaftMetrics, ServerState, SnapshotPolicy, async_runtime::WatchReceiver,
+    raft::VoteRequest,
+};
+use tokio::sync::watch;
+
+use crate::{
+    Health, Leader, Machine, Unavailable,
+    feed::Published,
+    gate::{self, Gate, Report, Seat},
+    link::Links,
+    serve::Incoming,
+    storage::{Applier, Log, Snapshots, Storage},
+    transport::{Failure, Transport},
+    types::{LogId, Types, Vote},
+    wire::{Reply, Request},
+};
+
+/// A leader unheard for this long, or that has heard no majority, is given up. Longer than an election takes.
+pub const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// No member sits here.
+const NOBODY: u64 = u64::MAX;
+
+pub struct Node<M: Machine> {
+    pub seat: Seat,
+    pub members: usize,
+    pub raft: Raft<Types, Applier<M>>,
+    pub gate: watch::Sender<Gate>,
+    pub leader: watch::Sender<Option<Leader>>,
+    /// Why this member has stopped, once it has.
+    pub stopped: watch::Sender<Option<String>>,
+    /// Who answered when we last looked for a roll.
+    pub survey: Mutex<Vec<Report>>,
+    pub published: Arc<Published<M>>,
+    pub log: Log,
+    pub snapshots: Arc<Snapshots>,
+    pub incoming: tokio::sync::Mutex<Option<Incoming>>,
+    transport: Arc<dyn Transport>,
+}
+
+fn raft_config() -> openraft::Config {
+    openraft::Config {
+        // A follower stands after the leader's lease, which is the maximum, plus a timeout: 1.2 to 1.6 s. So a
+        // busy machine must miss twelve heartbeats in a row, and a majority must agree that it has.
+        heartbeat_interval: 100,
+        election_timeout_min: 400,
+        election_timeout_max: 800,
+        enable_pre_vote: Some(true),
+        backoff: Some("50ms".into()),
+        // The gate decides when to campaign, and makes a shrunken log safe.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        // Entries differ too much in size to count them, so `upkeep` compacts by bytes.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        max_payload_entries: 4096,
+        // A follower that is still loading a snapshot must go on answering heartbeats.
+        enable_unbounded_state_machine_buffer: Some(true),
+        ..Default::default()
+    }
+}
+
+impl<M: Machine> Node<M> {
+    pub async fn start(
+        seat: Seat,
+        members: usize,
+        storage: Storage<M>,
+        gate: Gate,
+        transport: Arc<dyn Transport>,
+    ) -> std::io::Result<Self> {
+        let Storage { log, applier, snapshots, published, .. } = storage;
+        let gate = watch::Sender::new(gate);
+        let links = Links { transport: transport.clone(), gate: gate.subscribe() };
+        let config = Arc::new(raft_config().validate().expect("the settings are constants"));
+        let raft = Raft::new(seat as u64, config, links, log.clone(), applier).await;
+        Ok(Self {
+            seat,
+            members,
+            raft: raft.map_err(std::io::Error::other)?,
+            gate,
+            leader: watch::Sender::new(None),
+            stopped: watch::Sender::new(None),
+            survey: Mutex::default(),
+            published,
+            log,
+            snapshots,
+            incoming: tokio::sync::Mutex::default(),
+            transport,
+        })
+    }
+
+    /// Asks any member, this one included.
+    pub async fn call(&self, to: Seat, request: Request, timeout: Duration) -> Result<Reply, Failure> {
+        if to == self.seat {
+            tokio::time::timeout(timeout, self.serve(request)).await.map_err(|_| Failure::NoReply)
+        } else {
+            self.transport.call(to, request, timeout).await
+        }
+    }
+
+    pub fn with_gate<R>(&self, change: impl FnOnce(&mut Gate) -> R) -> R {
+        let mut result = None;
+        self.gate.send_if_modified(|gate| {
+            let before = gate.clone();
+            result = Some(change(gate));
+            // Only on a change: this wakes Raft, which wakes `upkeep`, which comes back here.
+            if gate.is_open() != before.is_open() {
+                self.raft.runtime_config().elect(gate.is_open());
+            }
+            *gate != before
+        });
+        result.expect("the closure has run")
+    }
+
+    pub fn metrics<R>(&self, look: impl FnOnce(&RaftMetrics<Types>) -> R) -> R {
+        look(&self.raft.metrics().borrow_watched())
+    }
+
+    /// How long since we heard from a leader or, if we are one, from a majority. `None` if we have not.
+    pub fn silence(&self) -> Option<Duration> {
+        self.metrics(|metrics| match metrics.state {
+            ServerState::Leader if self.members == 1 => Some(Duration::ZERO),
+            ServerState::Leader => metrics.last_quorum_acked.map(|at| at.into_inner().elapsed()),
+            _ => metrics.last_leader_contact.map(|at| at.into_inner().elapsed()),
+        })
+    }
+
+    /// Moves to `term` by voting for nobody, unless our vote is no longer `current`. This is how a leader
+    /// resigns, and how a convener skips terms: openraft has no call for either.
+    pub async fn abstain(&self, current: Vote, term: u64) {
+        let request = VoteRequest {
+            vote: Vote::new(term, NOBODY),
+            last_log_id: Some(LogId::new_term_index(u64::MAX, 0)),
+            leadership_transfer_from: Some(current),
+        };
+        // If Raft has stopped, `upkeep` reports it.
+        let _ = self.raft.vote(request).await;
+    }
+
+    pub fn stop(&self, why: String) {
+        self.stopped.send_modify(|stopped| _ = stopped.get_or_insert(why));
+        self.leader.send_replace(None);
+    }
+
+    /// Why a request that found no leader has failed.
+    pub fn unavailable(&self) -> Unavailable {
+        match self.health() {
+            Health::Stopped(_) => Unavailable::Stopped,
+            Health::Rejoining | Health::CatchingUp { .. } => Unavailable::CatchingUp,
+            _ => Unavailable::NoMajority,
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        if let Some(why) = self.stopped.borrow().clone() {
+            return Health::Stopped(why);
+        }
+        let gate = self.gate.borrow().clone();
+        if gate.is_open() {
+            return self.leader.borrow().map_or(Health::NoLeader, Health::Ready);
+        }
+        let survey = self.survey.lock().unwrap();
+        match gate.barrier() {
+            _ if !survey.is_empty() && !gate::is_enough(self.members, &survey) => self.shortfall(&survey),
+            Some(barrier) => {
+                let applied = self.published.applied().borrow().map_or(0, |applied| applied.index);
+                Health::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
+            }
+            None => Health::Rejoining,
+        }
+    }
+
+    fn shortfall(&self, survey: &[Report]) -> Health {
+        let (members, needed) = (self.members, gate::needed(self.members, survey));
+        let absent = (0..members).filter(|&seat| survey.iter().all(|report| report.seat != seat)).collect();
+        if needed > members { Health::Unformatted } else { Health::Waiting { members, absent, needed } }
+    }
+}

@@ -1,0 +1,106 @@
+//! Gets a member through its [gate](crate::gate): asks to be admitted, and calls a roll when nobody can admit it.
+//!
+//! Safety is the gate's business. The timing here only decides how soon it opens.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Machine,
+    gate::{self, Gate, Report, Roll, Seat},
+    link::CALL_TIMEOUT,
+    node::{Node, SILENCE_MAX},
+    wire::{Reply, Request},
+};
+
+const RETRY: Duration = Duration::from_millis(100);
+const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A full roll survives two old disks of five, and a short one only one. So wait this long for the last member.
+const LATECOMER_GRACE: Duration = Duration::from_secs(3);
+
+impl<M: Machine> Node<M> {
+    pub async fn rejoin(&self) {
+        let others = (0..self.members).filter(|&seat| seat != self.seat);
+        tokio::join!(join_all(others.map(|seat| self.seek_admission(seat))), self.seek_roll());
+    }
+
+    /// Whenever the gate is closed, keeps asking one member. Only a leader with a majority says yes.
+    async fn seek_admission(&self, from: Seat) {
+        let mut gate = self.gate.subscribe();
+        loop {
+            let ticket =
+                gate.wait_for(|gate| gate.ticket().is_some()).await.ok().and_then(|gate| gate.ticket());
+            let Some(ticket) = ticket else { return };
+            match self.call(from, Request::Admit, ADMIT_TIMEOUT).await {
+                Ok(Reply::Position(barrier)) => self.with_gate(|gate| gate.admit(ticket, barrier)),
+                _ => sleep(RETRY).await,
+            }
+        }
+    }
+
+    async fn seek_roll(&self) {
+        let (mut last_closed, mut short_since) = (Instant::now(), None);
+        loop {
+            if self.gate.borrow().ticket().is_some() {
+                let reports = self.take_survey().await;
+                let roll = Roll::call(self.members, &reports).filter(|roll| roll.convener == self.seat);
+                short_since = roll.as_ref().map(|_| short_since.unwrap_or_else(Instant::now));
+                let waited = short_since.is_some_and(|since| since.elapsed() >= LATECOMER_GRACE);
+                if let Some(roll) = roll.filter(|roll| waited || roll.present.len() == self.members) {
+                    self.convene(roll).await;
+                }
+                last_closed = Instant::now();
+            } else if last_closed.elapsed() > SILENCE_MAX && self.is_leaderless() {
+                if gate::needs_roll(self.members, &self.take_survey().await) && self.is_leaderless() {
+                    self.close().await;
+                }
+            } else {
+                self.survey.lock().unwrap().clear();
+                short_since = None;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    fn is_leaderless(&self) -> bool {
+        self.silence().is_none_or(|silence| silence > SILENCE_MAX)
+    }
+
+    async fn take_survey(&self) -> Vec<Report> {
+        let reports = self.ask_each(0..self.members, Request::Report).await;
+        self.survey.lock().unwrap().clone_from(&reports);
+        reports
+    }
+
+    async fn ask_each(&self, seats: impl Iterator<Item = Seat>, request: Request) -> Vec<Report> {
+        let ask = async |seat| match self.call(seat, request.clone(), CALL_TIMEOUT).await {
+            Ok(Reply::Report(report)) if report.seat == seat => Some(report),
+            _ => None,
+        };
+        let mut asks = Vec::new();
+        for seat in seats {
+            asks.push(ask(seat));
+        }
+        join_all(asks).await.into_iter().flatten().collect()
+    }
+
+    async fn close(&self) {
+        tracing::info!("too few members are open to elect a leader; closing, to recover together");
+        self.with_gate(|gate: &mut Gate| gate.close(rand::random()));
+        self.resign().await;
+    }
+
+    async fn convene(&self, called: Roll) {
+        let seats: Vec<_> = called.present.iter().map(|&(seat, _)| seat).collect();
+        let pledges = self.ask_each(seats.into_iter(), Request::Pledge).await;
+        let Some(roll) = called.confirm(self.members, &pledges) else { return };
+        let (term, present) = (roll.term, roll.present.len());
+        if self.with_gate(|gate| gate.convene(roll)) {
+            tracing::info!(term, present, "ours is the newest log on the roll; standing for election");
+            self.abstain(self.metrics(|metrics| metrics.vote), term - 1).await;
+            let _ = self.raft.trigger().elect(false).await;
+        }
+    }
+}

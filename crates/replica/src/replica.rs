@@ -1,0 +1,185 @@
+//! The handle that callers hold.
+
+use std::{path::PathBuf, sync::Arc};
+
+use assay_net::Endpoint;
+use assay_protocol::Peer;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::TaskTracker,
+};
+
+use crate::{
+    Feed, Health, Leader, Machine, ProposeError, StartError, Unavailable,
+    gate::{Gate, Seat},
+    node::Node,
+    requests::{PATIENCE, Proposal, QUEUED_MAX, Read},
+    storage::Storage,
+    transport::{Quic, Transport},
+    types::{Batch, encode},
+    upkeep::LOG_BYTES_MIN,
+    wire::ENTRY_BYTES_MAX,
+};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This member's own folder. If it is missing or empty, the member catches up from the others.
+    pub dir: PathBuf,
+    /// Everybody, this member included, in the same order on each.
+    pub members: Vec<Peer>,
+}
+
+/// One member of a cluster. Clones share it, and it stops when the last is dropped.
+#[derive(Clone)]
+pub struct Replica<M: Machine> {
+    pub(crate) node: Arc<Node<M>>,
+    proposals: mpsc::Sender<Proposal>,
+    reads: mpsc::Sender<Read>,
+    tasks: TaskTracker,
+    stop: CancellationToken,
+    _stop_on_drop: Arc<DropGuard>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Loads the disk and starts listening on `endpoint`. The member then rejoins by itself: see [`Self::health`].
+    pub async fn start(config: Config, endpoint: &Endpoint) -> Result<Self, StartError> {
+        let Config { dir, members } = config;
+        let seat_of = |id| members.iter().position(|member| member.id == id);
+        if let Some((_, twice)) =
+            members.iter().enumerate().find(|(seat, peer)| seat_of(peer.id) != Some(*seat))
+        {
+            return Err(StartError::Duplicate(twice.id));
+        }
+        let seat = seat_of(endpoint.id()).ok_or(StartError::NotAMember(endpoint.id()))?;
+        let count = members.len();
+        let storage = Storage::open(&dir, count).await?;
+        let gate = Gate::boot(rand::random(), storage.trust);
+        let quic = Arc::new(Quic::new(endpoint, seat, members));
+        let node = Node::start(seat, count, storage, gate, quic.clone() as Arc<dyn Transport>).await;
+        let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
+        replica.spawn(quic.serve(endpoint, replica.node.clone()));
+        Ok(replica)
+    }
+
+    pub(crate) fn run(node: Node<M>, log_bytes_min: u64) -> Self {
+        let (proposals, queued_proposals) = mpsc::channel(QUEUED_MAX);
+        let (reads, queued_reads) = mpsc::channel(QUEUED_MAX);
+        let (node, tasks, stop) = (Arc::new(node), TaskTracker::new(), CancellationToken::new());
+        let _stop_on_drop = Arc::new(stop.clone().drop_guard());
+        let replica = Self { node: node.clone(), proposals, reads, tasks, stop: stop.clone(), _stop_on_drop };
+        replica.spawn(node.clone().forward_proposals(queued_proposals));
+        replica.spawn(node.clone().forward_reads(queued_reads));
+        replica.tasks.spawn(async move {
+            tokio::select! {
+                () = node.watch_raft() => {}
+                () = node.rejoin() => {}
+                () = node.compact(log_bytes_min) => {}
+                () = stop.cancelled() => {}
+            }
+            node.stop("it was shut down".into());
+            stop.cancel();
+            let _ = node.raft.shutdown().await;
+            node.snapshots.close().await;
+            node.log.close().await;
+        });
+        replica
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.node.seat
+    }
+
+    /// Returns once the command is on a majority of disks and applied on the leader, or fails within 7.5 s.
+    pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, ProposeError> {
+        self.propose_many(vec![command]).await?.pop().ok_or(ProposeError::Unknown)
+    }
+
+    /// Like [`propose`](Self::propose). The commands are applied in order, with no other between them, and all or
+    /// none. Calls that overlap in time are applied in any order.
+    pub async fn propose_many(&self, commands: Vec<M::Command>) -> Result<Vec<M::Outcome>, ProposeError> {
+        let commands = Batch(commands.into_iter().map(|command| encode(&command)).collect());
+        if commands.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        if commands.bytes() > ENTRY_BYTES_MAX {
+            return Err(ProposeError::TooLarge);
+        }
+        let (deadline, (outcomes, answer)) = (Instant::now() + PATIENCE, oneshot::channel());
+        let queued =
+            timeout_at(deadline, self.proposals.send(Proposal { commands, deadline, outcomes })).await;
+        if !matches!(queued, Ok(Ok(()))) {
+            return Err(self.node.unavailable().into());
+        }
+        let answer = timeout_at(deadline + PATIENCE / 2, answer).await;
+        let outcomes = answer.ok().and_then(Result::ok).ok_or(ProposeError::Unknown)??;
+        outcomes
+            .0
+            .iter()
+            .map(|outcome| postcard::from_bytes(outcome).map_err(|_| ProposeError::Unknown))
+            .collect()
+    }
+
+    /// Looks at a machine that has every command acknowledged so far, by any member, or fails within 5 s.
+    pub async fn read<R>(&self, look: impl FnOnce(&M) -> R) -> Result<R, Unavailable> {
+        let caught_up = timeout(PATIENCE, async {
+            let (read, position) = oneshot::channel();
+            self.reads.send(read).await.ok()?;
+            let position = position.await.ok()?;
+            self.node.published.applied().wait_for(|applied| *applied >= Some(position)).await.ok().map(drop)
+        });
+        match caught_up.await {
+            Ok(Some(())) => Ok(self.peek(look)),
+            _ => Err(self.node.unavailable()),
+        }
+    }
+
+    /// Looks at this member's machine, at once. It holds only committed commands, but may be any amount behind,
+    /// and after a restart further behind than before. However long `look` takes, it holds nobody up.
+    pub fn peek<R>(&self, look: impl FnOnce(&M) -> R) -> R {
+        look(&self.node.published.machine())
+    }
+
+    /// Who leads, as far as this member knows. A leader is announced once this member has applied everything
+    /// of earlier terms, and withdrawn after two seconds without a majority. Until then two may both believe it.
+    pub fn leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.node.leader.subscribe()
+    }
+
+    /// The machine now, and a feed of every change from now on. Any earlier feed lapses.
+    pub fn subscribe(&self) -> (Arc<M>, Feed<M>) {
+        self.node.published.subscribe()
+    }
+
+    pub fn health(&self) -> Health {
+        self.node.health()
+    }
+
+    /// The operator's override for a member that is [waiting](Health::Waiting): lets a bare majority go on from the
+    /// newest log among them. If one of their disks is wiped or old, acknowledged commands may be lost for good, and
+    /// the absent members must then come back on empty disks. Does nothing on a member that has caught up.
+    pub fn force_recovery(&self) {
+        tracing::warn!("the operator has asked to recover without the absent members");
+        self.node.with_gate(Gate::force);
+    }
+
+    /// Waits until this member stops for good, as it does when its disk fails, and says why.
+    pub async fn stopped(&self) -> String {
+        let mut stopped = self.node.stopped.subscribe();
+        stopped.wait_for(Option::is_some).await.ok().and_then(|why| why.clone()).unwrap_or_default()
+    }
+
+    /// Stops this member, and lets go of its folder.
+    pub async fn shutdown(&self) {
+        self.stop.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+}

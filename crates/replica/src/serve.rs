@@ -1,0 +1,159 @@
+//! Raft's way in. The gate is asked before a message reaches Raft and again before the reply leaves, so a member
+//! that has reported itself closed promises nothing more.
+
+use std::io::{self, Seek};
+
+use openraft::{
+    ReadPolicy,
+    errors::{ClientWriteError, RaftError},
+    raft::{AppendEntriesRequest, VoteRequest},
+};
+use tokio::io::AsyncWriteExt;
+
+use crate::{
+    Machine,
+    gate::{Ballot, Gate, Nonce},
+    node::Node,
+    storage::{self, blocking},
+    types::{Batch, Snapshot, Types, position},
+    wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
+};
+
+/// A snapshot on its way in. The file has no name, so a crash leaves nothing behind.
+pub struct Incoming {
+    transfer: u64,
+    length: u64,
+    file: tokio::fs::File,
+}
+
+impl<M: Machine> Node<M> {
+    pub async fn serve(&self, request: Request) -> Reply {
+        let reply = match request {
+            Request::Append(request) => self.append(request).await,
+            Request::PreVote(request) => self.pre_vote(request).await,
+            Request::Vote { request, summons } => self.vote(request, summons).await,
+            Request::Snapshot(chunk) => self.receive(chunk).await,
+            Request::Propose(batch) if Self::is_valid(&batch) => Some(self.write(batch).await),
+            Request::Propose(_) => None,
+            Request::ReadIndex => self.read_index().await,
+            Request::Admit => self.admit().await,
+            Request::Report => self.report().await,
+            Request::Pledge => {
+                self.with_gate(Gate::pledge);
+                self.report().await
+            }
+        };
+        reply.unwrap_or(Reply::Refused)
+    }
+
+    fn replicates(&self, term: u64) -> Option<()> {
+        self.gate.borrow().replicates(term).then_some(())
+    }
+
+    fn open(&self) -> Option<()> {
+        self.gate.borrow().is_open().then_some(())
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Reply> {
+        let term = request.vote.leader_id.term;
+        self.replicates(term)?;
+        let result = self.raft.append_entries(request).await.ok()?;
+        self.replicates(term)?;
+        Some(Reply::Appended(result.into()))
+    }
+
+    async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<Reply> {
+        self.open()?;
+        self.raft.pre_vote(request).await.ok().map(Reply::Voted)
+    }
+
+    async fn vote(&self, mut request: VoteRequest<Types>, summons: Option<Nonce>) -> Option<Reply> {
+        let term = request.vote.leader_id.term;
+        match self.with_gate(|gate| gate.on_ballot(term, summons)) {
+            Ballot::Ignore => return None,
+            Ballot::Consider => {}
+            Ballot::Summons => request.leadership_transfer_from = Some(self.metrics(|metrics| metrics.vote)),
+        }
+        let response = self.raft.vote(request).await.ok()?;
+        self.replicates(term)?;
+        Some(Reply::Voted(response))
+    }
+
+    async fn receive(&self, chunk: Chunk) -> Option<Reply> {
+        let vote = chunk.vote;
+        self.replicates(vote.leader_id.term)?;
+        let saved = self.save(chunk).await.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
+        let Some(snapshot) = saved.ok()? else { return Some(Reply::ChunkSaved) };
+        self.replicates(vote.leader_id.term)?;
+        let response = self.raft.install_full_snapshot(vote, snapshot).await.ok()?;
+        self.replicates(vote.leader_id.term)?;
+        Some(Reply::Installed(response))
+    }
+
+    /// Returns the snapshot once it is whole and its checksum is right.
+    async fn save(&self, chunk: Chunk) -> io::Result<Option<Snapshot>> {
+        let mut slot = self.incoming.lock().await;
+        if chunk.offset == 0 {
+            let file = self.snapshots.scratch()?.into();
+            *slot = Some(Incoming { transfer: chunk.transfer, length: 0, file });
+        }
+        let expected =
+            |incoming: &mut Incoming| (incoming.transfer, incoming.length) == (chunk.transfer, chunk.offset);
+        let mut incoming =
+            slot.take_if(expected).ok_or_else(|| io::Error::other("a newer transfer began"))?;
+        incoming.file.write_all(&chunk.bytes).await?;
+        incoming.file.flush().await?;
+        if !chunk.bytes.is_empty() {
+            incoming.length += chunk.bytes.len() as u64;
+            *slot = Some(incoming);
+            return Ok(None);
+        }
+        let mut file = incoming.file.into_std().await;
+        blocking(move || {
+            let meta = storage::verify(&mut file)?;
+            file.rewind()?;
+            Ok(Some(Snapshot { meta, snapshot: file }))
+        })
+        .await
+    }
+
+    /// A command that cannot be decoded would stop every member at every boot, so it must not reach the log.
+    fn is_valid(batch: &Batch) -> bool {
+        batch.bytes() <= ENTRY_BYTES_MAX + MESSAGE_BYTES
+            && batch.0.iter().all(|command| postcard::from_bytes::<M::Command>(command).is_ok())
+    }
+
+    async fn write(&self, batch: Batch) -> Reply {
+        if self.open().is_none() {
+            return Reply::Refused;
+        }
+        match self.raft.client_write(batch).await {
+            Ok(response) => Reply::Outcomes(response.data),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Reply::Refused,
+            Err(_) => Reply::Failed,
+        }
+    }
+
+    /// Confirms leadership with a round of heartbeats. A lease would be wrong after a pause that stops the clock.
+    async fn read_index(&self) -> Option<Reply> {
+        self.open()?;
+        let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+        Some(Reply::Position(position(*linearizer.read_log_id().log_id())))
+    }
+
+    async fn admit(&self) -> Option<Reply> {
+        self.open()?;
+        let barrier = self.raft.client_write(Batch::default()).await.ok()?;
+        Some(Reply::Position(position(barrier.log_id)))
+    }
+
+    /// The gate is read first, so the rest covers all that was promised before it closed.
+    async fn report(&self) -> Option<Reply> {
+        let gate = self.gate.borrow().clone();
+        let state = self
+            .raft
+            .with_raft_state(|state| (state.vote_ref().leader_id.term, state.log_ids.last().copied()));
+        let (term, last) = state.await.ok()?;
+        Some(Reply::Report(gate.report(self.seat, term, last.map(position))))
+    }
+}

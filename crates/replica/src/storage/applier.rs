@@ -1,0 +1,165 @@
+//! Applies committed entries to the machine, which lives in memory and is rebuilt at boot from the snapshot.
+
+use std::{fs::File, io, sync::Arc};
+
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, StoredMembership,
+    storage::{ApplyResponder, EntryResponder, RaftStateMachine},
+    type_config::alias::StoredMembershipOf,
+};
+
+use super::{
+    blocking,
+    snapshots::{Snapshots, read_machine},
+};
+use crate::{
+    Machine,
+    feed::Published,
+    types::{Batch, Entry, LogId, Snapshot, SnapshotMeta, Types, encode, position},
+};
+
+/// A long run of entries, as after a boot, is applied this many commands at a time: some tens of milliseconds.
+const COMMANDS_AT_ONCE: usize = 8192;
+
+pub struct Applier<M: Machine> {
+    machine: M,
+    meta: SnapshotMeta,
+    snapshots: Arc<Snapshots>,
+    published: Arc<Published<M>>,
+}
+
+/// What has been applied, but not yet shown to anybody.
+struct Unpublished<M: Machine> {
+    commands: usize,
+    changes: Vec<M::Change>,
+    answers: Vec<(ApplyResponder<Types>, Batch)>,
+}
+
+impl<M: Machine> Unpublished<M> {
+    fn new() -> Self {
+        Self { commands: 0, changes: Vec::new(), answers: Vec::new() }
+    }
+}
+
+impl<M: Machine> Applier<M> {
+    pub(super) fn load(snapshots: Arc<Snapshots>, published: Arc<Published<M>>) -> io::Result<Self> {
+        let mut applier = Self { machine: M::default(), meta: SnapshotMeta::default(), snapshots, published };
+        if let Some(Snapshot { meta, snapshot }) = applier.snapshots.current()? {
+            applier.restore(meta, read_machine(snapshot)?);
+        }
+        Ok(applier)
+    }
+
+    pub(super) fn meta(&self) -> &SnapshotMeta {
+        &self.meta
+    }
+
+    fn restore(&mut self, meta: SnapshotMeta, machine: M) {
+        (self.meta, self.machine) = (meta, machine);
+        self.published.publish(self.machine.clone(), self.meta.last_log_id.map(position), None);
+    }
+
+    fn apply_entry(
+        &mut self,
+        entry: Entry,
+        responder: Option<ApplyResponder<Types>>,
+        unpublished: &mut Unpublished<M>,
+    ) -> io::Result<()> {
+        let mut outcomes = Batch::default();
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(members) => {
+                self.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
+            }
+            EntryPayload::Normal(Batch(commands)) => {
+                unpublished.commands += commands.len();
+                for command in commands {
+                    // Skipping it would make this member's machine differ from the others'.
+                    let command = postcard::from_bytes(&command)
+                        .map_err(|_| io::Error::other("the log holds a command from another version"))?;
+                    let outcome = self.machine.apply(command, &mut unpublished.changes);
+                    outcomes.0.extend(responder.is_some().then(|| encode(&outcome)));
+                }
+            }
+        }
+        self.meta.last_log_id = Some(entry.log_id);
+        unpublished.answers.extend(responder.map(|responder| (responder, outcomes)));
+        Ok(())
+    }
+
+    /// Publishes before it answers, so a proposer on the leader finds its changes in the feed.
+    fn publish(&self, Unpublished { changes, answers, .. }: Unpublished<M>) {
+        self.published.publish(self.machine.clone(), self.meta.last_log_id.map(position), Some(changes));
+        answers.into_iter().for_each(|(responder, outcomes)| responder.send(outcomes));
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
+    type SnapshotData = File;
+    type SnapshotBuilder = Frozen<M>;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut unpublished = Unpublished::new();
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.apply_entry(entry, responder, &mut unpublished)?;
+            if unpublished.commands >= COMMANDS_AT_ONCE {
+                self.publish(std::mem::replace(&mut unpublished, Unpublished::new()));
+                tokio::task::yield_now().await;
+            }
+        }
+        self.publish(unpublished);
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Frozen<M> {
+        Frozen {
+            machine: self.published.machine(),
+            meta: self.meta.clone(),
+            snapshots: self.snapshots.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
+        let (snapshots, saved) = (self.snapshots.clone(), meta.clone());
+        let machine = blocking(move || {
+            let machine: M = read_machine(file)?;
+            snapshots.save(&saved, &machine).map(|()| machine)
+        });
+        self.restore(meta.clone(), machine.await?);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        self.snapshots.current()
+    }
+}
+
+/// The machine at one instant, to be written out while the log moves on.
+#[derive(Clone)]
+pub struct Frozen<M> {
+    machine: Arc<M>,
+    meta: SnapshotMeta,
+    snapshots: Arc<Snapshots>,
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for Frozen<M> {
+    type SnapshotData = File;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Frozen { machine, meta, snapshots } = self.clone();
+        blocking(move || {
+            snapshots.save(&meta, &*machine)?;
+            let current = snapshots.current()?.ok_or(io::ErrorKind::NotFound)?;
+            Ok(Snapshot { meta, snapshot: current.snapshot })
+        })
+        .await
+    }
+}

@@ -1,0 +1,129 @@
+//! The log's durable copy, in redb. It is read once, at boot.
+
+use std::{collections::BTreeMap, io, path::Path};
+
+use redb::{CompactionMode, Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+
+use crate::types::{Entry, LogId, Vote, encode};
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
+const VOTE: &str = "vote";
+const PURGED: &str = "purged";
+const WHOLE: &str = "whole";
+/// Only the pages being written are ever wanted again.
+const CACHE_BYTES: usize = 16 << 20;
+
+pub struct Disk(Database);
+
+#[derive(Default)]
+pub struct Contents {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+    /// Whether this disk was formatted, or has caught up at some time.
+    pub whole: bool,
+}
+
+pub enum Write {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Drop the entries from this index on.
+    Truncate(u64),
+    /// Drop the entries up to and including this one.
+    Purge(LogId),
+    Whole,
+}
+
+impl Contents {
+    pub fn is_empty(&self) -> bool {
+        self.vote.is_none() && self.purged.is_none() && self.entries.is_empty()
+    }
+
+    pub fn apply(&mut self, write: &Write) {
+        match write {
+            Write::Vote(vote) => self.vote = Some(*vote),
+            Write::Append(entries) => {
+                self.entries.extend(entries.iter().map(|e| (e.log_id.index, e.clone())))
+            }
+            Write::Truncate(from) => drop(self.entries.split_off(from)),
+            Write::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(*last);
+            }
+            Write::Whole => self.whole = true,
+        }
+    }
+}
+
+impl Disk {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let builder =
+            Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        let mut disk = Self(builder.map_err(|error| match error {
+            DatabaseError::DatabaseAlreadyOpen => io::ErrorKind::ResourceBusy.into(),
+            error => io::Error::other(error),
+        })?);
+        // Creates the tables, and shows now that the disk can be written.
+        disk.write(&[])?;
+        Ok(disk)
+    }
+
+    pub fn load(&self) -> io::Result<Contents> {
+        self.try_load().map_err(io::Error::other)
+    }
+
+    /// One transaction, synced before it returns.
+    pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        self.try_write(writes).map_err(io::Error::other)
+    }
+
+    /// Gives free pages back to the file system. Takes time in proportion to what is left.
+    pub fn shrink(&mut self) -> io::Result<()> {
+        self.0.compact(CompactionMode::Balanced).map(drop).map_err(io::Error::other)
+    }
+
+    fn try_load(&self) -> Result<Contents, redb::Error> {
+        let transaction = self.0.begin_read()?;
+        let facts = transaction.open_table(FACTS)?;
+        let mut contents = Contents {
+            vote: facts.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
+            purged: facts.get(PURGED)?.map(|purged| decode(purged.value())).transpose()?,
+            entries: BTreeMap::new(),
+            whole: facts.get(WHOLE)?.is_some(),
+        };
+        for row in transaction.open_table(ENTRIES)?.iter()? {
+            let (index, entry) = row?;
+            contents.entries.insert(index.value(), decode(entry.value())?);
+        }
+        Ok(contents)
+    }
+
+    fn try_write(&self, writes: &[Write]) -> Result<(), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        let (mut log, mut facts) = (transaction.open_table(ENTRIES)?, transaction.open_table(FACTS)?);
+        for write in writes {
+            match write {
+                Write::Vote(vote) => drop(facts.insert(VOTE, &*encode(vote))?),
+                Write::Append(entries) => {
+                    for entry in entries {
+                        log.insert(entry.log_id.index, &*encode(entry))?;
+                    }
+                }
+                Write::Truncate(from) => log.retain_in(*from.., |_, _| false)?,
+                Write::Purge(last) => {
+                    log.retain_in(..=last.index, |_, _| false)?;
+                    facts.insert(PURGED, &*encode(last))?;
+                }
+                Write::Whole => drop(facts.insert(WHOLE, &[][..])?),
+            }
+        }
+        drop((log, facts));
+        Ok(transaction.commit()?)
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(io::Error::other)
+}

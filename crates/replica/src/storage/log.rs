@@ -1,0 +1,177 @@
+//! The log, as Raft sees it: read from memory, and written to disk in order by one task.
+//!
+//! Raft is told that an entry or a vote is saved only after its sync. Whatever queues up during one sync shares the
+//! next, and meanwhile Raft goes on sending heartbeats. Compaction bounds the memory, and callers' limit on
+//! batches in flight bounds the queue.
+
+use std::{
+    fmt::Debug,
+    io,
+    ops::RangeBounds,
+    sync::{Arc, Mutex},
+};
+
+use openraft::{
+    LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    blocking,
+    disk::{Contents, Disk, Write},
+};
+use crate::{
+    types::{Entry, LogId, Types, Vote, entry_bytes},
+    wire::MESSAGE_BYTES,
+};
+
+/// The file is shrunk only when less than this is left in it. A busy log would just grow again.
+const SHRINK_BELOW_BYTES: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub struct Log {
+    contents: Arc<Mutex<Contents>>,
+    jobs: mpsc::UnboundedSender<Job>,
+}
+
+type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+enum Job {
+    Write(Write, Option<Synced>),
+    Shrink,
+    Close,
+}
+
+impl Log {
+    pub(super) fn start(disk: Disk, contents: Contents) -> Self {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        tokio::spawn(write_behind(disk, queue));
+        Self { contents: Arc::new(Mutex::new(contents)), jobs }
+    }
+
+    pub fn mark_whole(&self) {
+        // A failed disk also fails Raft's next write, which stops the member.
+        let _ = self.write(Write::Whole, None);
+    }
+
+    pub fn bytes_after(&self, last: Option<LogId>) -> u64 {
+        let contents = self.contents.lock().unwrap();
+        contents.entries.range(after(last)..).map(|(_, entry)| entry_bytes(entry) as u64).sum()
+    }
+
+    /// Returns once the file is closed.
+    pub async fn close(&self) {
+        let _ = self.jobs.send(Job::Close);
+        self.jobs.closed().await;
+    }
+
+    fn write(&self, write: Write, synced: Option<Synced>) -> io::Result<()> {
+        self.contents.lock().unwrap().apply(&write);
+        self.jobs.send(Job::Write(write, synced)).map_err(|_| closed())
+    }
+}
+
+fn after(last: Option<LogId>) -> u64 {
+    last.map_or(0, |last| last.index + 1)
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the log is closed")
+}
+
+async fn write_behind(mut disk: Disk, mut queue: mpsc::UnboundedReceiver<Job>) {
+    // After one failure nothing more is written, or the log on disk could have a hole.
+    let mut state: Result<(), String> = Ok(());
+    let (mut jobs, mut close) = (Vec::new(), false);
+    while !close && queue.recv_many(&mut jobs, usize::MAX).await > 0 {
+        let (mut writes, mut waiting, mut shrink) = (Vec::new(), Vec::new(), false);
+        for job in jobs.drain(..) {
+            match job {
+                Job::Write(write, synced) => {
+                    writes.push(write);
+                    waiting.extend(synced);
+                }
+                Job::Shrink => shrink = true,
+                Job::Close => close = true,
+            }
+        }
+        (disk, state) = blocking(move || {
+            let state = state.and_then(|()| disk.write(&writes).map_err(|error| error.to_string()));
+            waiting.into_iter().for_each(|synced| synced(state.clone().map_err(io::Error::other)));
+            if shrink && let Err(error) = disk.shrink() {
+                tracing::warn!(%error, "cannot shrink the log's file");
+            }
+            (disk, state)
+        })
+        .await;
+    }
+    blocking(move || drop(disk)).await;
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let contents = self.contents.lock().unwrap();
+        let from_start = contents.entries.range((range.start_bound().cloned(), std::ops::Bound::Unbounded));
+        Ok(from_start
+            .take_while(|(index, _)| range.contains(index))
+            .map(|(_, entry)| entry.clone())
+            .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (contents, mut bytes) = (self.contents.lock().unwrap(), 0);
+        let fitting = contents.entries.range(start..).take_while(|&(&index, entry)| {
+            let fits = index < end && bytes < MESSAGE_BYTES;
+            bytes += entry_bytes(entry);
+            fits
+        });
+        Ok(fitting.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents.lock().unwrap().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = self.contents.lock().unwrap();
+        let last = contents.entries.values().next_back().map(|entry| entry.log_id);
+        Ok(LogState { last_purged_log_id: contents.purged, last_log_id: last.or(contents.purged) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let (synced, result) = oneshot::channel();
+        self.write(Write::Vote(*vote), Some(Box::new(|result| _ = synced.send(result))))?;
+        result.await.map_err(|_| closed())?
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry, IntoIter: Send> + Send,
+    {
+        self.write(Write::Append(entries.into_iter().collect()), Some(Box::new(|r| flushed.io_completed(r))))
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(Write::Truncate(after(last)), None)
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write(Write::Purge(last), None)?;
+        if self.bytes_after(None) < SHRINK_BELOW_BYTES {
+            self.jobs.send(Job::Shrink).map_err(|_| closed())?;
+        }
+        Ok(())
+    }
+}

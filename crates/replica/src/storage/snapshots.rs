@@ -1,0 +1,151 @@
+//! The snapshot file: its metadata, the machine, and a BLAKE3 hash of both.
+//!
+//! It is replaced in one rename, and only by a newer one. The same bytes go on the wire.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, Read, Seek, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{blocking, sync_dir};
+use crate::types::{Snapshot, SnapshotMeta};
+
+const NAME: &str = "snapshot";
+const DRAFT_NAME: &str = "snapshot.draft";
+const HASH_BYTES: usize = blake3::OUT_LEN;
+/// The metadata is a few numbers for each member.
+const META_BYTES_MAX: u64 = 4096;
+const BUFFER_BYTES: usize = 1 << 20;
+/// Syncing as we go keeps one huge sync from holding up the log's small ones.
+const UNSYNCED_BYTES_MAX: usize = 16 << 20;
+
+pub struct Snapshots {
+    dir: PathBuf,
+    /// Held while a snapshot is written. False once the folder is no longer ours.
+    writable: Mutex<bool>,
+}
+
+pub fn exists(dir: &Path) -> bool {
+    dir.join(NAME).exists()
+}
+
+impl Snapshots {
+    pub fn new(dir: &Path) -> Self {
+        // A crash may have left one.
+        let _ = fs::remove_file(dir.join(DRAFT_NAME));
+        Self { dir: dir.into(), writable: Mutex::new(true) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        fs::metadata(self.dir.join(NAME)).map_or(0, |file| file.len())
+    }
+
+    pub fn scratch(&self) -> io::Result<File> {
+        tempfile::tempfile_in(&self.dir)
+    }
+
+    /// The open file stays readable when a newer one takes its name.
+    pub fn current(&self) -> io::Result<Option<Snapshot>> {
+        let mut file = match File::open(self.dir.join(NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        Ok(Some(Snapshot { meta: read_meta(&mut file)?, snapshot: file }))
+    }
+
+    /// Does nothing if the file is already as new: a slow build may finish after the leader has sent a later one.
+    pub fn save<M: Serialize>(&self, meta: &SnapshotMeta, machine: &M) -> io::Result<()> {
+        let writable = self.writable.lock().unwrap();
+        if !*writable {
+            return Err(io::Error::other("the member has stopped"));
+        }
+        if self.current()?.is_some_and(|current| current.meta.last_log_id >= meta.last_log_id) {
+            return Ok(());
+        }
+        let path = self.dir.join(DRAFT_NAME);
+        let mut draft =
+            Draft { file: File::create(&path)?, hasher: blake3::Hasher::new(), unsynced: 0, error: None };
+        let encoded = postcard::to_io(&(meta, machine), BufWriter::with_capacity(BUFFER_BYTES, &mut draft));
+        let flushed = encoded.map_err(io::Error::other).and_then(|mut buffer| buffer.flush());
+        draft.error.take().map_or(flushed, Err)?;
+        draft.file.write_all(draft.hasher.finalize().as_bytes())?;
+        draft.file.sync_all()?;
+        fs::rename(path, self.dir.join(NAME))?;
+        sync_dir(&self.dir)
+    }
+
+    /// Waits for a snapshot that is being written, and allows no more.
+    pub async fn close(self: &Arc<Self>) {
+        let snapshots = self.clone();
+        blocking(move || *snapshots.writable.lock().unwrap() = false).await;
+    }
+}
+
+struct Draft {
+    file: File,
+    hasher: blake3::Hasher,
+    unsynced: usize,
+    /// postcard does not pass on why a write failed, and "no space left" is worth telling.
+    error: Option<io::Error>,
+}
+
+impl Draft {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)?;
+        self.hasher.update(bytes);
+        self.unsynced += bytes.len();
+        if self.unsynced >= UNSYNCED_BYTES_MAX {
+            self.unsynced = 0;
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append(bytes).map(|()| bytes.len()).map_err(|error| self.error.insert(error).kind().into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Checks a whole file against its hash, without holding it in memory.
+pub fn verify(file: &mut File) -> io::Result<SnapshotMeta> {
+    let content = file.metadata()?.len().checked_sub(HASH_BYTES as u64).ok_or_else(damaged)?;
+    let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; HASH_BYTES]);
+    file.rewind()?;
+    hasher.update_reader(Read::take(&mut *file, content))?;
+    file.read_exact(&mut hash)?;
+    if hasher.finalize() != hash {
+        return Err(damaged());
+    }
+    read_meta(file)
+}
+
+pub fn read_machine<M: DeserializeOwned>(mut file: File) -> io::Result<M> {
+    verify(&mut file)?;
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let (_, machine): (SnapshotMeta, M) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    Ok(machine)
+}
+
+/// Leaves the file at its start.
+fn read_meta(file: &mut File) -> io::Result<SnapshotMeta> {
+    let mut head = Vec::new();
+    file.rewind()?;
+    Read::take(&mut *file, META_BYTES_MAX).read_to_end(&mut head)?;
+    file.rewind()?;
+    postcard::from_bytes(&head).map_err(|_| damaged())
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the snapshot is damaged")
+}

@@ -1,0 +1,155 @@
+//! How requests reach other members: over QUIC, or in tests over a network that misbehaves on demand.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_net::{Connection, Endpoint, Pool, read_frame, serve_requests, write_frame};
+use assay_protocol::Peer;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Machine,
+    gate::Seat,
+    node::Node,
+    types::MEMBERS_MAX,
+    wire::{FRAME_BYTES_MAX, Reply, Request},
+};
+
+const ALPN: &[u8] = b"assay/replica/1";
+/// QUIC backs off between attempts, so a fresh dial finds a peer that has come back sooner than an old one.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Connections that a member has given up linger until they time out, at one a second for 15 s.
+const CONNECTIONS_MAX: usize = MEMBERS_MAX * 32;
+
+pub trait Transport: Send + Sync + 'static {
+    fn call(&self, to: Seat, request: Request, timeout: Duration) -> BoxFuture<'_, Result<Reply, Failure>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the member cannot be reached")]
+    NotSent,
+    #[error("the member did not answer")]
+    NoReply,
+}
+
+pub struct Quic {
+    pool: Pool,
+    seat: Seat,
+    boot: u64,
+    members: Vec<Member>,
+}
+
+struct Member {
+    peer: Peer,
+    process: Mutex<Process>,
+}
+
+/// The process in a seat. When a new one speaks, calls to the old one end at once, and not when QUIC gives up.
+#[derive(Default)]
+struct Process {
+    boot: Option<u64>,
+    connection: Option<Connection>,
+    gone: CancellationToken,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    boot: u64,
+    /// The seats of sender and receiver, as the sender lists them. Members that disagreed could vote twice.
+    route: (Seat, Seat),
+    body: T,
+}
+
+impl Quic {
+    pub fn new(endpoint: &Endpoint, seat: Seat, peers: Vec<Peer>) -> Self {
+        let members = peers.into_iter().map(|peer| Member { peer, process: Mutex::default() }).collect();
+        Self { pool: Pool::new(endpoint.clone(), ALPN), seat, boot: rand::random(), members }
+    }
+
+    /// Starts listening now. The future answers the other members, and nobody else, until it is dropped.
+    pub fn serve<M: Machine>(
+        self: Arc<Self>,
+        endpoint: &Endpoint,
+        node: Arc<Node<M>>,
+    ) -> impl Future<Output = ()> + use<M> {
+        let ids: Vec<_> = self.members.iter().map(|member| member.peer.id).collect();
+        let listener = endpoint.listen_to(ALPN, CONNECTIONS_MAX, move |id| ids.contains(&id));
+        listener.serve(move |connection| {
+            let from = self.members.iter().position(|member| member.peer.id == connection.remote());
+            let from = from.expect("only members are admitted");
+            let (quic, node) = (self.clone(), node.clone());
+            serve_requests(connection, FRAME_BYTES_MAX, move |request| quic.answer(node, from, request))
+        })
+    }
+
+    async fn answer<M: Machine>(
+        self: Arc<Self>,
+        node: Arc<Node<M>>,
+        from: Seat,
+        request: Envelope<Request>,
+    ) -> Envelope<Reply> {
+        self.heard(from, request.boot);
+        let body = if request.route == (from, self.seat) {
+            node.serve(request.body).await
+        } else {
+            tracing::warn!(from, "a member lists the members in another order; make the lists the same");
+            Reply::Refused
+        };
+        self.envelope(from, body)
+    }
+
+    fn envelope<T>(&self, to: Seat, body: T) -> Envelope<T> {
+        Envelope { boot: self.boot, route: (self.seat, to), body }
+    }
+
+    fn heard(&self, from: Seat, boot: u64) {
+        let mut process = self.members[from].process.lock().unwrap();
+        if process.boot.replace(boot).is_some_and(|known| known != boot) {
+            process.connection.take().inspect(|connection| self.pool.forget(connection));
+            std::mem::take(&mut process.gone).cancel();
+        }
+    }
+
+    async fn exchange(&self, to: Seat, request: Request, deadline: Instant) -> Result<Reply, Failure> {
+        let member = self.members.get(to).ok_or(Failure::NotSent)?;
+        let gone = member.process.lock().unwrap().gone.clone();
+        let dial = self.pool.connection(&member.peer);
+        let connection = within(deadline.min(Instant::now() + DIAL_TIMEOUT), &gone, dial).await;
+        let connection = connection.ok_or(Failure::NotSent)?;
+        member.process.lock().unwrap().connection = Some(connection.clone());
+
+        let reply = within(deadline, &gone, async {
+            let (mut send, mut receive) = connection.open().await?;
+            write_frame(&mut send, &self.envelope(to, request)).await?;
+            drop(send);
+            read_frame::<Envelope<Reply>>(&mut receive, FRAME_BYTES_MAX).await
+        });
+        let Some(reply) = reply.await else {
+            self.pool.forget(&connection);
+            return Err(Failure::NoReply);
+        };
+        self.heard(to, reply.boot);
+        Ok(reply.body)
+    }
+}
+
+impl Transport for Quic {
+    fn call(&self, to: Seat, request: Request, timeout: Duration) -> BoxFuture<'_, Result<Reply, Failure>> {
+        Box::pin(self.exchange(to, request, Instant::now() + timeout))
+    }
+}
+
+async fn within<T>(
+    deadline: Instant,
+    gone: &CancellationToken,
+    work: impl Future<Output = Result<T, assay_net::Error>>,
+) -> Option<T> {
+    let result = gone.run_until_cancelled(timeout_at(deadline, work)).await?.ok()?;
+    result.inspect_err(|error| tracing::debug!(%error, "a call to a member failed")).ok()
+}

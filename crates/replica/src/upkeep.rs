@@ -1,0 +1,100 @@
+//! A member's standing chores: opening the gate, announcing the leader, and keeping the log short.
+
+use std::time::Duration;
+
+use openraft::{ServerState, async_runtime::WatchReceiver};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Leader, Machine,
+    node::{Node, SILENCE_MAX},
+};
+
+/// Silence is not an event, so look this often.
+const GLANCE: Duration = Duration::from_millis(100);
+/// Also how long entries outlive their snapshot, which spares a follower just behind from being sent it.
+const COMPACTION_TICK: Duration = Duration::from_secs(1);
+/// A snapshot is taken once the log outgrows both this and the last snapshot, so writes at most double.
+pub const LOG_BYTES_MIN: u64 = 16 << 20;
+/// An idle member takes one too, as the machine may have shrunk. It waits this long, and a second more for
+/// each `IDLE_BYTES` of the last snapshot, so that a trickle of commands does not rewrite a gigabyte each time.
+const IDLE_MIN: Duration = Duration::from_secs(5);
+const IDLE_BYTES: u64 = 4 << 20;
+
+impl<M: Machine> Node<M> {
+    /// Returns when Raft has stopped.
+    pub async fn watch_raft(&self) {
+        let mut metrics = self.raft.metrics();
+        let mut last_not_leading = Instant::now();
+        let why = loop {
+            if let Err(fatal) = self.metrics(|metrics| metrics.running_state.clone()) {
+                break fatal.to_string();
+            }
+            if self.metrics(|metrics| metrics.state) != ServerState::Leader {
+                last_not_leading = Instant::now();
+            } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > SILENCE_MAX {
+                // Followers may still hear us, and would never elect another.
+                self.resign().await;
+            }
+            self.open_if_caught_up();
+            self.announce();
+            if let Ok(Err(_)) = timeout(GLANCE, metrics.changed()).await {
+                let state = self.metrics(|metrics| metrics.running_state.clone());
+                break state.map_or_else(|fatal| fatal.to_string(), |()| "Raft has panicked".into());
+            }
+        };
+        self.stop(why);
+    }
+
+    pub async fn resign(&self) {
+        let (state, vote) = self.metrics(|metrics| (metrics.state, metrics.vote));
+        if state == ServerState::Leader {
+            tracing::warn!(term = vote.leader_id.term, "no majority answers; no longer leading");
+            self.abstain(vote, vote.leader_id.term + 1).await;
+        }
+    }
+
+    fn open_if_caught_up(&self) {
+        let applied = *self.published.applied().borrow();
+        if applied.is_some_and(|applied| self.with_gate(|gate| gate.on_applied(applied))) {
+            tracing::info!(seat = self.seat, "caught up; voting and answering from now on");
+            self.log.mark_whole();
+        }
+    }
+
+    /// A leader counts once we have applied an entry of its term, and with it all of earlier terms.
+    fn announce(&self) {
+        let vote = self.metrics(|metrics| metrics.vote);
+        let leader = Leader { seat: vote.leader_id.voted_for as usize, term: vote.leader_id.term };
+        let established = vote.is_committed()
+            && self.gate.borrow().is_open()
+            && self.published.applied().borrow().is_some_and(|applied| applied.term == leader.term)
+            && self.silence().is_some_and(|silence| silence <= SILENCE_MAX);
+        let leader = established.then_some(leader);
+        if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
+            tracing::info!(?leader, "the leader has changed");
+        }
+    }
+
+    pub async fn compact(&self, log_bytes_min: u64) {
+        let (mut seen, mut seen_at, mut saved) = (None, Instant::now(), None);
+        loop {
+            sleep(COMPACTION_TICK).await;
+            let (applied, snapshot, purged) = self.metrics(|m| (m.last_applied, m.snapshot, m.purged));
+            // Errors mean that Raft has stopped, which `watch_raft` reports.
+            if let Some(saved) = std::mem::replace(&mut saved, snapshot).filter(|&saved| Some(saved) > purged)
+            {
+                let _ = self.raft.trigger().purge_log(saved.index).await;
+            }
+            if std::mem::replace(&mut seen, applied) != applied {
+                seen_at = Instant::now();
+            }
+            let snapshot_bytes = self.snapshots.bytes();
+            let idle = seen_at.elapsed() >= IDLE_MIN + Duration::from_secs(snapshot_bytes / IDLE_BYTES);
+            let grown = self.log.bytes_after(snapshot) >= log_bytes_min.max(snapshot_bytes);
+            if applied > snapshot && (idle || grown) {
+                let _ = self.raft.trigger().snapshot().await;
+            }
+        }
+    }
+}
