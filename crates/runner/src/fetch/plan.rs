@@ -1,0 +1,282 @@
+//! Which holder to ask for which pieces, and when to complain. It does no I/O, and is told the time.
+//!
+//! Each attempt picks holders in its own random order, so 2,000 reducers do not all start at one mapper.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use assay_commit::NodeId;
+use assay_protocol::{COMPLAINT_HOLDERS_MAX, Peer};
+use rand::seq::IteratorRandom;
+
+use super::sources::Lead;
+use crate::peer::{BATCH_MAX, Progress, Want};
+
+/// A request stops growing here, so that the other holders of a large output get a share.
+const BATCH_BYTES: u64 = 2 << 20;
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const RETRY_DOUBLINGS_MAX: u32 = 5;
+
+/// Asking twice wastes bandwidth, which is cheap only once an attempt is down to its last few transfers.
+const HEDGED_TRANSFERS_MAX: usize = 8;
+const HEDGE_AFTER: Duration = Duration::from_secs(3);
+/// A worker slower than this, in bytes a second, is probably slower than another would be from the start.
+const HEDGE_RATE: f64 = 20_000.0;
+/// A transfer that has crawled for this long, with no other holder to try, counts as stuck.
+const CRAWL_MAX: Duration = Duration::from_secs(120);
+
+/// What kind of holder, in order of preference. The notaries' links are the scarcest in the grid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    Own,
+    Worker,
+    Notary,
+    DoubtedNotary,
+}
+
+pub struct Plan<R> {
+    rank: R,
+    /// The pieces that have a name and are not here yet, by their place in the attempt's list.
+    needs: Vec<Option<Need>>,
+    /// The places of those, in no order.
+    missing: Vec<usize>,
+    /// At most one with each holder.
+    transfers: HashMap<NodeId, Transfer>,
+    failures: HashMap<NodeId, Failure>,
+    complained: Option<Instant>,
+}
+
+struct Need {
+    want: Want,
+    lead: Lead,
+    asked: Vec<NodeId>,
+}
+
+impl Need {
+    fn lists(&self, holder: NodeId) -> bool {
+        self.lead.holders.iter().any(|listed| listed.id == holder)
+    }
+}
+
+struct Transfer {
+    places: Vec<usize>,
+    bytes: u64,
+    started: Instant,
+    progress: Arc<Progress>,
+}
+
+struct Failure {
+    since: Instant,
+    retry: Instant,
+    count: u32,
+}
+
+/// A transfer to start.
+pub struct Order {
+    pub holder: Peer,
+    pub wants: Vec<Want>,
+    pub progress: Arc<Progress>,
+}
+
+impl<R: Fn(NodeId) -> Rank> Plan<R> {
+    pub fn new(places: usize, rank: R) -> Self {
+        let needs = std::iter::repeat_with(|| None).take(places).collect();
+        let (transfers, failures) = Default::default();
+        Self { rank, needs, missing: Vec::new(), transfers, failures, complained: None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    /// Says what a place needs now, and who holds it. A holder that is new to it starts with a clean record.
+    pub fn need(&mut self, place: usize, want: Want, lead: Lead) {
+        let before = self.needs[place].take();
+        if before.is_none() {
+            self.missing.push(place);
+        }
+        let before = before.filter(|before| before.want == want);
+        for holder in &lead.holders {
+            if !before.as_ref().is_some_and(|before| before.lists(holder.id)) {
+                self.failures.remove(&holder.id);
+            }
+        }
+        let mut need = Need { want, lead, asked: Vec::new() };
+        need.asked =
+            before.into_iter().flat_map(|before| before.asked).filter(|&id| need.lists(id)).collect();
+        self.needs[place] = Some(need);
+    }
+
+    /// The place has its piece, or does not know which it needs.
+    pub fn release(&mut self, place: usize) {
+        if self.needs[place].take().is_some()
+            && let Some(at) = self.missing.iter().position(|&missing| missing == place)
+        {
+            self.missing.swap_remove(at);
+        }
+    }
+
+    /// What has been asked of a holder, and is still needed.
+    pub fn awaited(&self, holder: NodeId) -> impl Iterator<Item = (usize, Want)> {
+        let places = self.transfers.get(&holder).into_iter().flat_map(|transfer| &transfer.places);
+        places.filter_map(move |&place| {
+            self.needs[place]
+                .as_ref()
+                .filter(|need| need.asked.contains(&holder))
+                .map(|need| (place, need.want))
+        })
+    }
+
+    /// The holders whose transfers no longer matter: all has come from elsewhere, or they are no longer listed.
+    pub fn needless(&self) -> Vec<NodeId> {
+        self.transfers.keys().copied().filter(|&holder| self.awaited(holder).next().is_none()).collect()
+    }
+
+    /// Ends a transfer, after the pieces that it brought were released. If any is left, the holder has failed.
+    pub fn end(&mut self, holder: NodeId, now: Instant) {
+        let left: Vec<_> = self.awaited(holder).collect();
+        let Some(transfer) = self.transfers.remove(&holder) else { return };
+        if left.is_empty() {
+            self.failures.remove(&holder);
+            return;
+        }
+        for (place, _) in left {
+            self.needs[place].iter_mut().for_each(|need| need.asked.retain(|&asked| asked != holder));
+        }
+        let since = transfer.progress.get().1;
+        let failure = self.failures.entry(holder).or_insert(Failure { since, retry: now, count: 0 });
+        let pause = FIRST_RETRY * (1 << failure.count.min(RETRY_DOUBLINGS_MAX));
+        failure.retry = now + pause.mul_f64(0.5 + rand::random::<f64>() / 2.0);
+        failure.count += 1;
+    }
+
+    pub fn has_order(&self, now: Instant) -> bool {
+        self.unasked().any(|(_, need)| self.best_holders(need, now).any(|holder| self.is_free(holder)))
+    }
+
+    /// A random piece that nobody has been asked for, with others that the same holder is best for.
+    pub fn order(&mut self, now: Instant) -> Option<Order> {
+        let rng = &mut rand::rng();
+        let holder = self.unasked().find_map(|(_, need)| {
+            self.best_holders(need, now).filter(|holder| self.is_free(holder)).choose(rng).cloned()
+        })?;
+        let is_best = |need: &Need| {
+            need.lists(holder.id) && self.best_holders(need, now).any(|best| best.id == holder.id)
+        };
+        let places = self.batch(self.unasked().filter(|(_, need)| is_best(need)));
+        Some(self.start(holder, places, now))
+    }
+
+    /// Asks a second holder for what a slow one still owes.
+    pub fn hedge(&mut self, now: Instant) -> Option<Order> {
+        if self.transfers.len() > HEDGED_TRANSFERS_MAX {
+            return None;
+        }
+        let (holder, places) =
+            self.transfers.keys().filter(|&&slow| self.lags(slow, now)).find_map(|&slow| {
+                // Taken from the back, since the slow holder is working from the front.
+                let mut owed: Vec<_> =
+                    self.awaited(slow).filter_map(|(place, _)| self.entry(place)).collect();
+                owed.retain(|(_, need)| need.asked.len() == 1);
+                owed.reverse();
+                let others = owed.iter().flat_map(|(_, need)| &need.lead.holders);
+                let other = others
+                    .filter(|other| self.is_free(other))
+                    .filter_map(|other| Some((self.merit(other, now)?, other)));
+                let (_, other) = other.min_by_key(|&(merit, _)| merit)?;
+                Some((
+                    other.clone(),
+                    self.batch(owed.iter().copied().filter(|(_, need)| need.lists(other.id))),
+                ))
+            })?;
+        Some(self.start(holder, places, now))
+    }
+
+    /// The holders of pieces for which every holder has been failing for `patience`. At most once in that time.
+    pub fn complaint(&mut self, now: Instant, patience: Duration) -> Option<Vec<NodeId>> {
+        if self.complained.is_some_and(|last| now < last + patience) {
+            return None;
+        }
+        let is_hopeless = |holder: &Peer| match self.transfers.get(&holder.id) {
+            Some(transfer) if transfer.progress.get().0 > 0 => {
+                now >= transfer.started + CRAWL_MAX.max(patience) && self.lags(holder.id, now)
+            }
+            _ => self.failures.get(&holder.id).is_some_and(|failure| now >= failure.since + patience),
+        };
+        let holders =
+            self.missing.iter().filter_map(|&place| self.entry(place)).map(|(_, need)| &need.lead.holders);
+        let stuck = holders.filter(|holders| holders.iter().all(is_hopeless)).flatten();
+        let mut stuck: Vec<_> = stuck.map(|holder| holder.id).collect();
+        stuck.sort();
+        stuck.dedup();
+        stuck.truncate(COMPLAINT_HOLDERS_MAX);
+        (!stuck.is_empty()).then(|| self.complained = Some(now)).map(|()| stuck)
+    }
+
+    /// Silent, or a worker that is far slower than a home line should be. A slow notary has no faster twin.
+    pub fn lags(&self, holder: NodeId, now: Instant) -> bool {
+        let Some(transfer) = self.transfers.get(&holder) else { return false };
+        let ((bytes, heard), age) = (transfer.progress.get(), now - transfer.started);
+        let rate = bytes as f64 / age.as_secs_f64();
+        let is_slow = rate < HEDGE_RATE
+            && transfer.bytes.saturating_sub(bytes) as f64 > rate * HEDGE_AFTER.as_secs_f64();
+        age >= HEDGE_AFTER && (now >= heard + HEDGE_AFTER || is_slow && (self.rank)(holder) == Rank::Worker)
+    }
+
+    fn entry(&self, place: usize) -> Option<(usize, &Need)> {
+        self.needs[place].as_ref().map(|need| (place, need))
+    }
+
+    /// Starts at a random point.
+    fn unasked(&self) -> impl Iterator<Item = (usize, &Need)> {
+        let (front, back) = self.missing.split_at(rand::random_range(0..=self.missing.len()));
+        back.iter()
+            .chain(front)
+            .filter_map(|&place| self.entry(place))
+            .filter(|(_, need)| need.asked.is_empty())
+    }
+
+    fn is_free(&self, holder: &Peer) -> bool {
+        !self.transfers.contains_key(&holder.id)
+    }
+
+    /// Less is better. `None` while the holder is being left alone after a failure.
+    fn merit(&self, holder: &Peer, now: Instant) -> Option<(u32, Rank)> {
+        match self.failures.get(&holder.id) {
+            Some(failure) if now < failure.retry => None,
+            failure => Some((failure.map_or(0, |failure| failure.count), (self.rank)(holder.id))),
+        }
+    }
+
+    fn best_holders<'a>(&'a self, need: &'a Need, now: Instant) -> impl Iterator<Item = &'a Peer> {
+        let best = need.lead.holders.iter().filter_map(|holder| self.merit(holder, now)).min();
+        need.lead.holders.iter().filter(move |holder| best.is_some() && self.merit(holder, now) == best)
+    }
+
+    fn batch<'a>(&self, needs: impl Iterator<Item = (usize, &'a Need)>) -> Vec<usize> {
+        let mut bytes = 0u64;
+        let has_room = |(_, need): &(usize, &Need)| {
+            let before = bytes;
+            bytes = bytes.saturating_add(need.want.name.bytes);
+            before < BATCH_BYTES
+        };
+        needs.take(BATCH_MAX).take_while(has_room).map(|(place, _)| place).collect()
+    }
+
+    fn start(&mut self, holder: Peer, places: Vec<usize>, now: Instant) -> Order {
+        let ask = |&place: &usize| {
+            let need = self.needs[place].as_mut()?;
+            need.asked.push(holder.id);
+            Some(need.want)
+        };
+        let wants: Vec<_> = places.iter().filter_map(ask).collect();
+        let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
+        let progress = Arc::new(Progress::new(now));
+        self.transfers
+            .insert(holder.id, Transfer { places, bytes, started: now, progress: progress.clone() });
+        Order { holder, wants, progress }
+    }
+}

@@ -1,0 +1,156 @@
+//! The protocol between runners.
+//!
+//! A request is one stream: a frame with the attempt's ticket, then a frame with a [`Query`]. Pieces come back
+//! in the order asked for, each as one byte that says whether it follows, then its bao encoding. That byte is all
+//! that a small piece costs. The queries that only notaries answer come back as one frame.
+
+mod notaries;
+mod pull;
+mod serve;
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use assay_commit::{NodeId, PieceRef, Root, Signed};
+use assay_dataflow::TaskId;
+use assay_net::{Connection, Endpoint, Error, Limiter, Pool, RecvStream, encode_frame};
+use assay_protocol::Ticket;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    pull::{Progress, PullError},
+    serve::serve,
+};
+use crate::{Input, runner::Node};
+
+pub const ALPN: &[u8] = b"assay/peer";
+
+/// The most pieces or roots in one query. At under 50 bytes each they fit in [`QUERY_BYTES_MAX`].
+pub const BATCH_MAX: usize = 1024;
+const QUERY_BYTES_MAX: usize = 64 << 10;
+/// The longest piece table is 2.7 MB.
+const TABLE_BYTES_MAX: usize = 3 << 20;
+
+const PIECE_MISSING: u8 = 0;
+const PIECE_FOLLOWS: u8 = 1;
+
+/// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
+const DOUBT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Query {
+    Pieces(Vec<Want>),
+    /// One row of each of these deposited tables. A reducer needs 2,000 names, and not 4 million.
+    Column {
+        piece: u32,
+        roots: Vec<Root>,
+    },
+    Table(Root),
+    /// The table follows in a frame of its own.
+    Deposit {
+        replaces: Option<Root>,
+    },
+}
+
+/// A piece is asked for by name as well as by place, so an output whose root is out of date still serves the
+/// pieces that have not changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub place: Place,
+    pub name: PieceRef,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Output { task: TaskId, piece: u32 },
+    Input(Input),
+}
+
+/// A runner's connections to others, and its share of the link.
+pub struct Peers {
+    pool: Pool,
+    metered: Link,
+    unmetered: Link,
+    doubted: Mutex<HashMap<NodeId, Instant>>,
+}
+
+#[derive(Default)]
+struct Link {
+    up: Limiter,
+    down: Limiter,
+}
+
+impl Peers {
+    pub fn new(endpoint: Endpoint, up: Limiter, down: Limiter) -> Self {
+        let pool = Pool::new(endpoint, ALPN);
+        Self { pool, metered: Link { up, down }, unmetered: Link::default(), doubted: Mutex::default() }
+    }
+
+    /// Bytes sent and received.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.metered.up.bytes(), self.metered.down.bytes())
+    }
+
+    pub fn doubt(&self, notary: NodeId) {
+        self.doubted.lock().unwrap().insert(notary, Instant::now());
+    }
+
+    pub fn doubts(&self, notary: NodeId) -> bool {
+        self.doubted.lock().unwrap().get(&notary).is_some_and(|since| since.elapsed() < DOUBT)
+    }
+}
+
+impl Node {
+    fn link_with(&self, peer: NodeId) -> &Link {
+        let is_internal = self.office().is_some() && self.roster().is_notary(peer);
+        if is_internal { &self.peers.unmetered } else { &self.peers.metered }
+    }
+}
+
+/// A runner acting on one ticket.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    pub node: &'a Node,
+    pub ticket: &'a Signed<Ticket>,
+}
+
+impl Errand<'_> {
+    /// Sends the ticket and these frames on a new stream.
+    async fn request(self, connection: &Connection, frames: &[u8]) -> Result<RecvStream, Error> {
+        let (mut send, receive) = connection.open().await?;
+        let request = [&encode_frame(self.ticket)[..], frames].concat();
+        self.node.link_with(connection.remote()).up.write_all(&mut send, &request).await?;
+        Ok(receive)
+    }
+}
+
+fn refusal(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn the_longest_honest_query_is_admitted() {
+        let name = PieceRef { bytes: u64::MAX, ..PieceRef::of(&[]) };
+        let place = Place::Output { task: TaskId::new(u8::MAX, u32::MAX), piece: u32::MAX };
+        assert!(encode_frame(&Query::Pieces(vec![Want { place, name }; BATCH_MAX])).len() < QUERY_BYTES_MAX);
+    }
+
+    proptest! {
+        #[test]
+        fn no_request_makes_a_decoder_panic(variant in 0..5u8, rest: Vec<u8>) {
+            let _ = postcard::from_bytes::<Query>(&[&[variant], &rest[..]].concat());
+            let _ = postcard::from_bytes::<Signed<Ticket>>(&rest);
+            let _ = postcard::from_bytes::<assay_commit::PieceTable>(&rest);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The session with a coordinator.
+//!
+//! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the shelf is served,
+//! and the next coordinator learns all of it from one inventory.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use assay_commit::NodeId;
+use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
+use assay_protocol::{Join, Member, ToCoordinator, ToRunner, VERSION, Welcome, alpn};
+use rand::seq::SliceRandom;
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::runner::Node;
+
+/// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
+const BATCH_BYTES: usize = 64 << 10;
+/// The time allowed for a dial is short at first, to get past a dead coordinator, and doubles every round.
+const FIRST_DIAL: Duration = Duration::from_secs(1);
+/// A new worker's enrolment has to be logged first, which may take an election.
+const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pause between rounds doubles too. 25,000 workers that find nobody dial once in 4 s on average.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const DOUBLINGS_MAX: u32 = 4;
+
+/// Why retrying will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the grid turned this node away: {0}")]
+    TurnedAway(String),
+    #[error(
+        "the coordinators belong to grid {found}, and not to grid {expected}. Ask the operator for a new \
+         invitation or configuration"
+    )]
+    WrongGrid { expected: NodeId, found: NodeId },
+}
+
+/// What the rest of the runner knows of the session.
+pub struct Link {
+    pub offline: Option<String>,
+    pub beat: Duration,
+    pub released: bool,
+    pub refusal: Option<Refusal>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        let offline = Some("still dialling".to_owned());
+        Self { offline, beat: Duration::from_secs(1), released: false, refusal: None }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Break {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Lost(#[from] Error),
+}
+
+pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
+    let mut lost = None;
+    let refusal = loop {
+        let (coordinator, streams) = match find(&node, &endpoint, lost).await {
+            Ok(found) => found,
+            Err(refusal) => break refusal,
+        };
+        tracing::info!(coordinator = coordinator.name, "joined the grid");
+        let Err(why) = converse(&node, &endpoint, streams).await;
+        node.agenda.disconnect();
+        if let Break::Refused(refusal) = why {
+            break refusal;
+        }
+        tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
+        node.link.send_modify(|link| link.offline = Some(why.to_string()));
+        lost = Some(coordinator.peer.id);
+        // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
+        sleep(jitter(node.beat() / 2)).await;
+    };
+    node.agenda.close();
+    node.link.send_modify(|link| link.refusal = Some(refusal));
+}
+
+fn jitter(most: Duration) -> Duration {
+    most.mul_f64(rand::random())
+}
+
+type Streams = (SendStream, BufReader<RecvStream>);
+
+/// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
+async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<(Member, Streams), Refusal> {
+    let mut round = 0;
+    loop {
+        let mut coordinators = node.roster().coordinators.clone();
+        coordinators.shuffle(&mut rand::rng());
+        coordinators.sort_by_key(|member| Some(member.peer.id) == lost);
+        for coordinator in coordinators {
+            match Box::pin(join(node, endpoint, &coordinator, FIRST_DIAL * (1 << round))).await {
+                Ok(streams) => return Ok((coordinator, streams)),
+                Err(Break::Refused(refusal)) => return Err(refusal),
+                Err(Break::Lost(why)) => {
+                    tracing::debug!(coordinator = coordinator.name, %why, "no session");
+                    let why = format!("coordinator {}: {why}", coordinator.name);
+                    node.link.send_modify(|link| link.offline = Some(why));
+                }
+            }
+        }
+        if round == 0 {
+            tracing::warn!("no coordinator answers; still trying");
+        }
+        sleep(jitter(FIRST_PAUSE * (1 << round))).await;
+        round = DOUBLINGS_MAX.min(round + 1);
+    }
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(limit, step).await.unwrap_or(Err(Error::Timeout(limit)))
+}
+
+async fn join(
+    node: &Node,
+    endpoint: &Endpoint,
+    coordinator: &Member,
+    dial: Duration,
+) -> Result<Streams, Break> {
+    let connection = within(dial, endpoint.connect(&coordinator.peer, alpn::SESSION)).await?;
+    let (mut send, receive) = connection.open().await?;
+    let mut receive = BufReader::new(receive);
+    let join = Join { version: VERSION, invitation: node.role.invitation() };
+    write_frame(&mut send, &ToCoordinator::Join(join)).await?;
+    loop {
+        match within(WELCOME_TIMEOUT, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await? {
+            ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+            ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| (send, receive)),
+            _ => {}
+        }
+    }
+}
+
+fn accept(node: &Node, Welcome { roster, beat }: Welcome) -> Result<(), Break> {
+    let (expected, found) = (node.roster().grid_key, roster.grid_key);
+    if expected != found {
+        return Err(Refusal::WrongGrid { expected, found }.into());
+    }
+    *node.roster.write().unwrap() = Arc::new(roster);
+    node.link.send_modify(|link| (link.offline, link.beat) = (None, beat));
+    Ok(())
+}
+
+async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Result<Infallible, Break> {
+    let (send, mut receive) = streams;
+    // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
+    let (outbox, queued) = mpsc::unbounded_channel();
+    let listen = async {
+        loop {
+            let silence_max = node.beat() * Welcome::BEATS_MISSED_MAX;
+            let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
+            obey(node, endpoint, &outbox, message)?;
+        }
+    };
+    tokio::select! {
+        biased;
+        broken = listen => broken,
+        broken = speak(node, send, queued) => broken,
+    }
+}
+
+fn obey(
+    node: &Arc<Node>,
+    endpoint: &Endpoint,
+    outbox: &mpsc::UnboundedSender<ToCoordinator>,
+    message: ToRunner,
+) -> Result<(), Break> {
+    match message {
+        ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+        ToRunner::Welcome(welcome) => accept(node, welcome)?,
+        ToRunner::Beat(beat) => node.link.send_modify(|link| link.beat = beat),
+        ToRunner::TakeInventory => {
+            node.programs.clear();
+            node.agenda.take_inventory(endpoint.peer(), &node.shelf, outbox.clone());
+        }
+        ToRunner::Assign { assignment, ticket } => node.agenda.assign(node, *assignment, *ticket),
+        ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
+        ToRunner::End(attempt) => node.agenda.end(attempt),
+        ToRunner::Forget(job) => {
+            node.agenda.forget(job);
+            node.programs.forget(job);
+            node.shelf.forget(job);
+            node.office().inspect(|office| office.forget(job));
+        }
+        ToRunner::Released => node.link.send_modify(|link| link.released = true),
+    }
+    Ok(())
+}
+
+async fn speak(
+    node: &Node,
+    mut send: SendStream,
+    mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
+) -> Result<Infallible, Break> {
+    loop {
+        let first = timeout(node.beat(), queued.recv()).await.ok().flatten();
+        let mut batch = Vec::from(encode_frame(&first.unwrap_or(ToCoordinator::Beat)));
+        while batch.len() < BATCH_BYTES
+            && let Ok(message) = queued.try_recv()
+        {
+            batch.extend_from_slice(&encode_frame(&message));
+        }
+        AsyncWriteExt::write_all(&mut send, &batch).await.map_err(Error::from)?;
+    }
+}

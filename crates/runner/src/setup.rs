@@ -1,0 +1,145 @@
+//! What a runner is made from.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use assay_commit::{Hash, SecretKey};
+use assay_kernel::Catalog;
+use assay_net::{Endpoint, Limiter};
+use assay_protocol::{Invitation, Member, Peer, Roster};
+
+use crate::Office;
+
+pub struct Setup {
+    /// The endpoint's own key.
+    pub key: SecretKey,
+    pub endpoint: Endpoint,
+    /// The runner owns `shelf` and `scratch` in here. It empties `scratch` when it starts.
+    pub dir: PathBuf,
+    pub catalog: Arc<dyn Catalog>,
+    pub role: Role,
+    pub limits: Limits,
+    /// All of a worker's bytes to and from peers pass these. A notary's do unless the peer is a notary too.
+    pub up: Limiter,
+    pub down: Limiter,
+    #[cfg(feature = "lab")]
+    pub mischief: Option<Arc<dyn crate::Mischief>>,
+}
+
+impl Setup {
+    /// With the role's default limits, and no cap on the link.
+    pub fn new(
+        key: SecretKey,
+        endpoint: Endpoint,
+        dir: PathBuf,
+        catalog: Arc<dyn Catalog>,
+        role: Role,
+    ) -> Self {
+        let limits = match role {
+            Role::Worker(_) => Limits::worker(),
+            Role::Notary { .. } => Limits::notary(),
+        };
+        Self {
+            key,
+            endpoint,
+            dir,
+            catalog,
+            role,
+            limits,
+            up: Limiter::default(),
+            down: Limiter::default(),
+            #[cfg(feature = "lab")]
+            mischief: None,
+        }
+    }
+}
+
+pub enum Role {
+    Worker(Invitation),
+    Notary { roster: Roster, office: Arc<dyn Office> },
+}
+
+impl Role {
+    /// As much of the roster as is known before the first welcome.
+    pub(crate) fn first_roster(&self) -> Roster {
+        match self {
+            Self::Notary { roster, .. } => roster.clone(),
+            Self::Worker(invitation) => {
+                let member = |peer: &Peer| Member {
+                    name: format!("{:.10}", peer.id),
+                    peer: peer.clone(),
+                    url: String::new(),
+                };
+                Roster {
+                    grid_key: invitation.grid_key,
+                    relay: invitation.relay.clone(),
+                    coordinators: invitation.coordinators.iter().map(member).collect(),
+                    notaries: Vec::new(),
+                }
+            }
+        }
+    }
+
+    pub(crate) fn invitation(&self) -> Option<Hash> {
+        match self {
+            Self::Worker(invitation) => Some(invitation.secret),
+            Self::Notary { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// How many kernels run at once.
+    pub cores: u32,
+    /// For each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
+    pub memory_bytes: u64,
+    /// For outputs and fetched pieces. An attempt that would need more is given up.
+    pub disk_bytes: u64,
+    /// How many requests for pieces are under way at once.
+    pub transfers: usize,
+    /// How many peers may be connected to fetch from us.
+    pub connections: usize,
+    /// How long an unused connection is kept, in case another task wants the same holder.
+    pub linger: Duration,
+}
+
+impl Limits {
+    pub fn worker() -> Self {
+        Self {
+            cores: 1,
+            memory_bytes: 1_000_000_000,
+            disk_bytes: 20_000_000_000,
+            // A home downlink is five uplinks wide, and each of those is shared by many.
+            transfers: 64,
+            // All 2,000 reducers may come for a new mapper's pieces together. That is 200 MB for a while.
+            connections: 2048,
+            linger: Duration::from_secs(10),
+        }
+    }
+
+    pub fn notary() -> Self {
+        Self {
+            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            disk_bytes: u64::MAX,
+            // It takes 500 home uplinks of 20 Mbit/s to fill 10 Gbit/s.
+            transfers: 512,
+            connections: 32_768,
+            ..Self::worker()
+        }
+    }
+
+    pub(crate) fn kernel_bytes(&self) -> usize {
+        usize::try_from(self.memory_bytes / 2).unwrap_or(usize::MAX)
+    }
+
+    /// What a kernel may write before it spills. Growing buffers take up to twice this.
+    pub(crate) fn sink_bytes(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
+    /// What is kept in memory of fetched pieces, and as much again of outputs. It stops growing at four cores,
+    /// since the page cache serves a large machine nearly as well.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        self.memory_bytes / 8 * u64::from(self.cores.clamp(1, 4))
+    }
+}

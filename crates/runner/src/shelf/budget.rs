@@ -1,0 +1,56 @@
+//! A limit on bytes of memory or disk, whose shares are given back when they are dropped.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+#[derive(Clone)]
+pub struct Budget {
+    limit: u64,
+    used: Arc<AtomicU64>,
+}
+
+pub struct Lease {
+    bytes: u64,
+    used: Arc<AtomicU64>,
+}
+
+impl Budget {
+    pub fn new(limit: u64) -> Self {
+        Self { limit, used: Arc::default() }
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used.load(Relaxed)
+    }
+
+    pub fn lease(&self, bytes: u64) -> Option<Lease> {
+        let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit);
+        self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
+        Some(Lease { bytes, used: self.used.clone() })
+    }
+
+    /// Counts bytes that are already there, within the limit or not.
+    pub fn assume(&self, bytes: u64) -> Lease {
+        self.used.fetch_add(bytes, Relaxed);
+        Lease { bytes, used: self.used.clone() }
+    }
+}
+
+impl Lease {
+    /// Takes over another lease of the same budget.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
