@@ -25,7 +25,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     #[command(flatten)]
-    Client(assay_client::cli::Command),
+    Client(Box<assay_client::cli::Command>),
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
@@ -36,7 +36,7 @@ enum Command {
 async fn run(command: Command) -> anyhow::Result<()> {
     let catalog: Arc<dyn Catalog> = Arc::new(catalog::Programs::default());
     match command {
-        Command::Client(command) => assay_client::cli::run(command, catalog).await,
+        Command::Client(command) => assay_client::cli::run(*command, catalog).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }
