@@ -1,0 +1,96 @@
+//! Rolling the dice, and getting each drawn audit done.
+//!
+//! A draw is among *accounts*, each in the hat once, and is made only when the commitment is in the ledger. So
+//! identities, eagerness and timing buy nothing. Nobody hears of a draw before it is logged too.
+
+use assay_dataflow::TaskId;
+use assay_ledger::{AccountId, AuditPolicy, Command, Job, Ledger, Silence, Task};
+use assay_protocol::Duty;
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{Proposal, Scheduler, attempts::pool_for};
+
+/// An account with no proven work has its first commitment audited at this rate.
+const NEWCOMER_AUDIT_RATE: f64 = 0.25;
+
+impl Scheduler {
+    pub(crate) fn see_to_audits(&mut self, ledger: &Ledger, job: &Job, id: TaskId) {
+        let proposal = Proposal::Draw(job.id, id);
+        if let Some(owed) = job.auditors_owed(id).filter(|_| !self.proposed.contains(&proposal)) {
+            let task = job.task(id);
+            let root = task.root().expect("only a standing output is owed a draw");
+            let count = if task.promised.is_none() { owed.max(self.sample(ledger, job, id)) } else { owed };
+            let auditors = self.draw(task, count);
+            self.propose_once(proposal, Command::Draw { job: job.id, task: id, root, auditors });
+        }
+        for &auditor in &job.task(id).auditors {
+            self.pursue_audit(job, id, auditor);
+        }
+    }
+
+    /// How many more auditors the job's policy asks for.
+    fn sample(&mut self, ledger: &Ledger, job: &Job, id: TaskId) -> usize {
+        let task = job.task(id);
+        let wanted = match job.audits {
+            AuditPolicy::Fixed(rate) => usize::from(self.dice.random::<f64>() < rate),
+            // One bad mapper breaks every seal, and auditing it costs a thousandth of that cascade.
+            AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) => {
+                1 + usize::from(job.is_besieged(id.stage))
+            }
+            AuditPolicy::Weighted => {
+                let is_new = |account| ledger.members().account(account).proven_tasks == 0;
+                let is_first = task.signers.first().is_some_and(|producer| {
+                    is_new(producer.account) && self.newcomers_seen.insert(producer.account)
+                });
+                let rate = if is_first { NEWCOMER_AUDIT_RATE } else { self.policy.audit_rate };
+                usize::from(self.dice.random::<f64>() < rate)
+            }
+        };
+        wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
+    }
+
+    /// Up to `count` accounts, uniformly from those that answer and have had no say on this output.
+    fn draw(&mut self, task: &Task, count: usize) -> Vec<AccountId> {
+        if count == 0 {
+            return Vec::new();
+        }
+        // The sample comes in random order, so striking out the involved leaves it uniform.
+        let involved = task.signers.len() + task.dissenters.len() + task.auditors.len();
+        let sample = self.fleet.answering().sample(&mut self.dice, count + involved);
+        sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+    }
+
+    fn pursue_audit(&mut self, job: &Job, id: TaskId, auditor: AccountId) {
+        let attempt =
+            self.attempts_at(job.id, id).find(|at| at.duty == Duty::Audit && at.account == Some(auditor));
+        let (is_under_way, is_reported) =
+            (attempt.is_some(), attempt.is_some_and(|attempt| attempt.is_reported));
+        if is_reported || self.proposed.contains(&Proposal::EndAudit(job.id, id, auditor)) {
+            return;
+        }
+        // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
+        if job.is_sealed(id) && (job.is_complete() || !self.can_fetch(job, id, Duty::Audit)) {
+            return self.end_audit(job, id, auditor);
+        }
+        // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
+        if is_under_way || !self.is_ready(job, id, Duty::Audit) {
+            return;
+        }
+        let pool = pool_for(job, id, Duty::Audit);
+        let worker =
+            self.fleet.of_account(auditor).filter(|runner| runner.serves(pool)).min_by_key(|r| r.rank(pool));
+        let may_return =
+            self.is_expecting_runners() || self.fleet.of_account(auditor).any(|r| r.away_until.is_some());
+        match worker.map(|worker| worker.peer.id) {
+            Some(worker) => self.assign(job, id, Duty::Audit, worker),
+            None if may_return => _ = self.parked.insert((job.id, id)),
+            None => self.end_audit(job, id, auditor),
+        }
+    }
+
+    pub(crate) fn end_audit(&mut self, job: &Job, task: TaskId, auditor: AccountId) {
+        let why = if job.is_sealed(task) { Silence::Overdue } else { Silence::Unanswered };
+        let command = Command::EndAudit { job: job.id, task, auditor, why };
+        self.propose_once(Proposal::EndAudit(job.id, task, auditor), command);
+    }
+}

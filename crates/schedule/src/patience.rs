@@ -1,0 +1,155 @@
+//! All that happens because time passes.
+//!
+//! A late attempt is never cancelled for being late. Another is started beside it and the first to finish wins,
+//! so a slow, honest task always gets done, and a staller costs one wait.
+
+use std::time::Duration;
+
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::{AttemptId, Duty, ToRunner};
+
+use crate::{Attempt, Scheduler, fleet::Pool};
+
+/// A patrol visits every attempt and runner, so a large grid patrols less often: 100,000 of them every 2 s.
+const PATROL_GAP_MIN: Duration = Duration::from_millis(100);
+const PATROL_GAP_EACH: Duration = Duration::from_micros(20);
+
+/// With no peers to compare it with, an attempt gets this long, and the time for its bytes on a poor line.
+const BLIND_PATIENCE: Duration = Duration::from_secs(10);
+const POOR_LINE_BYTES_PER_S: u64 = 50_000;
+/// Once most of a stage is done, a straggler is one that has taken this many times the mean.
+const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_PATIENCE_MIN: Duration = Duration::from_secs(2);
+/// Auditors and notaries are not raced but replaced, which throws their work away. They get longer.
+const REPLACEMENT_FACTOR: u32 = 4;
+
+impl Scheduler {
+    pub(crate) fn patrol(&mut self, ledger: &Ledger) {
+        let runners = self.patrol_runners(ledger);
+        self.dirty.append(&mut self.parked);
+        let is_late = |attempt: &&Attempt| {
+            ledger.running_job(attempt.job).is_some_and(|job| self.is_late(job, attempt))
+        };
+        for id in self.attempts.values().filter(is_late).map(|attempt| attempt.id).collect::<Vec<_>>() {
+            self.on_late(ledger, id);
+        }
+        self.next_patrol =
+            self.now + PATROL_GAP_MIN.max(PATROL_GAP_EACH * (runners + self.attempts.len()) as u32);
+    }
+
+    fn patrol_runners(&mut self, ledger: &Ledger) -> usize {
+        let now = self.now;
+        let has_passed = |time: Option<Duration>| time.is_some_and(|time| time <= now);
+        let (mut count, mut gone, mut forgiven, mut released) = (0, Vec::new(), Vec::new(), Vec::new());
+        for runner in self.fleet.iter() {
+            count += 1;
+            gone.extend(has_passed(runner.away_until).then_some(runner.peer.id));
+            forgiven.extend(has_passed(runner.demoted_until).then_some(runner.peer.id));
+            released.extend(self.may_release(ledger, runner).then_some(runner.peer.id));
+        }
+        for id in forgiven {
+            self.fleet.update(id, |runner| (runner.demoted_until, runner.shunned_until) = (None, None));
+            self.touch_holdings(id);
+        }
+        self.send(released, ToRunner::Released);
+        gone.into_iter().for_each(|id| self.on_gone(ledger, id));
+        count
+    }
+
+    pub(crate) fn refresh_clock(&mut self, job: &Job, id: AttemptId) {
+        let attempt = &self.attempts[&id];
+        let unblocked =
+            self.can_fetch(job, attempt.task, attempt.duty).then(|| attempt.unblocked.unwrap_or(self.now));
+        self.attempts.entry(id).and_modify(|attempt| attempt.unblocked = unblocked);
+    }
+
+    /// Ends an attempt that is no longer needed. If it was overtaken by its own hedge, its runner is slow.
+    pub(crate) fn dismiss(&mut self, id: AttemptId) {
+        if self.attempts[&id].is_overdue {
+            self.demote(self.attempts[&id].runner);
+        }
+        self.end(id);
+    }
+
+    fn is_late(&self, job: &Job, attempt: &Attempt) -> bool {
+        let Some(unblocked) = attempt.unblocked.filter(|_| !attempt.is_overdue && !attempt.is_reported)
+        else {
+            return false;
+        };
+        let (stage, counts) =
+            (self.boards[&job.id].stage(attempt.task.stage), job.counts(attempt.task.stage));
+        let slot = &stage.slots[attempt.task.index as usize];
+        let back_off = 1 << slot.failures.max(slot.notary_failures).min(6);
+        let mean = stage.time_taken.checked_div(stage.finished);
+        let blind = BLIND_PATIENCE + Duration::from_secs(bytes_read(job, attempt) / POOR_LINE_BYTES_PER_S);
+        let blind = blind.max(mean.unwrap_or_default() * STRAGGLER_FACTOR) * back_off;
+        let (age, waited) = (self.now - attempt.started, self.now - unblocked);
+        if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
+            return waited > blind * REPLACEMENT_FACTOR;
+        }
+        let is_in_the_tail = counts.standing * 4 >= job.pipeline.stage(attempt.task.stage).tasks * 3;
+        let lags = mean.filter(|_| is_in_the_tail).is_some_and(|mean| {
+            age > STRAGGLER_PATIENCE_MIN.max(mean * STRAGGLER_FACTOR) * back_off
+                && waited > STRAGGLER_PATIENCE_MIN.max(mean / 2)
+        });
+        attempt.is_stuck() || lags || waited > blind
+    }
+
+    fn on_late(&mut self, ledger: &Ledger, id: AttemptId) {
+        let Some(attempt) = self.attempts.get(&id) else { return };
+        let Some(job) = ledger.running_job(attempt.job) else { return };
+        let (task, duty, runner) = (attempt.task, attempt.duty, attempt.runner);
+        if duty == Duty::Audit {
+            return self.on_failure(ledger, id);
+        }
+        if attempt.pool == Pool::Notary {
+            return self.replace_holders(job, task, duty, id);
+        }
+        // When a whole stage is slow, the cause is not its runners, and doubling it would only make it slower.
+        let stage = self.board(job.id).stage_mut(task.stage);
+        if stage.hedged < 4.max(job.pipeline.stage(task.stage).tasks / 10)
+            || stage.slots[task.index as usize].failures > 0
+        {
+            stage.hedged += 1;
+            stage.slots[task.index as usize].count_failure(runner);
+            self.attempts.entry(id).and_modify(|attempt| attempt.is_overdue = true);
+            self.dirty.insert((job.id, task));
+        }
+    }
+
+    /// A notary does not stall by itself, so somebody is feeding it by the drop. What it reads is made anew.
+    fn replace_holders(&mut self, job: &Job, task: TaskId, duty: Duty, id: AttemptId) {
+        let sources: Vec<_> = match duty {
+            Duty::Judge => job.pipeline.producers(task).collect(),
+            Duty::Seal | Duty::Keep => vec![task],
+            _ => Vec::new(),
+        };
+        for source in sources {
+            for holder in self.holders(job, source).map(|holder| holder.peer.id).collect::<Vec<_>>() {
+                self.remove_holder(job.id, source, holder);
+                self.board(job.id).slot_mut(source).count_failure(holder);
+            }
+        }
+        let slot = self.board(job.id).slot_mut(task);
+        slot.notary_failures = slot.notary_failures.saturating_add(1);
+        // A slow run keeps its progress and gets the new holders; all else starts again.
+        match self.attempts.get_mut(&id).filter(|_| duty == Duty::Judge) {
+            Some(attempt) => attempt.unblocked = Some(self.now),
+            None => self.end(id),
+        }
+    }
+}
+
+/// About how much an attempt has to fetch, going by its stage's mean.
+fn bytes_read(job: &Job, attempt: &Attempt) -> u64 {
+    let stage = attempt.task.stage;
+    let in_all = match stage.checked_sub(1) {
+        _ if !attempt.duty.runs_kernel() => {
+            return job.task(attempt.task).output.as_ref().map_or(0, |o| o.bytes);
+        }
+        Some(before) => job.counts(before).bytes,
+        None => job.input.bytes,
+    };
+    in_all / u64::from(job.pipeline.stage(stage).tasks)
+}

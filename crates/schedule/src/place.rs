@@ -1,0 +1,92 @@
+//! Matching queued needs with runners.
+
+use assay_commit::NodeId;
+use assay_dataflow::{Edge, JobId, TaskId};
+use assay_ledger::{Job, Ledger};
+use assay_protocol::Duty;
+
+use crate::{
+    Scheduler,
+    board::Queued,
+    fleet::{POOLS, Pool, Runner},
+};
+
+/// How far past its usual load a runner may be taken: because it has the bytes, or because others wait.
+const STRETCH_FOR_LOCALITY: u32 = 2;
+const STRETCH_FOR_REPAIR: u32 = 8;
+
+impl Scheduler {
+    /// Jobs share each pool evenly: the next attempt goes to the job that has the fewest, the older first.
+    pub(crate) fn place(&mut self, ledger: &Ledger) {
+        for pool in POOLS {
+            let mut waiting: Vec<&Job> =
+                ledger.running_jobs().filter(|job| self.has_queue(job.id, pool)).collect();
+            let share = |this: &Self, job: &Job| (this.boards[&job.id].running[pool as usize], job.number);
+            while let Some(next) = (0..waiting.len()).min_by_key(|&at| share(self, waiting[at])) {
+                if !self.place_one(waiting[next], pool) {
+                    waiting.swap_remove(next);
+                }
+            }
+        }
+    }
+
+    fn has_queue(&self, job: JobId, pool: Pool) -> bool {
+        self.boards.get(&job).is_some_and(|board| !board.queues[pool as usize].is_empty())
+    }
+
+    /// Deals with the head of a queue. Returns false if there is none, or it has to wait for room.
+    fn place_one(&mut self, job: &Job, pool: Pool) -> bool {
+        let Some(&queued) = self.boards[&job.id].queues[pool as usize].first() else { return false };
+        let Queued { task, duty, is_routine } = queued;
+        if self.is_due(job, task, duty) {
+            let stretch = if is_routine { 1 } else { STRETCH_FOR_REPAIR };
+            let near = self.nearest(job, task, duty, pool, stretch.max(STRETCH_FOR_LOCALITY));
+            match near.or_else(|| self.freest(job, task, duty, pool)) {
+                Some(runner) if near.is_some() || runner.has_room(pool, stretch) => {
+                    self.assign(job, task, duty, runner.peer.id);
+                }
+                None if self.fleet.ranked(pool).next().is_some() => _ = self.parked.insert((job.id, task)),
+                _ => return false,
+            }
+        }
+        self.board(job.id).queues[pool as usize].remove(&queued)
+    }
+
+    /// A runner that already has what the attempt reads: it ran the task before, or holds its only source.
+    fn nearest(&self, job: &Job, task: TaskId, duty: Duty, pool: Pool, stretch: u32) -> Option<&Runner> {
+        let board = &self.boards[&job.id];
+        let mut producers = job.pipeline.producers(task);
+        let source = match duty {
+            Duty::Seal | Duty::Keep => Some(task),
+            _ if !duty.runs_kernel() || job.pipeline.stage(task.stage).edge == Edge::AllToAll => None,
+            _ => producers.next().filter(|_| producers.next().is_none()),
+        };
+        let holders = source.into_iter().flat_map(|source| self.holders(job, source));
+        let last =
+            board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
+        last.into_iter().chain(holders).find(|runner| {
+            let is_fit =
+                runner.serves(pool) && runner.has_room(pool, stretch) && runner.demoted_until.is_none();
+            is_fit && self.may_take(job, task, duty, runner.peer.id) && !self.has_failed(job, task, runner)
+        })
+    }
+
+    /// The least loaded runner. One that has failed at the task is taken only if there is nobody else.
+    fn freest(&self, job: &Job, task: TaskId, duty: Duty, pool: Pool) -> Option<&Runner> {
+        let mut able =
+            self.fleet.ranked(pool).filter(|runner| self.may_take(job, task, duty, runner.peer.id));
+        let first = able.next()?;
+        std::iter::once(first).chain(able).find(|runner| !self.has_failed(job, task, runner)).or(Some(first))
+    }
+
+    fn has_failed(&self, job: &Job, task: TaskId, runner: &Runner) -> bool {
+        self.boards[&job.id].slot(task).avoid.contains(&runner.peer.id)
+    }
+
+    fn may_take(&self, job: &Job, task: TaskId, duty: Duty, runner: NodeId) -> bool {
+        let is_at_it =
+            self.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (runner, duty));
+        let adds_a_holder = matches!(duty, Duty::Restore | Duty::Copy);
+        !(is_at_it || adds_a_holder && self.holders(job, task).any(|holder| holder.peer.id == runner))
+    }
+}

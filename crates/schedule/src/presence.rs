@@ -1,0 +1,183 @@
+//! Runners coming and going, and a new leader finding out who is there.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_commit::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{AccountId, Job, Ledger};
+use assay_protocol::{Duty, Holding, Inventory, Ticket, ToRunner, Welcome};
+
+use crate::{
+    Scheduler,
+    attempts::pool_for,
+    fleet::{Pool, Runner},
+};
+
+/// A new leader acts once inventories have stopped coming for a moment, but within these bounds.
+const LISTENING_MIN: Duration = Duration::from_millis(500);
+const LISTENING_MAX: Duration = Duration::from_millis(2500);
+const LISTENING_LULL: Duration = Duration::from_millis(250);
+
+/// A leader that inherits running jobs knows of no holder and no attempt. Acting at once would redo everything.
+pub(crate) struct Takeover {
+    inherited_jobs: bool,
+    listen_until: Duration,
+}
+
+impl Takeover {
+    pub fn new(ledger: &Ledger) -> Self {
+        let inherited_jobs = ledger.running_jobs().next().is_some();
+        Self { inherited_jobs, listen_until: if inherited_jobs { LISTENING_MIN } else { Duration::ZERO } }
+    }
+
+    pub fn is_listening(&self, now: Duration) -> bool {
+        now < self.listen_until
+    }
+
+    fn hear_inventory(&mut self, now: Duration) {
+        if self.is_listening(now) {
+            self.listen_until = self.listen_until.max(now + LISTENING_LULL).min(LISTENING_MAX);
+        }
+    }
+}
+
+impl Scheduler {
+    /// How long a runner may take to notice that its coordinator is dead, and to join another.
+    fn absence(&self) -> Duration {
+        self.beat * (Welcome::BEATS_MISSED_MAX + 2)
+    }
+
+    /// Whether the old leader's own runners may still be on their way here.
+    pub(crate) fn is_expecting_runners(&self) -> bool {
+        self.takeover.inherited_jobs && self.now < self.absence()
+    }
+
+    /// Cheap work resumes at once after a takeover. Work that moves many bytes waits for those runners.
+    pub(crate) fn awaits_stragglers(&self, job: &Job, task: TaskId, duty: Duty) -> bool {
+        self.is_expecting_runners() && (duty == Duty::Restore || pool_for(job, task, duty) == Pool::Gather)
+    }
+
+    pub(crate) fn on_present(&mut self, ledger: &Ledger, id: NodeId, is_notary: bool, inventory: Inventory) {
+        let account = match ledger.members().admit(id) {
+            _ if is_notary => None,
+            Ok(account) => Some(account),
+            Err(refusal) => return self.send(vec![id], ToRunner::Refused(refusal.to_string())),
+        };
+        self.takeover.hear_inventory(self.now);
+        if self.fleet.get(id).is_none() {
+            self.fleet.insert(Runner::new(inventory.peer.clone(), account));
+        }
+        self.fleet.update(id, |runner| {
+            (runner.peer, runner.cores) = (inventory.peer, inventory.cores);
+            (runner.away_until, runner.leaving) = (None, false);
+        });
+        self.take_holdings(ledger, id, inventory.holding);
+        self.take_attempts(ledger, id, inventory.running.into_iter().map(|ticket| ticket.body).collect());
+    }
+
+    fn take_holdings(&mut self, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
+        self.drop_holdings(runner);
+        let is_notary = self.fleet.get(runner).is_some_and(|runner| runner.account.is_none());
+        let mut ended = BTreeSet::new();
+        for Holding { job: id, task, root } in holdings {
+            match ledger.running_job(id) {
+                None => _ = ended.insert(id),
+                Some(job) if job.pipeline.contains(task) && self.boards.contains_key(&id) => {
+                    // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
+                    let has_signed =
+                        job.task(task).signers.iter().any(|signer| signer.commitment.signer == runner);
+                    if is_notary || has_signed || self.holders(job, task).next().is_none() {
+                        self.add_holder(id, task, runner, root);
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+        ended.into_iter().for_each(|job| self.send(vec![runner], ToRunner::Forget(job)));
+    }
+
+    fn take_attempts(&mut self, ledger: &Ledger, runner: NodeId, tickets: Vec<Ticket>) {
+        let mut forgotten = self.fleet.get(runner).map(|runner| runner.attempts.clone()).unwrap_or_default();
+        for Ticket { job, task, attempt, duty, .. } in tickets {
+            let Some(job) = ledger.running_job(job).filter(|job| self.boards.contains_key(&job.id)) else {
+                self.send(vec![runner], ToRunner::End(attempt));
+                continue;
+            };
+            if !forgotten.remove(&attempt) && !self.attempts.contains_key(&attempt) {
+                // A ticket is good for one try. Showing an old one does not make a failed runner trusted again.
+                if self.boards[&job.id].slot(task).avoid.contains(&runner) {
+                    self.send(vec![runner], ToRunner::End(attempt));
+                    continue;
+                }
+                self.track(job, task, duty, runner, attempt);
+            }
+            self.uninformed.insert(attempt);
+            self.dirty.insert((job.id, task));
+        }
+        forgotten.into_iter().for_each(|attempt| self.on_failure(ledger, attempt));
+    }
+
+    /// Tells attempts that came with an inventory all that they read, in one message for each list of sources.
+    pub(crate) fn inform_returned(&mut self, ledger: &Ledger) {
+        let mut bulletins: Vec<(Vec<NodeId>, _, _, _)> = Vec::new();
+        let uninformed = std::mem::take(&mut self.uninformed);
+        let attempts = uninformed.iter().filter_map(|id| self.attempts.get(id));
+        let mut readers: Vec<_> = attempts.map(|at| (at.job, at.pool, at.task, at.duty, at.runner)).collect();
+        readers.sort();
+        for (job, _, task, duty, runner) in readers {
+            let stage = if duty.runs_kernel() { task.stage.checked_sub(1) } else { Some(task.stage) };
+            let (Some(job), Some(stage)) = (ledger.running_job(job), stage) else { continue };
+            let sources = self.sources_for(job, task, duty);
+            match bulletins.last_mut() {
+                Some((to, _, _, last)) if std::sync::Arc::ptr_eq(last, &sources) => to.push(runner),
+                _ => bulletins.push((vec![runner], job.id, stage, sources)),
+            }
+        }
+        for (to, job, stage, sources) in bulletins {
+            self.send(to, ToRunner::Sources { job, stage, sources });
+        }
+    }
+
+    pub(crate) fn on_away(&mut self, id: NodeId) {
+        let until = self.now + self.absence();
+        self.fleet.update(id, |runner| runner.away_until = runner.away_until.or(Some(until)));
+    }
+
+    pub(crate) fn on_gone(&mut self, ledger: &Ledger, id: NodeId) {
+        self.recall_attempts(ledger, id);
+        // What it had reported stands or falls in the log, and nobody is left to tell.
+        for attempt in self.fleet.get(id).map(|runner| runner.attempts.clone()).unwrap_or_default() {
+            self.end(attempt);
+        }
+        self.drop_holdings(id);
+        self.fleet.remove(id);
+    }
+
+    fn drop_holdings(&mut self, id: NodeId) {
+        for (job, task) in self.fleet.get(id).map(|runner| runner.holdings.clone()).unwrap_or_default() {
+            self.remove_holder(job, task, id);
+        }
+    }
+
+    pub(crate) fn on_account_changed(&mut self, ledger: &Ledger, account: AccountId) {
+        for worker in self.fleet.of_account(account).map(|runner| runner.peer.id).collect::<Vec<_>>() {
+            if let Err(refusal) = ledger.members().admit(worker) {
+                self.on_gone(ledger, worker);
+                self.send(vec![worker], ToRunner::Refused(refusal.to_string()));
+            }
+        }
+    }
+
+    /// A polite departure: its attempts go to others at once, and its sole copies are handed over.
+    pub(crate) fn on_leaving(&mut self, ledger: &Ledger, id: NodeId) {
+        self.fleet.update(id, |runner| runner.leaving = true);
+        self.recall_attempts(ledger, id);
+        self.touch_holdings(id);
+    }
+
+    pub(crate) fn may_release(&self, ledger: &Ledger, runner: &Runner) -> bool {
+        let is_needed =
+            |&(job, task): &_| ledger.running_job(job).is_some_and(|job| self.needs_handing_over(job, task));
+        runner.leaving && !runner.holdings.iter().any(is_needed)
+    }
+}
