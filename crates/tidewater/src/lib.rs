@@ -1,23 +1,46 @@
-//! The Tidewater job: k-mer counts and an overlap graph.
+//! The Tidewater job: exact k-mer counts, their spectrum, and the overlap graph of the solid k-mers.
+//!
+//! ```text
+//! reads --cut--> parts --count--> segments --shuffle--> tables --graph--> shards --summarize--> root
+//!                  |                                      |                 |
+//!                  +------------- one tally --------------+--- one tally ---+
+//! ```
+//!
+//! Start with `kmer`, which has the idea that the rest builds on. `format` has the bytes, `stage` the kernels,
+//! and `seal` the proof that a table or a shard is right. The result depends on the reads and the [`Params`]
+//! alone: not on the [`plan`], the processor or the memory at hand.
 
+mod format;
+mod job;
+mod kmer;
+#[cfg(feature = "lab")]
+pub mod lab;
 mod params;
 pub mod plan;
+mod reference;
+mod result;
+mod seal;
+mod sorter;
+mod stage;
 
-use std::{
-    io::{self, Write},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io, path::PathBuf, sync::Arc};
 
-use assay_commit::Hash;
 use assay_dataflow::Pipeline;
-use assay_kernel::{CutError, Fault, InputFile, Program};
+use assay_kernel::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
+pub use reference::reference;
+pub use result::{Export, export, root_of};
 
 pub const NAME: &str = "tidewater";
 /// Changes whenever any output byte could.
 pub const VERSION: u32 = 1;
 
+/// The kernels for a pipeline that [`plan`] made. Any other pipeline is rejected.
+pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
+    Ok(Arc::new(job::Job::new(pipeline)?))
+}
+
+/// Why [`reference()`], [`root_of`] or [`export`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -26,36 +49,7 @@ pub enum Error {
     File { path: PathBuf, cause: Fault },
     #[error(transparent)]
     Kernel(#[from] Fault),
+    /// The writer that an export was given failed, as when a pipe is closed.
     #[error(transparent)]
     Output(io::Error),
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Export {
-    Graph,
-    Kmers,
-    Gfa,
-}
-
-fn pending() -> Fault {
-    Fault::Local(io::Error::other("this build has no k-mer kernels"))
-}
-
-pub fn load(_pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
-    Err(pending())
-}
-
-pub fn reference(_files: &[InputFile], _params: Params, _out: &Path, _threads: usize) -> Result<Hash, Error> {
-    Err(pending().into())
-}
-
-pub fn root_of(_result: &Path) -> Result<Hash, Error> {
-    Err(pending().into())
-}
-
-pub fn export(_what: Export, _result: &Path, _to: &mut dyn Write) -> Result<(), Error> {
-    Err(pending().into())
-}
-
-#[cfg(feature = "lab")]
-pub mod lab;

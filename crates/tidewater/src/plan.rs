@@ -36,9 +36,11 @@ const SUMMARY_BYTES_MAX: u64 = 256 << 20;
 
 pub(crate) const COUNT: u8 = 0;
 pub(crate) const SHUFFLE: u8 = 1;
+pub(crate) const GRAPH: u8 = 2;
 
 pub(crate) const SPECTRUM_FILE: &str = "spectrum.histo";
 pub(crate) const SUMMARY_FILE: &str = "summary.json";
+pub(crate) const SHARD_FOLDER: &str = "graph";
 pub(crate) const SHARD_FILES: &str = "graph/{}.shard";
 
 /// Who is there to do the work.
@@ -106,6 +108,17 @@ pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pip
     assemble(draft.program.clone(), draft.risk, [mappers, reducers, graph_tasks], part_sizes)
 }
 
+/// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and covers.
+pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
+    let [count, shuffle, graph, .., _] = &pipeline.stages[..] else { return false };
+    let ours =
+        assemble(pipeline.program.clone(), pipeline.risk, [count.tasks, shuffle.tasks, graph.tasks], &[]);
+    let matches = |(ours, theirs): (&Stage, &Stage)| {
+        (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)
+    };
+    ours.stages.len() == pipeline.stages.len() && ours.stages.iter().zip(&pipeline.stages).all(matches)
+}
+
 /// A whole number of graph tasks for each reducer.
 fn graph_width(bases: u64, reducers: u32) -> u32 {
     let wanted = (bases / GRAPH_TASK_BASES).min(GRAPH_TASKS_MAX) as u32;
@@ -116,7 +129,7 @@ fn bases_max(part_sizes: &[u64]) -> u64 {
     part_sizes.iter().sum::<u64>().saturating_mul(BASES_PER_BYTE)
 }
 
-pub(crate) fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64]) -> Pipeline {
+fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64]) -> Pipeline {
     let [mappers, reducers, graph_tasks] = widths;
     let parts = part_sizes.len() as u32;
     let largest_part = part_sizes.iter().copied().max().unwrap_or(0);

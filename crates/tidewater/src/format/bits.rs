@@ -1,0 +1,166 @@
+//! Streams of bits, lowest first, and two codes for numbers.
+
+/// The most bits that one unaligned word is sure to hold.
+const WORD_BITS: u32 = 56;
+
+#[derive(Default)]
+pub struct BitWriter {
+    /// Longer than what has been written, so that a whole word can always be stored.
+    bytes: Vec<u8>,
+    whole_bytes: usize,
+    pending: u64,
+    pending_bits: u32,
+}
+
+impl BitWriter {
+    /// Writes up to 56 bits. `value` has no others set.
+    #[inline(always)]
+    pub fn put(&mut self, value: u64, bits: u32) {
+        if self.bytes.len() < self.whole_bytes + 8 {
+            self.grow();
+        }
+        let (word, bits) = (self.pending | value << self.pending_bits, self.pending_bits + bits);
+        let at = self.whole_bytes;
+        (self.whole_bytes, self.pending, self.pending_bits) =
+            (at + bits as usize / 8, word >> (bits & !7), bits % 8);
+        self.bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.bytes.resize(2 * self.bytes.len() + 64, 0);
+    }
+
+    /// `value` zeros and a one.
+    #[inline(always)]
+    pub fn put_unary(&mut self, mut value: u32) {
+        while value >= WORD_BITS {
+            self.put(0, WORD_BITS);
+            value -= WORD_BITS;
+        }
+        self.put(1 << value, value + 1);
+    }
+
+    /// Exp-Golomb: `order + 1` bits for values under `2^order`, and two more for each doubling.
+    #[inline(always)]
+    pub fn put_number(&mut self, value: u64, order: u32) {
+        if value >= 1 << 24 {
+            return self.put_large_number(value, order);
+        }
+        let shifted = value + (1 << order);
+        let bits = shifted.ilog2();
+        let zeros = bits - order;
+        self.put((shifted ^ 1 << bits) << (zeros + 1) | 1 << zeros, zeros + 1 + bits);
+    }
+
+    #[cold]
+    fn put_large_number(&mut self, value: u64, order: u32) {
+        let shifted = u128::from(value) + (1 << order);
+        let bits = shifted.ilog2();
+        self.put_unary(bits - order);
+        (0..bits).for_each(|bit| self.put((shifted >> bit & 1) as u64, 1));
+    }
+
+    /// Pads with zeros to a whole byte, and starts afresh.
+    pub fn take(&mut self) -> &[u8] {
+        let bytes = self.whole_bytes + usize::from(self.pending_bits > 0);
+        (self.whole_bytes, self.pending, self.pending_bits) = (0, 0, 0);
+        &self.bytes[..bytes]
+    }
+}
+
+/// Past the end it reads zeros, so that callers need to ask only now and then whether they have overrun.
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    position: usize,
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, position: 0 }
+    }
+
+    #[inline(always)]
+    pub fn has_overrun(&self) -> bool {
+        self.position > self.bytes.len() * 8
+    }
+
+    /// At least the next 56 bits.
+    #[inline(always)]
+    pub fn peek(&self) -> u64 {
+        let at = self.position / 8;
+        let word = match self.bytes.get(at..at + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("eight bytes")),
+            None => last_word(self.bytes, at),
+        };
+        word >> (self.position % 8)
+    }
+
+    #[inline(always)]
+    pub fn skip(&mut self, bits: u32) {
+        self.position += bits as usize;
+    }
+
+    #[inline(always)]
+    pub fn get(&mut self, bits: u32) -> u64 {
+        let value = self.peek() & ((1 << bits) - 1);
+        self.skip(bits);
+        value
+    }
+
+    #[inline(always)]
+    pub fn get_unary(&mut self) -> u64 {
+        let start = self.position;
+        while self.peek() << (64 - WORD_BITS) == 0 && !self.has_overrun() {
+            self.skip(WORD_BITS);
+        }
+        self.skip(self.peek().trailing_zeros() + 1);
+        (self.position - start - 1) as u64
+    }
+
+    /// `order` is at most 31. A number too large for 64 bits comes out as some other number.
+    #[inline(always)]
+    pub fn get_number(&mut self, order: u32) -> u64 {
+        let word = self.peek();
+        let zeros = word.trailing_zeros();
+        let bits = zeros + order;
+        if zeros + 1 + bits > WORD_BITS {
+            let bits = (self.get_unary() + u64::from(order)).min(64) as u32;
+            let low = u128::from(self.get(bits / 2)) | u128::from(self.get(bits - bits / 2)) << (bits / 2);
+            return (low + (1 << bits) - (1 << order)) as u64;
+        }
+        self.skip(zeros + 1 + bits);
+        (word >> (zeros + 1) & ((1 << bits) - 1)) + (1 << bits) - (1 << order)
+    }
+}
+
+#[inline(never)]
+fn last_word(bytes: &[u8], at: usize) -> u64 {
+    bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn numbers_of_every_size_come_back(entries in prop::collection::vec((any::<u64>(), 0..64u32, 0..32u32), 0..50)) {
+            let mut writer = BitWriter::default();
+            for &(value, shift, order) in &entries {
+                writer.put_number(value >> shift, order);
+                writer.put_unary(3 * shift);
+                writer.put_number(u64::MAX >> shift, order);
+            }
+            let mut reader = BitReader::new(writer.take());
+            for (value, shift, order) in entries {
+                prop_assert_eq!(reader.get_number(order), value >> shift);
+                prop_assert_eq!(reader.get_unary(), u64::from(3 * shift));
+                prop_assert_eq!(reader.get_number(order), u64::MAX >> shift);
+            }
+            prop_assert!(!reader.has_overrun());
+        }
+    }
+}

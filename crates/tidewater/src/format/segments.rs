@@ -1,0 +1,88 @@
+//! What a mapper sends a reducer: segments in bucket order, equal ones merged.
+//!
+//! A frame holds its number of segments and the order of the code for gaps. Each segment is then the gap from the
+//! previous bucket, its weight, its shape and its flanks.
+
+use std::ops::Range;
+
+use assay_commit::Piece;
+use assay_kernel::{Fault, Sink};
+
+use super::{
+    bits::{BitReader, BitWriter},
+    frame::{FrameReader, FrameWriter, at_end},
+    require, shape,
+};
+use crate::kmer::{Geometry, Segment, dna::mask};
+
+const FRAME_SEGMENTS_MAX: usize = 1024;
+const ORDER_BITS: u32 = 5;
+
+pub struct SegmentWriter {
+    geometry: Geometry,
+    piece: u32,
+    frames: FrameWriter,
+    bits: BitWriter,
+    pending: Vec<(u128, u64)>,
+}
+
+impl SegmentWriter {
+    pub fn new(geometry: Geometry, piece: u32, first_bucket: u32) -> Self {
+        let frames = FrameWriter::new(first_bucket);
+        Self { geometry, piece, frames, bits: BitWriter::default(), pending: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, segment: Segment, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
+        self.pending.push((segment.key(), weight));
+        if self.pending.len() == FRAME_SEGMENTS_MAX { self.flush(sink) } else { Ok(()) }
+    }
+
+    pub fn flush(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let (Some(first), Some(last)) = (self.pending.first(), self.pending.last()) else { return Ok(()) };
+        let [first, last] = [first, last].map(|&(key, _)| Segment::from_key(key).bucket);
+        let order = ((last - first) / self.pending.len() as u32).max(1).ilog2();
+        let (flank, mut bits, mut bucket) = (self.geometry.flank, std::mem::take(&mut self.bits), first);
+        bits.put_number(self.pending.len() as u64 - 1, 0);
+        bits.put(order.into(), ORDER_BITS);
+        for (key, weight) in self.pending.drain(..) {
+            let segment = Segment::from_key(key);
+            bits.put_number((segment.bucket - bucket).into(), order);
+            bits.put_number(weight - 1, 0);
+            shape::put(&mut bits, segment, self.geometry);
+            bits.put(segment.bases as u64 & mask(flank), 2 * flank);
+            bits.put((segment.bases >> (2 * flank)) as u64, 2 * (segment.len() - 1));
+            bucket = segment.bucket;
+        }
+        self.bits = bits;
+        sink.write(self.piece, self.frames.frame(first, self.bits.take()))
+    }
+}
+
+/// Hands each segment of a piece to `each`, with its weight.
+#[inline(always)]
+pub fn read(
+    piece: &Piece,
+    buckets: Range<u32>,
+    geometry: Geometry,
+    mut each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    let mut frames = FrameReader::new(piece.reader(), buckets.clone());
+    while let Some((mut bucket, payload)) = frames.next()? {
+        let mut bits = BitReader::new(payload);
+        let more = bits.get_number(0);
+        let order = bits.get(ORDER_BITS) as u32;
+        for _ in 0..=more {
+            let gap = bits.get_number(order);
+            require(gap < u64::from(buckets.end - bucket), "a bucket lies outside its task's range")?;
+            bucket += gap as u32;
+            let weight = bits.get_number(0).saturating_add(1);
+            let mut segment = shape::get(&mut bits, bucket, geometry)?;
+            segment.bases = bits.get(2 * geometry.flank).into();
+            segment.bases |= u128::from(bits.get(2 * (segment.len() - 1))) << (2 * geometry.flank);
+            require(!bits.has_overrun(), "a frame ends too soon")?;
+            each(segment, weight)?;
+        }
+    }
+    require(at_end(&mut frames.source)?, "bytes follow the last frame")
+}

@@ -1,0 +1,44 @@
+//! How a segment or a path says where on its flanks it starts and ends.
+//!
+//! Half of all ends reach as far from the anchor as a k-mer can, and then they must be foreign: that takes one
+//! bit. Any other takes seven.
+
+use assay_kernel::Fault;
+
+use super::{
+    bits::{BitReader, BitWriter},
+    require,
+};
+use crate::kmer::{Geometry, Segment};
+
+#[inline(always)]
+pub fn put(to: &mut BitWriter, segment: Segment, geometry: Geometry) {
+    let code = |inset: u32, foreign: bool| {
+        let long = u64::from(inset) << 2 | u64::from(foreign) << 1;
+        std::hint::select_unpredictable(inset == 0, (1, 1), (long, 7))
+    };
+    let (left, left_bits) = code(segment.first, segment.foreign[0]);
+    let (right, right_bits) = code(geometry.flank - segment.last, segment.foreign[1]);
+    to.put(left | right << left_bits, left_bits + right_bits);
+}
+
+/// A segment of the shape read, as yet without bases.
+#[inline(always)]
+pub fn get(from: &mut BitReader, bucket: u32, geometry: Geometry) -> Result<Segment, Fault> {
+    let side = |word: u64| {
+        let inset = (word >> 2 & 31) as u32;
+        std::hint::select_unpredictable(word & 1 == 1, (0, true, 1), (inset, word & 2 != 0 || inset == 0, 7))
+    };
+    let word = from.peek();
+    let (first, left_foreign, left_bits) = side(word);
+    let (inset, right_foreign, right_bits) = side(word >> left_bits);
+    from.skip(left_bits + right_bits);
+    require(first + inset <= geometry.flank, "a segment ends before it starts")?;
+    Ok(Segment {
+        bucket,
+        first,
+        last: geometry.flank - inset,
+        foreign: [left_foreign, right_foreign],
+        bases: 0,
+    })
+}

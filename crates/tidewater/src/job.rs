@@ -1,0 +1,129 @@
+//! The job as the engine sees it, and which buckets each of its tasks has.
+//!
+//! Ranges of buckets nest: a reducer's is split among its graph tasks, or a graph task's among its reducers, and a
+//! summary covers the ranges of the digests that it reads.
+
+use std::{io, ops::Range};
+
+use assay_commit::Piece;
+use assay_dataflow::{Extra, Pipeline, TaskId, share};
+use assay_kernel::{CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+
+use crate::{
+    NAME, Params, VERSION,
+    format::{malformed, part::Packer, require, text},
+    kmer::{BUCKETS, Geometry},
+    plan::{self, COUNT, GRAPH, SHUFFLE},
+    stage::{count, graph, shuffle, summarize},
+};
+
+pub struct Job {
+    pub params: Params,
+    pub geometry: Geometry,
+    pub pipeline: Pipeline,
+}
+
+impl Job {
+    pub fn new(pipeline: &Pipeline) -> Result<Self, Fault> {
+        let program = &pipeline.program;
+        if (program.name.as_str(), program.version) != (NAME, VERSION) {
+            let cause = format!("this build runs {NAME} {VERSION}, not {} {}", program.name, program.version);
+            return Err(io::Error::other(cause).into());
+        }
+        let params = Params::from_json(&program.params).map_err(|cause| malformed(&cause.to_string()))?;
+        pipeline.validate().map_err(|cause| malformed(&cause.to_string()))?;
+        require(plan::has_our_shape(pipeline), "the stages are not those of the Tidewater job")?;
+        Ok(Self { params, geometry: Geometry::new(params.k), pipeline: pipeline.clone() })
+    }
+
+    pub fn reducers(&self) -> u32 {
+        self.pipeline.stage(SHUFFLE).tasks
+    }
+
+    pub fn reducer_buckets(&self, reducer: u32) -> Range<u32> {
+        share(reducer, self.reducers(), BUCKETS)
+    }
+
+    #[inline]
+    pub fn reducer_of(&self, bucket: u32) -> u32 {
+        (((u64::from(bucket) + 1) * u64::from(self.reducers()) - 1) / u64::from(BUCKETS)) as u32
+    }
+
+    /// The buckets of each piece of a reducer's table that a graph task reads.
+    pub fn table_pieces(&self, reducer: u32) -> impl ExactSizeIterator<Item = Range<u32>> {
+        let pieces = self.pipeline.consumers(TaskId::new(SHUFFLE, reducer)).len() as u32;
+        (0..pieces).map(move |piece| self.table_piece(reducer, piece))
+    }
+
+    fn table_piece(&self, reducer: u32, piece: u32) -> Range<u32> {
+        let pieces = self.pipeline.consumers(TaskId::new(SHUFFLE, reducer)).len() as u32;
+        let whole = self.reducer_buckets(reducer);
+        let Range { start, end } = share(piece, pieces, whole.end - whole.start);
+        whole.start + start..whole.start + end
+    }
+
+    /// The buckets of each piece that a graph task reads.
+    pub fn graph_inputs(&self, index: u32) -> impl Iterator<Item = Range<u32>> {
+        let reads = self.pipeline.reads(TaskId::new(GRAPH, index));
+        reads.producers.map(move |reducer| self.table_piece(reducer, reads.piece))
+    }
+
+    pub fn graph_buckets(&self, index: u32) -> Range<u32> {
+        self.graph_inputs(index).reduce(|first, last| first.start..last.end).expect("every task has an input")
+    }
+
+    /// The buckets that a graph task's or a summary's digest covers.
+    pub fn digest_buckets(&self, task: TaskId) -> Range<u32> {
+        if task.stage == GRAPH {
+            return self.graph_buckets(task.index);
+        }
+        let producers = self.pipeline.reads(task).producers;
+        let of = |index| self.digest_buckets(TaskId::new(task.stage - 1, index));
+        of(producers.start).start..of(producers.end - 1).end
+    }
+
+    pub fn is_last(&self, task: TaskId) -> bool {
+        usize::from(task.stage) + 1 == self.pipeline.stages.len()
+    }
+
+    /// Only the reference, which nobody seals, does without.
+    pub fn has_witnesses(&self) -> bool {
+        self.pipeline.stage(SHUFFLE).extras.contains(&Extra::Witness)
+    }
+}
+
+impl Program for Job {
+    fn cut(
+        &self,
+        files: &[InputFile],
+        part_bytes: usize,
+        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        cut(self.params, files, part_bytes, emit)
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        match task.stage {
+            COUNT => count::run(self, inputs, output, room),
+            SHUFFLE => shuffle::run(self, task.index, inputs, output, room),
+            GRAPH => graph::run(self, task.index, inputs, output, room),
+            _ => summarize::run(self, task, inputs, output),
+        }
+    }
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        Some(self)
+    }
+}
+
+pub fn cut(
+    params: Params,
+    files: &[InputFile],
+    part_bytes: usize,
+    emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+) -> Result<Vec<InputSummary>, CutError> {
+    let mut packer = Packer::new(params.k, part_bytes, emit);
+    let summaries = files.iter().map(|file| text::read(file, &mut packer)).collect::<Result<_, _>>()?;
+    packer.finish().map_err(CutError::Emit)?;
+    Ok(summaries)
+}

@@ -1,0 +1,354 @@
+//! Cuts reads into segments.
+//!
+//! Anchors are found for a whole chunk at once, by flat loops that the compiler turns into vector code. They
+//! cannot settle a tie, so the rare read that has one (a tandem repeat, a palindrome) goes by the definition.
+
+use std::{array, ops::Range};
+
+use super::{
+    Geometry, Segment,
+    anchor::Anchor,
+    cpu::Cpu,
+    dna::{mask, reverse_complement},
+};
+use crate::format::part::{CHUNK_BASES, Chunk};
+
+/// Blank bases on both sides of a chunk, so that a flank can be loaded without asking where the read ends.
+const MARGIN: usize = 128;
+const PADDED_BASES: usize = CHUNK_BASES + 2 * MARGIN;
+/// An anchor is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
+const POSITION: u8 = 0x7f;
+const TIED: u8 = 0x80;
+
+pub struct Scanner {
+    geometry: Geometry,
+    cpu: Cpu,
+    work: Box<Work>,
+    segments: Vec<(Segment, u64)>,
+}
+
+/// Positions count from the start of the margin in the two strands, and from the first base elsewhere.
+struct Work {
+    forward: [u8; PADDED_BASES / 4],
+    backward: [u8; PADDED_BASES / 4],
+    /// The rank of each m-mer, above its position.
+    ranks: [u32; PADDED_BASES],
+    /// The least of four ranks in a row; of equals, the first and the last.
+    leftmost: [u32; PADDED_BASES],
+    rightmost: [u32; PADDED_BASES],
+    anchors: [u8; PADDED_BASES],
+    /// A bit for each junction whose anchor is not the next one's.
+    cuts: [u8; PADDED_BASES / 8],
+}
+
+impl Scanner {
+    pub fn new(geometry: Geometry) -> Self {
+        let work = Box::new(Work {
+            forward: [0; _],
+            backward: [0; _],
+            ranks: [0; _],
+            leftmost: [0; _],
+            rightmost: [0; _],
+            anchors: [0; _],
+            cuts: [0; _],
+        });
+        Self { geometry, cpu: Cpu::best(), work, segments: Vec::new() }
+    }
+
+    /// The chunk's segments, each with the number of times that it stands there.
+    pub fn scan(&mut self, chunk: &Chunk) -> &[(Segment, u64)] {
+        let Self { geometry, cpu, work, segments } = self;
+        segments.clear();
+        cpu.run(
+            #[inline(always)]
+            || match geometry.k {
+                // The usual k gets a copy of the code in which every shift and mask is a constant.
+                31 => work.scan(Geometry::new(31), chunk, segments),
+                _ => work.scan(*geometry, chunk, segments),
+            },
+        );
+        segments
+    }
+}
+
+impl Work {
+    #[inline(always)]
+    fn scan(&mut self, geometry: Geometry, chunk: &Chunk, segments: &mut Vec<(Segment, u64)>) {
+        let bases = (chunk.packed.len() * 4).next_multiple_of(64);
+        self.load(&chunk.packed);
+        self.rank(geometry, bases);
+        self.slide(geometry, bases);
+        self.mark_cuts(bases);
+        let any_tie = has_tie(&self.anchors[..bases]);
+        let mut start = 0;
+        for &length in &chunk.lengths {
+            let kmers = start..start + length + 1 - geometry.k as usize;
+            if any_tie && has_tie(&self.anchors[kmers.start..=kmers.end]) {
+                self.cut_with_ties(geometry, kmers, segments);
+            } else {
+                self.cut(geometry, kmers, segments);
+            }
+            start += length;
+        }
+    }
+
+    #[inline(always)]
+    fn load(&mut self, packed: &[u8]) {
+        self.forward[MARGIN / 4..][..packed.len()].copy_from_slice(packed);
+        for (backward, forward) in
+            self.backward.as_chunks_mut().0.iter_mut().zip(self.forward.as_chunks().0.iter().rev())
+        {
+            *backward = reverse_complement(u64::from_le_bytes(*forward), 32).to_le_bytes();
+        }
+    }
+
+    #[inline(always)]
+    fn rank(&mut self, geometry: Geometry, bases: usize) {
+        let mmer_mask = mask(geometry.m) as u32;
+        for (group, ranks) in self.ranks[..bases].as_chunks_mut::<16>().0.iter_mut().enumerate() {
+            let forward = bases_at(&self.forward, MARGIN + 16 * group) as u64;
+            let backward = bases_at(&self.backward, mirrored(16 * group, 15 + geometry.m)) as u64;
+            *ranks = array::from_fn(|lane| {
+                let forward = (forward >> (2 * lane)) as u32 & mmer_mask;
+                let backward = (backward >> (30 - 2 * lane)) as u32 & mmer_mask;
+                let upright = if geometry.is_upright(forward) { forward } else { backward };
+                geometry.rank(upright) << 8 | (16 * group + lane) as u32 & u32::from(POSITION)
+            });
+        }
+    }
+
+    /// Finds the least rank of each junction, as the least of five spans of four.
+    #[inline(always)]
+    fn slide(&mut self, geometry: Geometry, bases: usize) {
+        let flip = u32::from(POSITION);
+        let width = geometry.flank as usize;
+        let span = width.min(4);
+        let ranks: [_; 4] = array::from_fn(|i| &self.ranks[i.min(span - 1)..][..bases]);
+        for at in 0..bases {
+            let [a, b, c, d] = ranks.map(|ranks| ranks[at]);
+            self.leftmost[..bases][at] = a.min(b).min(c.min(d));
+            self.rightmost[..bases][at] = (a ^ flip).min(b ^ flip).min((c ^ flip).min(d ^ flip));
+        }
+        let leftmost: [_; 5] = array::from_fn(|i| &self.leftmost[(4 * i).min(width - span)..][..bases]);
+        let rightmost: [_; 5] = array::from_fn(|i| &self.rightmost[(4 * i).min(width - span)..][..bases]);
+        for (at, anchor) in self.anchors[..bases].iter_mut().enumerate() {
+            let least = |[a, b, c, d, e]: [&[u32]; 5]| a[at].min(b[at]).min(c[at].min(d[at])).min(e[at]);
+            let (first, last) = (least(leftmost), least(rightmost) ^ flip);
+            *anchor = first as u8 | if first == last { 0 } else { TIED };
+        }
+    }
+
+    #[inline(always)]
+    fn mark_cuts(&mut self, bases: usize) {
+        let (these, nexts) = (self.anchors[..bases].as_chunks::<8>().0, self.anchors[1..].as_chunks::<8>().0);
+        for ((cuts, this), next) in self.cuts.iter_mut().zip(these).zip(nexts) {
+            const LOW: u64 = 0x7f7f_7f7f_7f7f_7f7f;
+            let differs = (((u64::from_le_bytes(*this) ^ u64::from_le_bytes(*next)) & LOW) + LOW) & !LOW;
+            *cuts = ((differs >> 7).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+        }
+    }
+
+    /// K-mer `i` lies between junctions `i` and `i + 1`, so a cut after junction `i` puts it in two segments.
+    #[inline(always)]
+    fn cut(&self, geometry: Geometry, kmers: Range<usize>, segments: &mut Vec<(Segment, u64)>) {
+        let mut junction = kmers.start;
+        while junction <= kmers.end {
+            let cuts = u32::from_le_bytes(array_at(&self.cuts, junction / 8)) >> (junction % 8);
+            let cut = junction + cuts.trailing_zeros() as usize;
+            let foreign = [junction > kmers.start, cut < kmers.end];
+            let run = junction - usize::from(foreign[0])..(cut + 1).min(kmers.end);
+            segments.push((self.segment(geometry, self.anchor_of(junction), run, foreign), 1));
+            junction = cut + 1;
+        }
+    }
+
+    /// How a k-mer is stored depends on its own bases alone, so a read may be split between any two. That lets a
+    /// run of one base, which has an anchor for every junction, be scanned once and weighted.
+    #[inline(never)]
+    fn cut_with_ties(&self, geometry: Geometry, kmers: Range<usize>, segments: &mut Vec<(Segment, u64)>) {
+        let kmer = |at: usize| bases_at(&self.forward, MARGIN + at) as u64 & mask(geometry.k);
+        let (mut done, mut at) = (kmers.start, kmers.start);
+        while at < kmers.end {
+            let repeats = (at..kmers.end).take_while(|&next| kmer(next) == kmer(at)).count();
+            if repeats > 1 {
+                self.cut_by_definition(geometry, done..at, 1, segments);
+                self.cut_by_definition(geometry, at..at + 1, repeats as u64, segments);
+                done = at + repeats;
+            }
+            at += repeats;
+        }
+        self.cut_by_definition(geometry, done..kmers.end, 1, segments);
+    }
+
+    fn cut_by_definition(
+        &self,
+        geometry: Geometry,
+        kmers: Range<usize>,
+        weight: u64,
+        segments: &mut Vec<(Segment, u64)>,
+    ) {
+        let anchor_at = |junction: usize| match self.anchors[junction] & TIED {
+            0 => Anchor::At((self.anchor_of(junction) - junction) as u32),
+            _ => geometry.anchor(bases_at(&self.forward, MARGIN + junction) as u64 & mask(geometry.k - 1)),
+        };
+        let mut emit = |anchor, run: Range<usize>, foreign| {
+            if !run.is_empty() {
+                segments.push((self.segment(geometry, anchor, run, foreign), weight));
+            }
+        };
+        let (mut start, mut entered, mut left) = (kmers.start, false, anchor_at(kmers.start));
+        for kmer in kmers.clone() {
+            let right = anchor_at(kmer + 1);
+            match (left, right) {
+                (Anchor::At(left), Anchor::At(right)) if left == right + 1 => {}
+                _ => {
+                    // A palindrome keeps all its k-mers on its left, so one that leaves it is turned around.
+                    let (Anchor::At(offset) | Anchor::Palindrome(offset)) = left;
+                    let offset =
+                        if left == Anchor::At(offset) { offset } else { geometry.flank - 1 - offset };
+                    emit(kmer + offset as usize, start..kmer + 1, [entered, true]);
+                    (start, entered) = (kmer, true);
+                    if let Anchor::Palindrome(offset) = right {
+                        emit(kmer + 1 + offset as usize, kmer..kmer + 1, [true, false]);
+                        (start, entered) = (kmer + 1, false);
+                    }
+                }
+            }
+            left = right;
+        }
+        if let Anchor::At(offset) = left {
+            emit(kmers.end + offset as usize, start..kmers.end, [entered, false]);
+        }
+    }
+
+    #[inline(always)]
+    fn anchor_of(&self, junction: usize) -> usize {
+        junction + usize::from(self.anchors[junction].wrapping_sub(junction as u8) & POSITION)
+    }
+
+    /// Turns a run of k-mers to the strand on which its anchor is upright. No branch depends on the strand.
+    #[inline(always)]
+    fn segment(&self, geometry: Geometry, anchor: usize, run: Range<usize>, foreign: [bool; 2]) -> Segment {
+        use std::hint::select_unpredictable as select;
+        let Geometry { k, m, flank } = geometry;
+        let upright = geometry.is_upright(bases_at(&self.forward, MARGIN + anchor) as u32);
+        let more = run.len() as u32 - 1;
+        let strand = select(upright, &self.forward, &self.backward);
+        let start = select(upright, MARGIN + run.start, mirrored(run.start, more + k));
+        let anchor = select(upright, MARGIN + anchor, mirrored(anchor, m));
+        let before = (anchor - start) as u32;
+        let left = bases_at(strand, start) as u64 & mask(before);
+        let rest = bases_at(strand, anchor) as u64;
+        let right = rest >> (2 * m) & mask(flank + more - before);
+        Segment {
+            bucket: geometry.bucket((rest & mask(m)) as u32),
+            first: flank - before,
+            last: flank - before + more,
+            foreign: select(upright, foreign, [foreign[1], foreign[0]]),
+            bases: u128::from(left) | u128::from(right) << (2 * before),
+        }
+    }
+}
+
+/// Where on the backward strand a stretch of the chunk starts.
+#[inline(always)]
+fn mirrored(start: usize, bases: u32) -> usize {
+    PADDED_BASES - MARGIN - start - bases as usize
+}
+
+#[inline(always)]
+fn has_tie(anchors: &[u8]) -> bool {
+    anchors.iter().fold(0, |all, anchor| all | anchor) & TIED != 0
+}
+
+/// At least 61 bases from `position` on.
+#[inline(always)]
+fn bases_at(strand: &[u8], position: usize) -> u128 {
+    u128::from_le_bytes(array_at(strand, position / 4)) >> (position % 4 * 2)
+}
+
+#[inline(always)]
+fn array_at<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the margin is wider than a load")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::kmer::Kmer;
+
+    /// The copies of one k-mer, straight from the definition of an anchor.
+    fn copies(geometry: Geometry, bases: u64) -> Vec<(u32, Kmer)> {
+        let Geometry { k, m, flank } = geometry;
+        let mut copies = Vec::new();
+        for strand in [bases, reverse_complement(bases, k)] {
+            let left = match geometry.anchor(strand & mask(k - 1)) {
+                Anchor::At(at) => Some(at),
+                Anchor::Palindrome(_) => None,
+            };
+            let (right, palindrome) = match geometry.anchor(strand >> 2) {
+                Anchor::At(at) => (at + 1, false),
+                Anchor::Palindrome(at) => (at + 1, true),
+            };
+            let anchors = match left {
+                Some(left) if left == right && !palindrome => vec![(left, [false, false])],
+                Some(left) => vec![(left, [false, true]), (right, [true, false])],
+                None => vec![(right, [true, false])],
+            };
+            for (at, foreign) in anchors {
+                let mmer = (strand >> (2 * at) & mask(m)) as u32;
+                let window = strand & mask(at) | strand >> (2 * (at + m)) << (2 * at);
+                if geometry.is_upright(mmer) {
+                    let kmer = Kmer::new(flank - at, window, foreign);
+                    assert_eq!(kmer.bases(geometry.bucket(mmer), geometry), strand);
+                    copies.push((geometry.bucket(mmer), kmer));
+                }
+            }
+        }
+        copies
+    }
+
+    /// Random stretches, tandem repeats and hairpins.
+    fn awkward_read() -> impl Strategy<Value = Vec<u8>> {
+        let stretch =
+            (prop::collection::vec(0..4u8, 1..40), 0..4, 1..40usize).prop_map(|(bases, kind, times)| {
+                match kind {
+                    0 => bases[..bases.len().min(1 + times % 4)].repeat(times),
+                    1 => bases.iter().copied().chain(bases.iter().rev().map(|base| base ^ 3)).collect(),
+                    _ => bases,
+                }
+            });
+        prop::collection::vec(stretch, 1..5).prop_map(|stretches| stretches.concat())
+    }
+
+    proptest! {
+        #[test]
+        fn every_processor_gives_what_the_definition_says(
+            k in prop_oneof![Just(31), (5..16u32).prop_map(|half| 2 * half + 1)],
+            mut reads in prop::collection::vec(awkward_read(), 1..7),
+        ) {
+            let geometry = Geometry::new(k);
+            let word = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base));
+            reads.retain(|read| read.len() >= k as usize);
+            let packed = reads.concat().chunks(4).map(|bases| word(bases) as u8).collect();
+            let chunk = Chunk { lengths: reads.iter().map(Vec::len).collect(), packed };
+            let kmers = reads.iter().flat_map(|read| read.windows(k as usize));
+            let mut expected: Vec<_> = kmers.flat_map(|kmer| copies(geometry, word(kmer))).collect();
+            expected.sort();
+
+            let baseline = Scanner { cpu: Cpu::available()[0], ..Scanner::new(geometry) }.scan(&chunk).to_vec();
+            for cpu in Cpu::available() {
+                let mut scanner = Scanner { cpu, ..Scanner::new(geometry) };
+                prop_assert_eq!(scanner.scan(&chunk), &baseline[..]);
+            }
+            let mut found = Vec::new();
+            for (segment, weight) in baseline {
+                (0..weight).for_each(|_| found.extend(segment.kmers(geometry).map(|kmer| (segment.bucket, kmer))));
+            }
+            found.sort();
+            prop_assert_eq!(found, expected);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Proves tables and shards, without the inputs that they were made from.
+//!
+//! **What is conserved.** An item is a bucket and one copy of a k-mer in it: its place, its bases, and which of its
+//! junctions the bucket holds. Its weight is the count. The reads imply these items for each reducer, so a k-mer in
+//! the wrong bucket, or with one copy missing, breaks a seal like any other miscount. A table implies its solid
+//! items for each graph task, and an item for each line of the spectrum that passes through.
+//!
+//! **The form.** An output is decoded, and what it holds is written out again as an honest task would write it.
+//! The bytes must be the same. So a multiset has exactly one encoding that passes, and everything derived from it
+//! (spectra, degrees, hashes) is checked too, with no list of rules to get wrong.
+
+use std::io::BufRead;
+
+use assay_commit::{Piece, PieceReader};
+use assay_dataflow::TaskId;
+use assay_kernel::{Fault, Room, Seal, Sink, Tallied, Tallier, Tally, TallyKey};
+
+use crate::{
+    format::{
+        block::{BlockReader, Class, Paths},
+        frame::at_end,
+        malformed, require, segments,
+        shard::Header,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::{Kmer, Segment},
+    plan::{GRAPH, SHUFFLE},
+    stage::{
+        count,
+        graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
+        shuffle::Table,
+    },
+};
+
+pub const NOT_CANONICAL: &str = "it is not in canonical form";
+
+impl Seal for Job {
+    fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
+        let mut tallier = Tallier::new(key, self.reducers() as usize);
+        count::scan(part, self.geometry, |segment, weight| {
+            self.tally_segment(&mut tallier, self.reducer_of(segment.bucket), segment, weight);
+            Ok(())
+        })?;
+        Ok(tallier.finish())
+    }
+
+    fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
+        let mut tallier = Tallier::new(key, 1);
+        segments::read(piece, self.reducer_buckets(task.index), self.geometry, |segment, weight| {
+            self.tally_segment(&mut tallier, 0, segment, weight);
+            Ok(())
+        })?;
+        Ok(tallier.finish()[0])
+    }
+
+    fn tally_output(
+        &self,
+        key: &TallyKey,
+        task: TaskId,
+        output: &[Piece],
+        room: &Room,
+    ) -> Result<Tallied, Fault> {
+        require(output.len() == self.pipeline.pieces(task) as usize, "it has the wrong number of pieces")?;
+        let mut again = Comparison(output.iter().map(Piece::reader).collect());
+        let tallied = match task.stage {
+            SHUFFLE => self.tally_table(key, task.index, output, &mut again, room)?,
+            GRAPH => self.tally_shard(key, task.index, output, &mut again, room)?,
+            _ => return Err(malformed("this stage has no seal")),
+        };
+        again.finish()?;
+        Ok(tallied)
+    }
+}
+
+impl Job {
+    fn tally_table(
+        &self,
+        key: &TallyKey,
+        reducer: u32,
+        output: &[Piece],
+        again: &mut dyn Sink,
+        room: &Room,
+    ) -> Result<Tallied, Fault> {
+        let (witness, pieces) = output.split_last().expect("the number of pieces was checked");
+        // An account for the k-mers of each piece, the witness's last; then one for each spectrum.
+        let weak_account = pieces.len() as u32;
+        let mut tallier = Tallier::new(key, 2 * pieces.len() + 1);
+        let mut table = Table::start(self, reducer, again, room);
+        let mut weak =
+            BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, Class::Weak)?;
+        for ((account, piece), buckets) in (0..).zip(pieces).zip(self.table_pieces(reducer)) {
+            let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, Class::Solid)?;
+            let bucket = |blocks: &BlockReader<_>| blocks.current().map_or(buckets.end, |(bucket, _)| bucket);
+            loop {
+                let is_weak = bucket(&weak) < bucket(&solid);
+                let (blocks, account) =
+                    if is_weak { (&mut weak, weak_account) } else { (&mut solid, account) };
+                let Some((bucket, paths)) = blocks.current() else { break };
+                self.tally_paths(&mut tallier, account, bucket, paths);
+                table.add_paths(bucket, paths)?;
+                blocks.advance()?;
+            }
+            tally_spectrum(&mut tallier, weak_account + 1 + account, solid.rest())?;
+        }
+        table.finish()?.finish()?;
+        let accounts = tallier.finish();
+        let (kmers, spectra) = accounts.split_at(output.len());
+        let implied = kmers.iter().zip(spectra).map(|(&kmers, &spectrum)| kmers + spectrum).collect();
+        Ok(Tallied { tally: kmers.iter().copied().sum(), implied })
+    }
+
+    fn tally_shard(
+        &self,
+        key: &TallyKey,
+        index: u32,
+        output: &[Piece],
+        again: &mut dyn Sink,
+        room: &Room,
+    ) -> Result<Tallied, Fault> {
+        let mut tallier = Tallier::new(key, 1);
+        let mut shard = Shard::start(self.params, self.graph_buckets(index), again, room)?;
+        let mut source = output[SHARD_PIECE as usize].reader();
+        Header::read(&mut source)?;
+        let mut blocks = BlockReader::new(source, self.graph_buckets(index), self.params, Class::Solid)?;
+        while let Some((bucket, paths)) = blocks.current() {
+            self.tally_paths(&mut tallier, 0, bucket, paths);
+            shard.add_paths(bucket, paths)?;
+            blocks.advance()?;
+        }
+        let spectrum = tally_spectrum(&mut tallier, 0, output[DIGEST_PIECE as usize].reader())?;
+        shard.finish()?.finish(spectrum)?;
+        Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
+    }
+
+    #[inline(always)]
+    fn tally_segment(&self, tallier: &mut Tallier, account: u32, segment: Segment, weight: u64) {
+        tallier.add(
+            account,
+            weight,
+            segment.kmers(self.geometry).map(|kmer| kmer_item(segment.bucket, kmer)),
+        );
+    }
+
+    fn tally_paths(&self, tallier: &mut Tallier, account: u32, bucket: u32, paths: &Paths) {
+        paths
+            .kmers(self.geometry)
+            .for_each(|(kmer, count)| tallier.add(account, count, [kmer_item(bucket, kmer)]));
+    }
+}
+
+#[inline(always)]
+fn kmer_item(bucket: u32, kmer: Kmer) -> u128 {
+    u128::from(bucket) << 64 | u128::from(kmer.0)
+}
+
+/// The top bit keeps these items apart from k-mers.
+fn tally_spectrum(tallier: &mut Tallier, account: u32, mut source: impl BufRead) -> Result<Spectrum, Fault> {
+    let mut spectrum = Spectrum::default();
+    spectrum.absorb(&mut source)?;
+    spectrum.lines().for_each(|(count, halves)| tallier.add(account, halves, [1 << 127 | u128::from(count)]));
+    Ok(spectrum)
+}
+
+/// A sink that accepts only the bytes of some existing pieces.
+struct Comparison(Vec<PieceReader>);
+
+impl Comparison {
+    fn finish(mut self) -> Result<(), Fault> {
+        self.0.iter_mut().try_for_each(|piece| require(at_end(piece)?, NOT_CANONICAL))
+    }
+}
+
+impl Sink for Comparison {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        expect(&mut self.0[piece as usize], bytes)
+    }
+}
+
+/// Reads past `bytes`, which must be what comes next.
+pub fn expect(source: &mut impl BufRead, mut bytes: &[u8]) -> Result<(), Fault> {
+    while !bytes.is_empty() {
+        let available = source.fill_buf()?;
+        let length = available.len().min(bytes.len());
+        require(length > 0 && available[..length] == bytes[..length], NOT_CANONICAL)?;
+        source.consume(length);
+        bytes = &bytes[length..];
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Sorts weighted keys and adds up the weights of equal ones, within a budget of memory.
+//!
+//! Beyond the budget it writes sorted runs to nameless files and merges them. The output is the same either way,
+//! which is why no kernel's bytes depend on its room.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    fs::File,
+    io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write},
+    path::Path,
+};
+
+use assay_kernel::Fault;
+
+use crate::format::add;
+
+/// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
+/// Few weights need a second record, and records stay at 16 bytes.
+const DIGIT_BITS: u32 = 12;
+const WEIGHT_BITS: u32 = DIGIT_BITS + 3;
+const RECORD_BYTES: usize = 16;
+const RECORDS_MIN: usize = 256;
+/// Runs merged at once. With 256 MB of memory, two levels sort 130 GB.
+const MERGE_WAYS: usize = 32;
+const RUN_BUFFER_BYTES: usize = 32 << 10;
+
+pub struct Sorter<'a> {
+    scratch: &'a Path,
+    records_max: usize,
+    records: Vec<u128>,
+    spare: Vec<u128>,
+    /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
+    runs: Vec<(u32, File)>,
+}
+
+impl<'a> Sorter<'a> {
+    pub fn new(memory_bytes: usize, scratch: &'a Path) -> Self {
+        let records_max = (memory_bytes / (2 * RECORD_BYTES)).max(RECORDS_MIN);
+        Self { scratch, records_max, records: Vec::new(), spare: Vec::new(), runs: Vec::new() }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, key: u128, weight: u64) -> io::Result<()> {
+        if weight < 1 << DIGIT_BITS && self.records.len() < self.records_max {
+            self.records.push(key << WEIGHT_BITS | u128::from(weight));
+            return Ok(());
+        }
+        self.push_with_care(key, weight)
+    }
+
+    #[cold]
+    fn push_with_care(&mut self, key: u128, weight: u64) -> io::Result<()> {
+        if self.records.len() >= self.records_max {
+            self.spill()?;
+        }
+        let digits = (0..64u32.div_ceil(DIGIT_BITS))
+            .map(|at| (at, weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1)));
+        let record =
+            |(at, digit): (u32, u64)| key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit);
+        self.records.extend(digits.filter(|&(_, digit)| digit > 0).map(record));
+        Ok(())
+    }
+
+    /// Hands over each key once, ascending, with its total weight. The sorter is then empty.
+    #[inline(always)]
+    pub fn drain(&mut self, mut each: impl FnMut(u128, u64) -> Result<(), Fault>) -> Result<(), Fault> {
+        let mut merge = self.start_draining()?;
+        let (mut key, mut weight) = (0, 0);
+        while !self.records.is_empty() {
+            for &record in &self.records {
+                if record >> WEIGHT_BITS != key {
+                    if weight > 0 {
+                        each(key, weight)?;
+                    }
+                    (key, weight) = (record >> WEIGHT_BITS, 0);
+                }
+                let (at, digit) = (record as u32 >> DIGIT_BITS & 7, record as u64 & ((1 << DIGIT_BITS) - 1));
+                weight = add(weight, digit << (at * DIGIT_BITS))?;
+            }
+            merge.refill(&mut self.records)?;
+        }
+        if weight > 0 { each(key, weight) } else { Ok(()) }
+    }
+
+    /// Leaves the first records in `records`, and returns the source of the rest.
+    fn start_draining(&mut self) -> io::Result<Merge> {
+        if self.runs.is_empty() {
+            self.sort();
+            return Merge::new([]);
+        }
+        self.spill()?;
+        let mut merge = Merge::new(self.runs.drain(..).map(|(_, run)| run))?;
+        merge.refill(&mut self.records)?;
+        Ok(merge)
+    }
+
+    fn sort(&mut self) {
+        self.spare.resize(self.records.len(), 0);
+        sort(&mut self.records, &mut self.spare, false);
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        self.sort();
+        self.write_run(0, Merge::new([])?)?;
+        while let Some(full) = self.runs.len().checked_sub(MERGE_WAYS)
+            && self.runs[full].0 == self.runs[self.runs.len() - 1].0
+        {
+            let level = self.runs[full].0 + 1;
+            let mut merge = Merge::new(self.runs.drain(full..).map(|(_, run)| run))?;
+            merge.refill(&mut self.records)?;
+            self.write_run(level, merge)?;
+        }
+        Ok(())
+    }
+
+    /// Writes `records`, and then all of `rest`.
+    fn write_run(&mut self, level: u32, mut rest: Merge) -> io::Result<()> {
+        let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile_in(self.scratch)?);
+        while !self.records.is_empty() {
+            self.records.iter().try_for_each(|record| run.write_all(&record.to_le_bytes()))?;
+            rest.refill(&mut self.records)?;
+        }
+        self.runs.push((level, run.into_inner()?));
+        Ok(())
+    }
+}
+
+struct Merge {
+    runs: Vec<BufReader<File>>,
+    heads: BinaryHeap<Reverse<(u128, usize)>>,
+}
+
+impl Merge {
+    fn new(runs: impl IntoIterator<Item = File>) -> io::Result<Self> {
+        let mut merge = Self { runs: Vec::new(), heads: BinaryHeap::new() };
+        for (index, mut run) in runs.into_iter().enumerate() {
+            run.rewind()?;
+            merge.runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, run));
+            merge.heads.extend(next_record(&mut merge.runs[index])?.map(|record| Reverse((record, index))));
+        }
+        Ok(merge)
+    }
+
+    /// Replaces `records` with the next few, or with none at the end.
+    fn refill(&mut self, records: &mut Vec<u128>) -> io::Result<()> {
+        records.clear();
+        while records.len() < RECORDS_MIN
+            && let Some(mut head) = self.heads.peek_mut()
+        {
+            let Reverse((record, run)) = *head;
+            records.push(record);
+            match next_record(&mut self.runs[run])? {
+                Some(next) => *head = Reverse((next, run)),
+                None => drop(PeekMut::pop(head)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn next_record(run: &mut BufReader<File>) -> io::Result<Option<u128>> {
+    if run.fill_buf()?.is_empty() {
+        return Ok(None);
+    }
+    let mut record = [0; RECORD_BYTES];
+    run.read_exact(&mut record)?;
+    Ok(Some(u128::from_le_bytes(record)))
+}
+
+/// A radix sort from the highest bit in which the records differ. The result is in `spare` if `to_spare`.
+fn sort(records: &mut [u128], spare: &mut [u128], to_spare: bool) {
+    const SMALL: usize = 256;
+    const RADIX_BITS_MAX: u32 = 11;
+    if records.len() <= SMALL {
+        records.sort_unstable();
+        if to_spare {
+            spare.copy_from_slice(records);
+        }
+        return;
+    }
+    let (least, most) = records.iter().fold((u128::MAX, 0), |(least, most), &r| (least.min(r), most.max(r)));
+    if least == most {
+        return spare.copy_from_slice(records);
+    }
+    let radix_bits = (records.len().ilog2() - 1).min(RADIX_BITS_MAX);
+    let shift = ((most - least).ilog2() + 1).saturating_sub(radix_bits);
+    let bin = |record: u128| ((record - least) >> shift) as usize;
+    let mut ends = vec![0; 1 << radix_bits];
+    records.iter().for_each(|&record| ends[bin(record)] += 1);
+    ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
+    for &record in &*records {
+        let end = &mut ends[bin(record)];
+        spare[*end] = record;
+        *end += 1;
+    }
+    let mut start = 0;
+    for end in ends {
+        if end > start {
+            sort(&mut spare[start..end], &mut records[start..end], !to_spare);
+        }
+        start = end;
+    }
+}

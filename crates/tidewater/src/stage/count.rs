@@ -1,0 +1,44 @@
+//! The mapper: from reads to a piece of segments for each reducer.
+
+use assay_commit::Piece;
+use assay_kernel::{Fault, Room, Sink};
+
+use crate::{
+    format::{part::Chunk, segments::SegmentWriter},
+    job::Job,
+    kmer::{Geometry, Scanner, Segment},
+    sorter::Sorter,
+};
+
+pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch);
+    for part in parts {
+        scan(part, job.geometry, |segment, weight| Ok(sorter.push(segment.key(), weight)?))?;
+    }
+    let (mut writer, mut writer_end) = (SegmentWriter::new(job.geometry, 0, 0), 0);
+    sorter.drain(|key, weight| {
+        let segment = Segment::from_key(key);
+        if segment.bucket >= writer_end {
+            writer.flush(output)?;
+            let reducer = job.reducer_of(segment.bucket);
+            let buckets = job.reducer_buckets(reducer);
+            (writer, writer_end) = (SegmentWriter::new(job.geometry, reducer, buckets.start), buckets.end);
+        }
+        writer.push(segment, weight, output)
+    })?;
+    writer.flush(output)
+}
+
+/// Hands each segment of a part to `each`, with its weight.
+#[inline(always)]
+pub fn scan(
+    part: &Piece,
+    geometry: Geometry,
+    mut each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    let (mut reader, mut chunk, mut scanner) = (part.reader(), Chunk::default(), Scanner::new(geometry));
+    while chunk.read(&mut reader, geometry.k)? {
+        scanner.scan(&chunk).iter().try_for_each(|&(segment, weight)| each(segment, weight))?;
+    }
+    Ok(())
+}

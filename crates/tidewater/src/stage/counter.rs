@@ -1,0 +1,174 @@
+//! Adds up the k-mers of one bucket after another, and hands them on in blocks, solid apart from weak.
+//!
+//! Nearly every bucket is counted in a hash table that fits the processor's cache. One that does not goes through
+//! a [`Sorter`], and is cut into blocks in an order that keeps neighbouring k-mers together. Which k-mers share a
+//! block depends only on the k-mers and their counts.
+
+use assay_kernel::{Fault, Room};
+
+use super::index::Index;
+use crate::{
+    Params,
+    format::{
+        block::{BLOCK_KMERS_MAX, Class, Counted, Paths},
+        require,
+    },
+    kmer::{Geometry, Kmer, Segment, dna::mask},
+    sorter::Sorter,
+};
+
+/// The distinct k-mers of one class in one bucket, in no particular order.
+pub struct Block<'a> {
+    pub bucket: u32,
+    pub class: Class,
+    pub kmers: &'a Counted,
+    /// False if there were too many, and this is a stretch of them in the order of their [`neighbourhood`]s.
+    pub is_whole: bool,
+}
+
+pub trait BlockSink {
+    fn take(&mut self, block: Block) -> Result<(), Fault>;
+}
+
+pub struct Counter<'a, S> {
+    geometry: Geometry,
+    min_count: u64,
+    bucket: u32,
+    /// The bucket's k-mers as they came, repeats and all.
+    pending: Counted,
+    index: Index,
+    totals: Vec<u64>,
+    classes: [Counted; 2],
+    overflow: Sorter<'a>,
+    has_overflowed: bool,
+    sink: S,
+}
+
+impl<'a, S: BlockSink> Counter<'a, S> {
+    /// Takes a quarter of the room.
+    pub fn new(params: Params, room: &'a Room, sink: S) -> Self {
+        Self {
+            geometry: Geometry::new(params.k),
+            min_count: params.min_count,
+            bucket: 0,
+            pending: Counted::default(),
+            index: Index::new(),
+            totals: Vec::new(),
+            classes: Default::default(),
+            overflow: Sorter::new(room.memory_bytes / 4, &room.scratch),
+            has_overflowed: false,
+            sink,
+        }
+    }
+
+    /// Buckets must come in order.
+    #[inline]
+    pub fn add_segment(&mut self, segment: Segment, weight: u64) -> Result<(), Fault> {
+        self.make_room(segment.bucket, segment.len() as usize)?;
+        self.pending.kmers.extend(segment.kmers(self.geometry));
+        self.pending.counts.resize(self.pending.kmers.len(), weight);
+        Ok(())
+    }
+
+    pub fn add_paths(&mut self, bucket: u32, paths: &Paths) -> Result<(), Fault> {
+        self.make_room(bucket, paths.counts.len())?;
+        paths.paths.iter().for_each(|path| self.pending.kmers.extend(path.kmers(self.geometry)));
+        self.pending.counts.extend(&paths.counts);
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<S, Fault> {
+        self.end_bucket()?;
+        Ok(self.sink)
+    }
+
+    #[inline(always)]
+    fn make_room(&mut self, bucket: u32, kmers: usize) -> Result<(), Fault> {
+        if bucket != self.bucket {
+            assert!(bucket > self.bucket, "buckets come in order");
+            self.end_bucket()?;
+            self.bucket = bucket;
+        } else if self.pending.len() + kmers > BLOCK_KMERS_MAX {
+            self.overflow()?;
+        }
+        Ok(())
+    }
+
+    fn end_bucket(&mut self) -> Result<(), Fault> {
+        let mut is_whole = [true; 2];
+        if self.has_overflowed {
+            is_whole = self.drain_overflow()?;
+        } else {
+            self.count_pending()?;
+        }
+        for class in [Class::Solid, Class::Weak] {
+            let (kmers, is_whole) = (&mut self.classes[class as usize], is_whole[class as usize]);
+            if !kmers.is_empty() {
+                self.sink.take(Block { bucket: self.bucket, class, kmers, is_whole })?;
+                kmers.clear();
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves `pending` to `classes`, each k-mer once.
+    fn count_pending(&mut self) -> Result<(), Fault> {
+        let mut numbering = self.index.start(self.pending.len());
+        self.totals.clear();
+        self.totals.resize(self.pending.len() + 1, 0);
+        let mut overflowed = false;
+        for (kmer, count) in self.pending.iter() {
+            let total = &mut self.totals[numbering.number(kmer.0)];
+            let (sum, carry) = total.overflowing_add(count);
+            (*total, overflowed) = (sum, overflowed | carry);
+        }
+        self.pending.clear();
+        for (&kmer, &count) in numbering.keys().iter().zip(&self.totals[1..]) {
+            self.classes[usize::from(count < self.min_count)].push(Kmer(kmer), count);
+        }
+        require(!overflowed, "a count passes 64 bits")
+    }
+
+    #[cold]
+    fn overflow(&mut self) -> Result<(), Fault> {
+        self.has_overflowed = true;
+        self.count_pending()?;
+        for class in &mut self.classes {
+            for (kmer, count) in class.iter() {
+                let key = u128::from(neighbourhood(kmer, self.geometry)) << Kmer::BITS | u128::from(kmer.0);
+                self.overflow.push(key, count)?;
+            }
+            class.clear();
+        }
+        Ok(())
+    }
+
+    /// Hands on every block but the last of each class. Returns, for each class, whether there was no other.
+    #[cold]
+    fn drain_overflow(&mut self) -> Result<[bool; 2], Fault> {
+        self.overflow()?;
+        self.has_overflowed = false;
+        let mut is_whole = [true; 2];
+        self.overflow.drain(|key, count| {
+            let class = if count < self.min_count { Class::Weak } else { Class::Solid };
+            let kmers = &mut self.classes[class as usize];
+            if kmers.len() == BLOCK_KMERS_MAX {
+                is_whole[class as usize] = false;
+                self.sink.take(Block { bucket: self.bucket, class, kmers, is_whole: false })?;
+                kmers.clear();
+            }
+            kmers.push(Kmer(key as u64 & ((1 << Kmer::BITS) - 1)), count);
+            Ok(())
+        })?;
+        Ok(is_whole)
+    }
+}
+
+/// The half flank next to the anchor, on the side where the k-mer has more bases. The k-mers of a junction all
+/// have the same one, unless it is the junction at which the longer side changes.
+pub fn neighbourhood(kmer: Kmer, geometry: Geometry) -> u64 {
+    let half = geometry.flank / 2;
+    let leans_right = kmer.place() > half;
+    let start = if leans_right { geometry.flank } else { half };
+    u64::from(leans_right) << geometry.flank | kmer.window() >> (2 * (start - kmer.place())) & mask(half)
+}

@@ -1,0 +1,131 @@
+//! The graph task: from solid k-mers to a *shard* of the overlap graph, and a digest of it.
+//!
+//! A shard holds the graph compacted within each bucket: every junction inside a path has one k-mer on each side,
+//! and every other junction is where paths end. So it stands for all of its junctions' records at about a tenth of
+//! their size, and unitigs come of gluing paths.
+
+use std::{io::BufRead, ops::Range};
+
+use assay_commit::Piece;
+use assay_kernel::{Fault, Room, Sink};
+
+use super::{
+    counter::{Block, BlockSink, Counter},
+    linker::{Linker, Rule},
+};
+use crate::{
+    Params,
+    format::{
+        block::{BlockCode, BlockReader, Buffer, Class},
+        digest::Digest,
+        frame::{FrameWriter, at_end},
+        require,
+        shard::Header,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::Geometry,
+    result::{junctions::Junctions, tree::Leaf},
+};
+
+pub const DIGEST_PIECE: u32 = 0;
+pub const SHARD_PIECE: u32 = 1;
+
+pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    let mut shard = Shard::start(job.params, job.graph_buckets(index), output, room)?;
+    let mut spectrum = Spectrum::default();
+    for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
+        let mut rest = feed(&mut shard, job.params, table.reader(), buckets)?;
+        spectrum.absorb(&mut rest)?;
+        require(at_end(&mut rest)?, "bytes follow a table's spectrum")?;
+    }
+    shard.finish()?.finish(spectrum)
+}
+
+/// Adds a list of solid blocks to a shard, and returns what follows the list.
+pub fn feed<R: BufRead>(
+    shard: &mut Counter<Shard>,
+    params: Params,
+    blocks: R,
+    buckets: Range<u32>,
+) -> Result<R, Fault> {
+    let mut blocks = BlockReader::new(blocks, buckets, params, Class::Solid)?;
+    while let Some((bucket, paths)) = blocks.current() {
+        shard.add_paths(bucket, paths)?;
+        blocks.advance()?;
+    }
+    Ok(blocks.rest())
+}
+
+/// Writes the one shard, and the one digest, that a set of solid k-mers has.
+pub struct Shard<'a> {
+    geometry: Geometry,
+    output: &'a mut dyn Sink,
+    linker: Linker,
+    code: BlockCode,
+    buffer: Buffer,
+    frames: FrameWriter,
+    leaf: Option<Leaf>,
+    /// The junctions at which paths end.
+    ends: Junctions<'a>,
+    digest: Digest,
+}
+
+impl<'a> Shard<'a> {
+    pub fn start(
+        params: Params,
+        buckets: Range<u32>,
+        output: &'a mut dyn Sink,
+        room: &'a Room,
+    ) -> Result<Counter<'a, Self>, Fault> {
+        let geometry = Geometry::new(params.k);
+        output.write(SHARD_PIECE, &Header { params, buckets: buckets.clone() }.encode())?;
+        let shard = Self {
+            geometry,
+            output,
+            linker: Linker::new(geometry),
+            code: BlockCode::new(params, Class::Solid),
+            buffer: Buffer::default(),
+            frames: FrameWriter::new(buckets.start),
+            leaf: None,
+            ends: Junctions::new(geometry, room),
+            digest: Digest::new(buckets),
+        };
+        Ok(Counter::new(params, room, shard))
+    }
+
+    /// The spectrum passes through, since it counts weak k-mers too.
+    pub fn finish(mut self, spectrum: Spectrum) -> Result<(), Fault> {
+        self.end_bucket()?;
+        self.output.write(DIGEST_PIECE, &Digest { spectrum, ..self.digest }.encode())
+    }
+
+    fn end_bucket(&mut self) -> Result<(), Fault> {
+        if let Some(leaf) = &self.leaf {
+            self.digest.forest.push(leaf.bucket, leaf.hash());
+        }
+        self.leaf = None;
+        self.ends.drain(|junction| {
+            let [left, right] = junction.degrees();
+            self.digest.degrees[left][right] += 1;
+            self.digest.overlaps += junction.overlaps(self.geometry);
+            Ok(())
+        })
+    }
+}
+
+impl BlockSink for Shard<'_> {
+    fn take(&mut self, block: Block) -> Result<(), Fault> {
+        if self.leaf.as_ref().is_some_and(|leaf| leaf.bucket != block.bucket) {
+            self.end_bucket()?;
+        }
+        let paths = self.linker.link(&block, Rule::Unbranched);
+        let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
+        self.digest.degrees[1][1] += inner_junctions;
+        self.digest.overlaps += inner_junctions;
+        paths.iter().try_for_each(|(path, counts)| self.ends.add_ends(path, counts))?;
+        let payload = self.code.encode(paths, &mut self.buffer);
+        self.leaf.get_or_insert_with(|| Leaf::new(block.bucket)).add_block(payload);
+        self.output.write(SHARD_PIECE, self.frames.frame(block.bucket, payload))
+    }
+}

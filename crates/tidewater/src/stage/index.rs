@@ -1,0 +1,70 @@
+//! Numbers distinct keys 1, 2, 3, ... in the order in which they first come.
+//!
+//! Most of the job's time is spent here, where a key is new about as often as not. So a lookup has no branch on
+//! that, only one on a collision, which the table is kept sparse enough to make rare.
+
+use std::hash::{BuildHasher, RandomState};
+
+const SLOTS_PER_KEY: usize = 8;
+
+pub struct Index {
+    /// Secret, or a hostile table could be made of keys that all collide.
+    factor: u64,
+    slots: Vec<u32>,
+    keys: Vec<u64>,
+}
+
+impl Index {
+    pub fn new() -> Self {
+        Self { factor: RandomState::new().hash_one(0) | 1, slots: Vec::new(), keys: Vec::new() }
+    }
+
+    /// Forgets every key, and makes room for `keys_max` new ones.
+    #[inline(always)]
+    pub fn start(&mut self, keys_max: usize) -> Numbering<'_> {
+        let slots = (SLOTS_PER_KEY * keys_max.max(1)).next_power_of_two();
+        self.slots.clear();
+        self.slots.resize(slots, 0);
+        if self.keys.len() < keys_max + 2 {
+            self.keys.resize(keys_max + 2, 0);
+        }
+        Numbering {
+            factor: self.factor,
+            shift: 64 - slots.ilog2(),
+            slots: &mut self.slots,
+            keys: &mut self.keys,
+            next: 1,
+        }
+    }
+}
+
+pub struct Numbering<'a> {
+    factor: u64,
+    shift: u32,
+    slots: &'a mut [u32],
+    keys: &'a mut [u64],
+    next: usize,
+}
+
+impl<'a> Numbering<'a> {
+    #[inline(always)]
+    pub fn number(&mut self, key: u64) -> usize {
+        // An empty slot holds 0, so with the key at 0 it looks like a match.
+        self.keys[0] = key;
+        let mut slot = (key.wrapping_mul(self.factor) >> self.shift) as usize;
+        while self.keys[self.slots[slot] as usize] != key {
+            slot = (slot + 1) & (self.slots.len() - 1);
+        }
+        let found = self.slots[slot] as usize;
+        let number = std::hint::select_unpredictable(found == 0, self.next, found);
+        self.keys[self.next] = key;
+        self.slots[slot] = number as u32;
+        self.next += usize::from(found == 0);
+        number
+    }
+
+    /// The keys, from number 1 on.
+    pub fn keys(self) -> &'a [u64] {
+        &self.keys[1..self.next]
+    }
+}

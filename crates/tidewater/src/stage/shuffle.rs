@@ -1,0 +1,102 @@
+//! The reducer: from segments to a *table* of exact counts.
+//!
+//! A table has a piece for each graph task that reads it: the solid k-mers of that task's buckets, and the
+//! spectrum of those buckets. Its last piece, the witness, holds the weak k-mers. Only the seal reads that.
+
+use std::ops::Range;
+
+use assay_commit::Piece;
+use assay_kernel::{Fault, Room, Sink};
+
+use super::{
+    counter::{Block, BlockSink, Counter},
+    linker::{Linker, Rule},
+};
+use crate::{
+    format::{
+        block::{BlockCode, Buffer, Class},
+        frame::{END, FrameWriter},
+        segments,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::Segment,
+    sorter::Sorter,
+};
+
+pub fn run(
+    job: &Job,
+    reducer: u32,
+    pieces: &[Piece],
+    output: &mut dyn Sink,
+    room: &Room,
+) -> Result<(), Fault> {
+    let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch);
+    for piece in pieces {
+        let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
+        segments::read(piece, job.reducer_buckets(reducer), job.geometry, push)?;
+    }
+    let mut table = Table::start(job, reducer, output, room);
+    sorter.drain(|key, weight| table.add_segment(Segment::from_key(key), weight))?;
+    table.finish()?.finish()
+}
+
+/// Writes the one table that a multiset of k-mers has.
+pub struct Table<'a> {
+    output: &'a mut dyn Sink,
+    /// The buckets of each piece but the witness, and the one being written.
+    pieces: Vec<Range<u32>>,
+    piece: usize,
+    spectrum: Spectrum,
+    solid: (BlockCode, FrameWriter),
+    weak: Option<(BlockCode, FrameWriter)>,
+    linker: Linker,
+    buffer: Buffer,
+}
+
+impl<'a> Table<'a> {
+    pub fn start(job: &Job, reducer: u32, output: &'a mut dyn Sink, room: &'a Room) -> Counter<'a, Self> {
+        let writer =
+            |class| (BlockCode::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start));
+        let table = Self {
+            output,
+            pieces: job.table_pieces(reducer).collect(),
+            piece: 0,
+            spectrum: Spectrum::default(),
+            solid: writer(Class::Solid),
+            weak: job.has_witnesses().then(|| writer(Class::Weak)),
+            linker: Linker::new(job.geometry),
+            buffer: Buffer::default(),
+        };
+        Counter::new(job.params, room, table)
+    }
+
+    pub fn finish(mut self) -> Result<(), Fault> {
+        (self.piece..self.pieces.len()).try_for_each(|_| self.end_piece())
+    }
+
+    fn end_piece(&mut self) -> Result<(), Fault> {
+        let mut trailer = vec![END];
+        std::mem::take(&mut self.spectrum).encode(&mut trailer);
+        self.output.write(self.piece as u32, &trailer)?;
+        self.solid.1 = FrameWriter::new(self.pieces[self.piece].end);
+        self.piece += 1;
+        Ok(())
+    }
+}
+
+impl BlockSink for Table<'_> {
+    fn take(&mut self, block: Block) -> Result<(), Fault> {
+        while block.bucket >= self.pieces[self.piece].end {
+            self.end_piece()?;
+        }
+        block.kmers.iter().try_for_each(|(kmer, count)| self.spectrum.add(count, kmer.halves()))?;
+        let (piece, (code, frames)) = match (block.class, &mut self.weak) {
+            (Class::Solid, _) => (self.piece, &mut self.solid),
+            (Class::Weak, Some(weak)) => (self.pieces.len(), weak),
+            (Class::Weak, None) => return Ok(()),
+        };
+        let payload = code.encode(self.linker.link(&block, Rule::Heaviest), &mut self.buffer);
+        self.output.write(piece as u32, frames.frame(block.bucket, payload))
+    }
+}
