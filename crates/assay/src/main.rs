@@ -26,6 +26,9 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Client(Box<assay_client::cli::Command>),
+    /// Lend this PC to a grid
+    #[command(subcommand)]
+    Worker(assay_worker::cli::Command),
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
@@ -37,6 +40,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
     let catalog: Arc<dyn Catalog> = Arc::new(catalog::Programs::default());
     match command {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
+        Command::Worker(command) => assay_worker::cli::run(command, catalog, || Ok(Vec::new())).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }
@@ -49,11 +53,18 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     Ok(io::Write::write_all(&mut io::stdout(), &script)?)
 }
 
+fn runtime_for(command: &Command) -> io::Result<tokio::runtime::Runtime> {
+    match command {
+        Command::Worker(assay_worker::cli::Command::Run(worker)) => worker.runtime(),
+        _ => tokio::runtime::Runtime::new(),
+    }
+}
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::start(cli.log_format);
     choose_tls_provider();
-    let runtime = tokio::runtime::Runtime::new().expect("the system lets us start threads");
+    let runtime = runtime_for(&cli.command).expect("the system lets us start threads");
     let outcome = runtime.block_on(run(cli.command));
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
     runtime.shutdown_background();

@@ -1,0 +1,149 @@
+//! Starting and stopping one worker.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commit::{NodeId, SecretKey};
+use assay_kernel::Catalog;
+use assay_net::{Asker, Endpoint, Limiter};
+use assay_protocol::{Ask, Credit, Invitation, Reply};
+use assay_runner::{Limits, Role, Runner, Setup};
+
+use crate::{KnownAnswer, Rate, SelfTestError, home::Home};
+
+/// With no coordinator to hand over to, a leaving worker waits only this long for one.
+const OFFLINE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Config {
+    pub invitation: Invitation,
+    pub dir: PathBuf,
+    /// By default one is made at the first start, and kept in `dir`.
+    pub key: Option<SecretKey>,
+    pub limits: Limits,
+    pub upload: Rate,
+    pub download: Rate,
+    /// By default any port, on loopback alone if that is where the whole grid is.
+    pub bind: Option<SocketAddr>,
+    pub relay_only: bool,
+    /// It joins only if it gets all of these right.
+    pub known_answers: Vec<KnownAnswer>,
+    #[cfg(feature = "lab")]
+    pub mischief: Option<Arc<dyn assay_runner::Mischief>>,
+}
+
+impl Config {
+    /// One core, and no cap on the link.
+    pub fn new(invitation: Invitation, dir: PathBuf) -> Self {
+        Self {
+            invitation,
+            dir,
+            key: None,
+            limits: Limits::worker(),
+            upload: Rate::UNLIMITED,
+            download: Rate::UNLIMITED,
+            bind: None,
+            relay_only: false,
+            known_answers: Vec::new(),
+            #[cfg(feature = "lab")]
+            mischief: None,
+        }
+    }
+
+    fn network(&self) -> assay_net::Config {
+        let Invitation { coordinators, relay, secret, .. } = &self.invitation;
+        let addresses = || coordinators.iter().flat_map(|coordinator| &coordinator.addresses);
+        let is_local = addresses().count() > 0 && addresses().all(|address| address.ip().is_loopback());
+        let host = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let mut network = assay_net::Config::at(self.bind.unwrap_or((host, 0).into()));
+        (network.relay, network.relay_only, network.invitation) =
+            (relay.clone(), self.relay_only, Some(*secret));
+        network
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {}: {cause}. Choose another folder with --dir", dir.display())]
+    Folder { dir: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    SelfTest(#[from] SelfTestError),
+    #[error(transparent)]
+    Network(#[from] assay_net::Error),
+}
+
+/// Dropping it is a crash.
+pub struct Worker {
+    runner: Runner,
+    endpoint: Endpoint,
+    asker: Asker,
+}
+
+impl Worker {
+    /// Returns once it is ready to work. [`Runner::joined`] says when the grid has let it in.
+    pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> Result<Self, Error> {
+        let network = config.network();
+        let unusable = |cause| Error::Folder { dir: config.dir.clone(), cause };
+        let key = config.key.map_or_else(|| Home::new(&config.dir).key(), Ok).map_err(unusable)?;
+        std::fs::create_dir_all(&config.dir).map_err(unusable)?;
+        for known in config.known_answers {
+            known.check(catalog.clone(), config.dir.clone()).await?;
+        }
+        let endpoint = Endpoint::bind(&network, &key).await?;
+        let asker = Asker::new(endpoint.clone(), config.invitation.coordinators.clone());
+
+        let role = Role::Worker(config.invitation);
+        let mut setup = Setup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
+        setup.limits = config.limits;
+        setup.up = Limiter::new(config.upload.bytes_per_second());
+        setup.down = Limiter::new(config.download.bytes_per_second());
+        #[cfg(feature = "lab")]
+        (setup.mischief = config.mischief);
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, asker })
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.endpoint.id()
+    }
+
+    pub fn runner(&self) -> &Runner {
+        &self.runner
+    }
+
+    /// Asks a coordinator what proven work this worker's account has done.
+    pub async fn credit(&self) -> Option<Credit> {
+        match self.asker.ask(&Ask::Credit).await {
+            Ok(Reply::Credit(credit)) => Some(credit),
+            _ => None,
+        }
+    }
+
+    /// Serves on until the grid has what it needs from this worker, and says whether that came about.
+    pub async fn hand_over(&self, patience: Duration) -> bool {
+        let is_offline = || self.runner.status().offline.is_some();
+        let cut_off = async {
+            loop {
+                let was_offline = is_offline();
+                tokio::time::sleep(OFFLINE_PATIENCE).await;
+                if was_offline && is_offline() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            () = self.runner.leave() => true,
+            () = cut_off => false,
+            () = tokio::time::sleep(patience) => false,
+        }
+    }
+
+    /// Stops, and tells its peers so.
+    pub async fn close(self) {
+        drop(self.runner);
+        self.endpoint.close().await;
+    }
+}
