@@ -21,9 +21,12 @@ pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
 
 // Compiling burns no fuel, so these bound what it can cost a volunteer.
 pub const MODULE_BYTES_MAX: u64 = 1 << 20;
-const FUNCTION_BYTES_MAX: usize = 128 << 10;
-/// The compiler tracks every local through every block, so a few kilobytes could otherwise ask for gigabytes.
-const LOCALS_TIMES_BLOCKS_MAX: u64 = 1 << 20;
+const FUNCTION_BYTES_MAX: usize = 64 << 10;
+/// Even an empty one takes 6 kB to compile.
+const FUNCTIONS_MAX: u32 = 8192;
+/// The compiler's work on a function grows as its blocks times the values that live through them. This is the
+/// sum over a module: one function of 4,000 blocks, or 400 of 200.
+const COMPLEXITY_MAX: u64 = 1 << 24;
 /// One short instruction can push a whole signature's worth of values.
 const SIGNATURE_VALUES_MAX: usize = 32;
 const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
@@ -89,6 +92,9 @@ fn check_imports(types: TypesRef) -> Result<(), String> {
 }
 
 fn check_shape(types: TypesRef) -> Result<(), String> {
+    if types.function_count().max(types.core_type_count_in_module()) > FUNCTIONS_MAX {
+        return Err(format!("has over {FUNCTIONS_MAX} functions or types"));
+    }
     if (0..types.table_count()).any(|table| types.table_at(table).initial > TABLE_ELEMENTS_MAX) {
         return Err(format!("has a table of over {TABLE_ELEMENTS_MAX} functions"));
     }
@@ -110,8 +116,8 @@ fn check_code(wasm: &[u8]) -> Result<(), String> {
                 return Err("has a start function; call it from the kernel".into());
             }
             Payload::CodeSectionEntry(body) => {
-                complexity += locals_times_blocks(&body).map_err(describe)?;
-                if body.range().len() > FUNCTION_BYTES_MAX || complexity > LOCALS_TIMES_BLOCKS_MAX {
+                complexity += complexity_of(&body).map_err(describe)?;
+                if body.range().len() > FUNCTION_BYTES_MAX || complexity > COMPLEXITY_MAX {
                     let at = body.range().start;
                     return Err(format!("at byte {at:#x}: too complex to compile safely; inline less"));
                 }
@@ -122,7 +128,7 @@ fn check_code(wasm: &[u8]) -> Result<(), String> {
     Ok(())
 }
 
-fn locals_times_blocks(body: &FunctionBody) -> wasmparser::Result<u64> {
+fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
     let mut blocks = 1;
     for operator in body.get_operators_reader()? {
         blocks += match operator? {
@@ -130,10 +136,12 @@ fn locals_times_blocks(body: &FunctionBody) -> wasmparser::Result<u64> {
             // Each of these ends a basic block, if only to check the fuel or the depth.
             Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
             Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
+            Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } | Operator::MemoryInit { .. } => 1,
+            Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
             _ => 0,
         };
     }
-    Ok(blocks * u64::from(1 + depth::locals(body)?))
+    Ok(blocks * (blocks + 8 * u64::from(depth::locals(body)?)))
 }
 
 impl Exports {

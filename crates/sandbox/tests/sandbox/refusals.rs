@@ -20,7 +20,7 @@ fn stages(stages: &[(&str, &str)]) -> String {
 
 #[test]
 fn unfit_modules_are_refused() {
-    let tangle = format!("(func (local {}) {})", "i32 ".repeat(2000), "(block) ".repeat(600));
+    let tangle = format!("(func (local {}) {})", "i32 ".repeat(2000), "(block) ".repeat(1000));
     let cases = [
         (module("(drop (f64.const 1))", ""), "floating"),
         (module("(drop (f32x4.sqrt (v128.const i64x2 0 0)))", ""), "floating"),
@@ -37,6 +37,8 @@ fn unfit_modules_are_refused() {
         (module("", "(table 1000000 funcref)"), "table of over"),
         (module("", r#"(func (export "assay.stack"))"#), "reserved"),
         (module("", &tangle), "too complex"),
+        (module(&"(loop) ".repeat(3000), ""), "too complex"),
+        (module("", &"(func)".repeat(9000)), "over 8192 functions"),
         (module("", &format!(r#"(data "{}")"#, "x".repeat(1 << 20))), "over the limit"),
         (wat::parse_str("(module)").unwrap(), "export its memory"),
         (wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap(), "no function run("),
