@@ -1,0 +1,195 @@
+//! One job, with each stage drawn as a row of cells. A cell is one task, or in a wide stage a run of them.
+
+use std::collections::BTreeSet;
+
+use assay_api::StageProof;
+use assay_commit::Hash;
+use assay_dataflow::{Edge, JobId, Stage, TaskId};
+use assay_ledger::{
+    Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
+};
+use serde::Serialize;
+
+use crate::overview::Verdict;
+
+const CELLS_MAX: u32 = 96;
+const TAINTS_MAX: usize = 12;
+
+#[derive(Serialize)]
+pub struct JobView {
+    id: JobId,
+    program: String,
+    params: String,
+    phase: Phase,
+    submitted_at: UnixTime,
+    ended_at: Option<UnixTime>,
+    root: Option<Hash>,
+    failure: Option<String>,
+    input_files: usize,
+    input_bytes: u64,
+    progress: Progress,
+    stages: Vec<StageView>,
+    /// The newest first.
+    taints: Vec<TaintView>,
+    taints_total: usize,
+}
+
+#[derive(Serialize)]
+struct StageView {
+    name: String,
+    tasks: u32,
+    edge: Edge,
+    proven_by: String,
+    #[serde(flatten)]
+    counts: StageCounts,
+    cells: Vec<Cell>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Cell {
+    Waiting,
+    Committed,
+    Auditing,
+    Proven,
+    /// Disputed, rejected, under a broken seal, or to be made again.
+    Doubted,
+}
+
+#[derive(Serialize)]
+struct TaintView {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// The account's outputs that stood, because someone else had confirmed them.
+    spared: u32,
+    stages: Vec<StageTaint>,
+}
+
+#[derive(Serialize)]
+struct StageTaint {
+    tainted: u32,
+    /// The ledger remembers which tasks only for the start of a long cascade: this many of them.
+    located: usize,
+    cells: BTreeSet<u32>,
+}
+
+impl JobView {
+    /// It visits every task, so call it where blocking is allowed.
+    pub fn of(ledger: &Ledger, job: &Job) -> Self {
+        let (ended_at, root, failure) = match &job.ending {
+            None => (None, None, None),
+            Some(Ending::Finalized { root, at, .. }) => (Some(*at), Some(*root), None),
+            Some(Ending::Failed { reason, at }) => (Some(*at), None, Some(reason.clone())),
+        };
+        let mut tasks = job.tasks().map(|(_, task)| Cell::of(task));
+        let stage = |(stage, counts): (&Stage, &StageCounts)| StageView {
+            name: stage.name.clone(),
+            tasks: stage.tasks,
+            edge: stage.edge,
+            proven_by: StageProof::describe(stage.cover),
+            counts: *counts,
+            cells: match job.ending {
+                None => cells(stage.tasks, &mut tasks),
+                Some(_) => cells(stage.tasks, &mut (0..).map(|index| Cell::by_counts(counts, index))),
+            },
+        };
+        Self {
+            id: job.id,
+            program: job.pipeline.program.name.clone(),
+            params: job.pipeline.program.params.clone(),
+            phase: job.phase,
+            submitted_at: job.submitted,
+            ended_at,
+            root,
+            failure,
+            input_files: job.inputs.len(),
+            input_bytes: job.inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
+            progress: job.progress,
+            stages: job.pipeline.stages.iter().zip(&job.stages).map(stage).collect(),
+            taints: job
+                .taints
+                .iter()
+                .rev()
+                .take(TAINTS_MAX)
+                .map(|it| TaintView::of(ledger, job, it))
+                .collect(),
+            taints_total: job.taints.len(),
+        }
+    }
+}
+
+fn cell_of(index: u32, width: u32) -> u32 {
+    (u64::from(index) * u64::from(width.min(CELLS_MAX)) / u64::from(width)) as u32
+}
+
+/// Takes the next `width` tasks. A cell shows their commonest state, but one doubt is never outvoted.
+fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
+    const STATES: [Cell; 5] = [Cell::Waiting, Cell::Committed, Cell::Auditing, Cell::Proven, Cell::Doubted];
+    let mut votes = vec![[0u32; STATES.len()]; width.min(CELLS_MAX) as usize];
+    for (index, state) in (0..width).zip(tasks) {
+        votes[cell_of(index, width) as usize][state as usize] += 1;
+    }
+    let elect = |votes: [u32; 5]| {
+        let standing =
+            |&state: &Cell| (state == Cell::Doubted && votes[state as usize] > 0, votes[state as usize]);
+        STATES.into_iter().max_by_key(standing).unwrap_or(Cell::Waiting)
+    };
+    votes.into_iter().map(elect).collect()
+}
+
+impl Cell {
+    fn of(task: &Task) -> Self {
+        match task.standing {
+            _ if task.disputed || task.seal == SealState::Broken || task.is_rejection() => Self::Doubted,
+            _ if task.proven => Self::Proven,
+            Standing::Uncommitted => Self::Waiting,
+            Standing::Stale | Standing::Void => Self::Doubted,
+            Standing::Good if task.auditors.is_empty() => Self::Committed,
+            Standing::Good => Self::Auditing,
+        }
+    }
+
+    /// A job that has ended remembers how many tasks got how far, but not which.
+    fn by_counts(counts: &StageCounts, index: u32) -> Self {
+        match index {
+            _ if index < counts.proven => Self::Proven,
+            _ if index < counts.committed => Self::Committed,
+            _ => Self::Waiting,
+        }
+    }
+}
+
+impl TaintView {
+    fn of(ledger: &Ledger, job: &Job, taint: &Taint) -> Self {
+        let stage = |(at, &tainted): (u8, &u32)| {
+            let located = taint.sample.iter().filter(|task| task.stage == at);
+            let cell = |task: &TaskId| cell_of(task.index, job.pipeline.stage(at).tasks);
+            StageTaint { tainted, located: located.clone().count(), cells: located.map(cell).collect() }
+        };
+        let stages = (0..).zip(&taint.tainted).map(stage).collect();
+        Self { verdict: Verdict::of(ledger, taint.conviction), spared: taint.spared, stages }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_doubt_among_400_000_tasks_is_seen() {
+        let state = |index| match index {
+            399_999 => Cell::Doubted,
+            ..200_000 => Cell::Proven,
+            _ => Cell::Waiting,
+        };
+        let expected = [vec![Cell::Proven; 48], vec![Cell::Waiting; 47], vec![Cell::Doubted]].concat();
+        assert_eq!(cells(400_000, &mut (0..).map(state)), expected);
+    }
+
+    #[test]
+    fn a_stage_takes_its_own_tasks_and_no_more() {
+        let mut tasks = [Cell::Proven, Cell::Auditing, Cell::Committed].into_iter();
+        assert_eq!(cells(2, &mut tasks), [Cell::Proven, Cell::Auditing]);
+        assert_eq!(cells(1, &mut tasks), [Cell::Committed]);
+    }
+}

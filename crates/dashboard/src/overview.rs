@@ -1,0 +1,118 @@
+//! The whole grid at a glance.
+
+use std::cmp::Reverse;
+
+use assay_dataflow::JobId;
+use assay_ledger::{CaughtBy, Conviction, Job, Ledger, Phase, UnixTime};
+use serde::Serialize;
+
+const JOBS_MAX: usize = 30;
+const LEADERS_MAX: usize = 8;
+const CONVICTIONS_MAX: usize = 6;
+
+#[derive(Serialize)]
+pub struct Overview {
+    /// Unfinished jobs first, then the newest.
+    jobs: Vec<JobRow>,
+    jobs_total: usize,
+    leaders: Vec<Leader>,
+    /// The newest first.
+    convictions: Vec<Verdict>,
+    convictions_total: usize,
+}
+
+#[derive(Serialize)]
+struct JobRow {
+    id: JobId,
+    program: String,
+    phase: Phase,
+    submitted_at: UnixTime,
+    tasks: u64,
+    committed: u64,
+    proven: u64,
+}
+
+#[derive(Serialize)]
+struct Leader {
+    account: String,
+    tasks: u64,
+    bytes: u64,
+}
+
+/// A conviction, less its signatures.
+#[derive(Serialize)]
+pub(crate) struct Verdict {
+    /// Its place among all the grid's convictions.
+    number: usize,
+    account: String,
+    worker: assay_commit::NodeId,
+    job: JobId,
+    stage: String,
+    task: u32,
+    caught_by: CaughtBy,
+    at: UnixTime,
+}
+
+impl Overview {
+    pub fn of(ledger: &Ledger) -> Self {
+        let jobs = least(ledger.jobs(), JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
+        let accounts = ledger.members().accounts().map(|(_, account)| account);
+        let credited = accounts.filter(|account| account.proven_tasks > 0 && !account.suspended);
+        let leaders = least(credited, LEADERS_MAX, |account| (Reverse(account.proven_tasks), &account.name));
+        let convictions = 0..ledger.convictions().len();
+        Self {
+            jobs: jobs.into_iter().map(JobRow::of).collect(),
+            jobs_total: ledger.jobs().count(),
+            leaders: leaders
+                .into_iter()
+                .map(|it| Leader { account: it.name.clone(), tasks: it.proven_tasks, bytes: it.proven_bytes })
+                .collect(),
+            convictions_total: convictions.len(),
+            convictions: convictions.rev().take(CONVICTIONS_MAX).map(|at| Verdict::of(ledger, at)).collect(),
+        }
+    }
+}
+
+/// The `count` items with the least keys, in order, without sorting the rest.
+fn least<T, K: Ord>(items: impl Iterator<Item = T>, count: usize, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut items: Vec<T> = items.collect();
+    if items.len() > count {
+        items.select_nth_unstable_by_key(count, &key);
+        items.truncate(count);
+    }
+    items.sort_by_key(key);
+    items
+}
+
+impl JobRow {
+    fn of(job: &Job) -> Self {
+        Self {
+            id: job.id,
+            program: job.pipeline.program.name.clone(),
+            phase: job.phase,
+            submitted_at: job.submitted,
+            tasks: job.progress.tasks,
+            committed: job.progress.committed,
+            proven: job.stages.iter().map(|stage| u64::from(stage.proven)).sum(),
+        }
+    }
+}
+
+impl Verdict {
+    pub(crate) fn of(ledger: &Ledger, number: usize) -> Self {
+        let Conviction { account, lie, caught_by, at, .. } = &ledger.convictions()[number];
+        let (job, task) = (lie.body.job, lie.body.task);
+        Self {
+            number,
+            account: ledger.members().account(*account).name.clone(),
+            worker: lie.signer,
+            job,
+            stage: ledger
+                .job(job)
+                .map_or_else(String::new, |job| job.pipeline.stage(task.stage).name.clone()),
+            task: task.index,
+            caught_by: *caught_by,
+            at: *at,
+        }
+    }
+}

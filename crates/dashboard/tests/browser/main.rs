@@ -1,0 +1,73 @@
+//! The page in a real browser, over a real ledger of full size. `lab` tests it on a live grid.
+//!
+//! It leaves a screenshot in `target/tmp/dashboard.png`.
+
+mod full_size;
+
+use assay_api::{Cause, Cluster, Explanation, Fleet};
+use assay_dashboard::{JobView, Overview};
+use axum::{Json, http::HeaderMap, routing::get};
+use full_size::{JOB, LIAR};
+use tokio::{net::TcpListener, process::Command};
+
+/// Stands in for a coordinator whose one token is "secret", and returns its address.
+async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
+    let cluster = async |headers: HeaderMap| {
+        if headers["authorization"] != "Bearer secret" {
+            return Err(Cause::Unauthorized.because("no such token"));
+        }
+        let fleet = Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3 };
+        let grid_key = assay_commit::SecretKey::from_bytes([0; 32]).id();
+        Ok(Json(Cluster { grid_key, coordinators: vec![], notaries: vec![], fleet }))
+    };
+    let explanation =
+        Explanation { headline: String::new(), waiting_for: vec![LIAR.into()], convictions: vec![] };
+    let router = assay_dashboard::page()
+        .route("/v1/cluster", get(cluster))
+        .route("/v1/overview", get(Json(overview)))
+        .route(&format!("/v1/jobs/{JOB}/view"), get(Json(job)))
+        .route(&format!("/v1/jobs/{JOB}/explanation"), get(Json(explanation)));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+async fn browse(url: &str, flags: &[&str]) -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/browse");
+    let output = Command::new(script).arg(url).args(flags).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_text() {
+    let ledger = full_size::ledger();
+    let overview = serde_json::to_value(Overview::of(&ledger)).unwrap();
+    let job = serde_json::to_value(JobView::of(&ledger, ledger.job(JOB).unwrap())).unwrap();
+    assert!(overview.to_string().len() + job.to_string().len() < 10_000);
+
+    let screenshot = concat!("--screenshot=", env!("CARGO_TARGET_TMPDIR"), "/dashboard.png");
+    let page = browse(&format!("{}/#token=secret", serve(overview, job).await), &[screenshot]).await;
+    for expected in [
+        ">live<",
+        "24,999",
+        "of 400,000 tasks proven",
+        "150,000 committed",
+        // The mapper, the 3 reducers whose pieces it changed, and the 197 readers of one of those.
+        "201 tasks had to be made again, and 399,799 did not.",
+        "&lt;img src=x onerror=alert(1)&gt;",
+    ] {
+        assert!(page.contains(expected), "no {expected:?} in {page}");
+    }
+    assert!(!page.contains(LIAR));
+    assert!(page.matches('<').count() < 2500, "the page has grown with the job");
+}
+
+#[tokio::test]
+async fn a_wrong_token_gets_the_prompt_and_the_reason() {
+    let url = serve(Default::default(), Default::default()).await;
+    let page = browse(&format!("{url}/#token=wrong"), &[]).await;
+    assert!(page.contains(r#"<form id="sign-in" class="card">"#) && page.contains("no such token"), "{page}");
+    assert!(page.contains(r#"<div id="dashboard" hidden="">"#));
+}

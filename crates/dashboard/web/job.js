@@ -1,0 +1,74 @@
+// One job: its headline figures, and its stages.
+
+import { bytes, count, duration, figure, html, plural, title, when } from "./dom.js";
+import { phase } from "./grid.js";
+
+const STATES = { waiting: "waiting", committed: "committed", auditing: "in audit", proven: "proven", doubted: "in doubt" };
+
+export const welcome = () => [
+  html("h1", "No jobs yet"),
+  html("p.note", "Start one with ", html("code", "assay job submit READS.fq"), ", and it will appear here."),
+];
+
+/** A program's parameters are its own affair, so only plain ones are shown. */
+function plainParams(json) {
+  try {
+    const plain = Object.entries(JSON.parse(json)).filter(([, value]) => typeof value !== "object");
+    return plain.slice(0, 4).map(([key, value]) => `${key.replaceAll("_", " ")} ${value}`);
+  } catch {
+    return [];
+  }
+}
+
+export function heading(job) {
+  const { tasks, runs, audits, recomputed, regenerated } = job.progress;
+  const proven = job.stages.reduce((sum, stage) => sum + stage.proven, 0);
+  const elapsed = duration((job.ended_at ?? Date.now() / 1000) - job.submitted_at);
+  const facts = [
+    job.program,
+    ...plainParams(job.params),
+    `${bytes(job.input_bytes)} in ${plural(job.input_files, "file")}`,
+    `submitted ${when(job.submitted_at)}`,
+    job.ended_at ? `took ${elapsed}` : `${elapsed} so far`,
+  ];
+  return [
+    html("h1", "Job ", html("code", job.id), phase(job)),
+    html("p.note", facts.join("  ·  ")),
+    job.failure && html("p.failure", job.failure),
+    html(".figures",
+      figure(`${Math.floor((100 * proven) / tasks)}%`, `of ${plural(tasks, "task")} proven`, "gold"),
+      figure(count(runs), "runs by volunteers"),
+      figure(count(audits), "audits"),
+      figure(count(job.taints_total), job.taints_total === 1 ? "conviction" : "convictions", job.taints_total ? "bad" : ""),
+      figure(count(recomputed), "redone after a lie"),
+      figure(count(regenerated), "redone after a loss")),
+  ];
+}
+
+function stage(stage) {
+  const news = [
+    stage.proven < stage.tasks && `${count(stage.committed)} committed`,
+    stage.auditing && `${count(stage.auditing)} in audit`,
+    stage.disputed && `${count(stage.disputed)} disputed`,
+    stage.broken && plural(stage.broken, "broken seal"),
+    bytes(stage.bytes),
+  ];
+  const scale = Math.round(stage.tasks / stage.cells.length);
+  return html(".stage",
+    html(".line", html("h3", stage.name), html("span", html("b", count(stage.proven)), ` / ${count(stage.tasks)}`)),
+    html(`.cells.${stage.cells.length <= 24 ? "few" : ""}`,
+      { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
+      stage.cells.map((state) => html(`i.${state}`))),
+    html("p", news.filter(Boolean).join(" · ")),
+    html("p.note", `Proof: ${stage.proven_by}`));
+}
+
+export const legend = (entries) =>
+  html(".legend", Object.entries(entries).map(([kind, label]) => html("span", html(`i.${kind}`), label)));
+
+export const stages = (job, explanation) => [
+  html(".line", title("Stages"), legend(STATES)),
+  html(".stages", job.stages.map(stage)),
+  explanation?.waiting_for.length > 0 &&
+    html(".waiting-for", html("b", "Not final yet"), html("ul", explanation.waiting_for.map((it) => html("li", it)))),
+];

@@ -1,0 +1,81 @@
+// The page's one loop: ask, draw, rest. The address says which job and which conviction to show.
+
+import { Unauthorized, get, token } from "./api.js";
+import { html, show } from "./dom.js";
+import { convictions, fleet, jobs, leaders, nodes } from "./grid.js";
+import { heading, stages, welcome } from "./job.js";
+import { loadResult, receipt, spectrum } from "./result.js";
+import { taint } from "./taint.js";
+
+const POLL_MS = 1000, POLL_MS_MAX = 10_000;
+/** Rest this many times as long as the answers took, so that a large job or a busy coordinator is asked less. */
+const REST_FACTOR = 20;
+const byId = (id) => document.getElementById(id);
+const chosen = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
+
+/** Ends the current round's rest, even if that has not begun yet. */
+let wake = () => {};
+
+async function draw() {
+  // This needs no majority, so the fleet and the nodes stay live when nothing else can be read.
+  const cluster = await get("/v1/cluster");
+  signIn(false);
+  show("fleet", fleet(cluster.fleet));
+  show("nodes", nodes(cluster));
+
+  const overview = await get("/v1/overview");
+  const id = chosen("job")?.match(/^[0-9a-f]{16}$/)?.[0] ?? overview.jobs[0]?.id;
+  show("jobs", jobs(overview, id));
+  show("leaders", leaders(overview));
+  show("convictions", convictions(overview));
+  if (id) await drawJob(id);
+  else show("heading", welcome());
+}
+
+async function drawJob(id) {
+  const job = await get(`/v1/jobs/${id}/view`);
+  const explanation = job.ended_at ? null : await get(`/v1/jobs/${id}/explanation`);
+  show("heading", heading(job));
+  show("stages", stages(job, explanation));
+  show("taint", taint(job, chosen("conviction")));
+  const result = loadResult(job, () => wake());
+  show("spectrum", spectrum(job, result));
+  show("receipt", receipt(result));
+}
+
+function signIn(needed, refusal = "") {
+  byId("sign-in").hidden = !needed;
+  byId("dashboard").hidden = needed;
+  byId("refusal").textContent = refusal;
+  if (!needed) return;
+  show("fleet");
+  show("pulse");
+  byId("token").focus();
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token.set(byId("token").value.trim());
+  wake();
+});
+addEventListener("hashchange", () => wake());
+document.addEventListener("visibilitychange", () => wake());
+
+for (;;) {
+  const woken = new Promise((resolve) => (wake = resolve));
+  const rest = (ms) => (ms && setTimeout(wake, ms), woken);
+  token.takeFromAddress();
+  try {
+    if (!token.get()) throw new Unauthorized();
+    const start = performance.now();
+    await draw();
+    const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, REST_FACTOR * (performance.now() - start)));
+    show("pulse", html("span.state.ready", "live"));
+    await rest(document.hidden ? null : pause);
+  } catch (error) {
+    const refused = error instanceof Unauthorized;
+    if (refused) signIn(true, error.message);
+    else show("pulse", html("span.state.unreachable", `not live: ${error.message}`));
+    await rest(refused ? null : POLL_MS);
+  }
+}
