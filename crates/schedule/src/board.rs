@@ -36,9 +36,11 @@ pub(crate) struct StageBoard {
     pub running: u32,
     pub hedged: u32,
     pub judging: u32,
-    /// How many first runs have finished under this leader, and the time that they took in all.
+    /// How many runs have produced an output under this leader, the time that they took in all, and how much of
+    /// it came after they could fetch all their inputs.
     pub finished: u32,
     pub time_taken: Duration,
+    pub time_unblocked: Duration,
     /// What its readers across a shuffle last saw of it.
     pub outlook: Outlook,
     /// Outputs whose holders or root have changed since those readers were told, and when that was.

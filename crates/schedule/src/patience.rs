@@ -80,10 +80,16 @@ impl Scheduler {
         let (stage, counts) =
             (self.boards[&job.id].stage(attempt.task.stage), job.counts(attempt.task.stage));
         let slot = &stage.slots[attempt.task.index as usize];
-        let back_off = 1 << slot.failures.max(slot.notary_failures).min(6);
+        let tries = match attempt.duty {
+            Duty::Audit => job.task(attempt.task).silences,
+            _ if attempt.pool == Pool::Notary => slot.notary_failures,
+            _ => slot.failures,
+        };
+        let back_off = 1 << tries.min(6);
         let mean = stage.time_taken.checked_div(stage.finished);
+        let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default();
         let blind = BLIND_PATIENCE + Duration::from_secs(bytes_read(job, attempt) / POOR_LINE_BYTES_PER_S);
-        let blind = blind.max(mean.unwrap_or_default() * STRAGGLER_FACTOR) * back_off;
+        let blind = blind.max(usual * STRAGGLER_FACTOR) * back_off;
         let (age, waited) = (self.now - attempt.started, self.now - unblocked);
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
             return waited > blind * REPLACEMENT_FACTOR;

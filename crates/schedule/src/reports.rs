@@ -101,12 +101,14 @@ impl Scheduler {
                 attempt.is_reported = false;
                 let (job, task, duty, runner) = (attempt.job, attempt.task, attempt.duty, attempt.runner);
                 let (took, is_notary) = (self.now - attempt.started, attempt.pool == Pool::Notary);
+                let unblocked = attempt.unblocked.map_or(Duration::ZERO, |since| self.now - since);
                 let stage = self.board(job).stage_mut(task.stage);
                 let slot = &mut stage.slots[task.index as usize];
                 match (outcome, duty) {
                     (Some(Outcome::Done), Duty::Produce) => {
                         stage.finished += 1;
                         stage.time_taken += took;
+                        stage.time_unblocked += unblocked;
                     }
                     // An output that is lost again and again ends up on a notary.
                     (Some(Outcome::Done), Duty::Restore) => slot.count_failure(runner),

@@ -1,0 +1,114 @@
+//! What a modelled runner does once it has its inputs.
+
+use assay_commit::{Hash, PieceRef, Root};
+use assay_dataflow::Cover;
+use assay_protocol::{
+    Answer, Assignment, AttemptId, Commitment, Deposit, Duty, Finding, Report, Table, manifest,
+};
+
+use crate::{Conduct, NodeIndex, Sim, grid::Due, node::Attempt};
+
+impl Sim {
+    pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
+        let node = &mut self.nodes[who];
+        let Assignment { job, task, duty, .. } = node.attempts[&id].assignment;
+        let stage = self.jobs[&job].model.stage(task);
+        let seconds = match duty {
+            Duty::Seal => stage.seal_cpu_s,
+            _ if duty.runs_kernel() => stage.run_cpu_s,
+            _ => 0.0,
+        } / f64::from(stage.tasks);
+        self.totals.cpu_s += seconds;
+        self.totals.making_cpu_s += if matches!(duty, Duty::Produce | Duty::Restore) { seconds } else { 0.0 };
+        // Tasks share the cores, but none can use more than one.
+        let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
+        if node.conduct != Conduct::Stalls {
+            self.at(
+                shared.max(self.now + std::time::Duration::from_secs_f64(seconds)),
+                Due::Computed { who, attempt: id },
+            );
+        }
+    }
+
+    pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {
+        let Some(mut attempt) = self.nodes[who].attempts.remove(&id) else { return };
+        let finding = |finding| Report::Finding { attempt: id, finding };
+        let report = match attempt.assignment.duty {
+            _ if self.nodes[who].conduct == Conduct::GivesUp => {
+                Report::GaveUp { attempt: id, why: "disk full".into() }
+            }
+            Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
+            Duty::Copy => Report::Copied { attempt: id, root: self.shelve_fetched(who, &attempt) },
+            Duty::Judge => finding(self.judge(who, &attempt)),
+            Duty::Seal => finding(self.seal(who, &attempt)),
+            Duty::Keep => {
+                let root = self.shelve_fetched(who, &attempt);
+                self.stored.insert(root);
+                finding(Finding::Kept { root })
+            }
+            Duty::Publish => finding(self.publish(&attempt.assignment)),
+        };
+        attempt.report = Some(report.clone());
+        self.nodes[who].attempts.insert(id, attempt);
+        self.report(who, report);
+    }
+
+    fn run(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Answer {
+        let Assignment { job, task, attempt, duty, replaces, .. } = *assignment;
+        let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
+        let output = self.testify(who, assignment, truth);
+        let (data, node) = (self.jobs.get_mut(&job).expect("it was submitted"), &mut self.nodes[who]);
+        let (root, inline) = data.commit(task, output);
+        node.shelf.insert((job, task), root);
+        *self.totals.produced.entry(task.stage).or_default() += u64::from(duty == Duty::Produce);
+        let table = match inline {
+            Some(table) => Table::Inline(table),
+            None if root == Root::REJECTED || !matches!(duty, Duty::Produce | Duty::Judge) => Table::Omitted,
+            None => {
+                let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
+                let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
+                let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
+                Table::Deposited(node.sign(Deposit { job, root, pieces, bytes, changed }).into())
+            }
+        };
+        let commitment =
+            Commitment { job, task, attempt, program: data.program, manifest: manifest(fetch.roots()), root };
+        Answer { commitment: node.sign(commitment), table }
+    }
+
+    fn judge(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+        let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
+        let can_blame = *diagnose && pipeline.stage(task.stage - 1).cover == Cover::NextSeal;
+        let blame = can_blame
+            .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| flaw != 0).map(|(at, _)| at).collect());
+        Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
+    }
+
+    fn seal(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+        let Assignment { job, task, tally_round, .. } = attempt.assignment;
+        let root = attempt.fetch.roots().next().expect("it fetched the output");
+        let holds = self.jobs[&job].is_right(root)
+            && !(tally_round == 0 && self.faulty_tallies.contains(&(job, task)));
+        if holds {
+            self.shelve_fetched(who, attempt);
+            self.stored.insert(root);
+        }
+        Finding::Sealed { root, tally_round, holds }
+    }
+
+    fn shelve_fetched(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Root {
+        let root = fetch.roots().next().expect("it fetched the output");
+        self.nodes[who].shelf.insert((assignment.job, assignment.task), root);
+        root
+    }
+
+    /// The notary lists whatever the ledger has. The checker notes what that listing is worth.
+    fn publish(&mut self, assignment: &Assignment) -> Finding {
+        let job = self.leader.ledger.job(assignment.job).expect("it was submitted");
+        let roots: Vec<_> = job.kept_outputs().map(|output| output.root).collect();
+        let root = Hash::of_value("listing", &roots);
+        let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
+        self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));
+        Finding::Published { revision: job.revision, root, listing: PieceRef { hash: root, bytes: 0 } }
+    }
+}

@@ -1,0 +1,287 @@
+//! An attempt's inputs on their way. Each link serves its requests in turn, and a transfer is over when both of its
+//! ends have served it. A reader takes whichever holder would be done first, which stands in for the real
+//! runner's asking a second holder when the first is slow.
+
+use std::time::Duration;
+
+use assay_commit::Root;
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::{Assignment, AttemptId, COMPLAINT_HOLDERS_MAX, Duty, Report, Source, Welcome};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    Conduct, NodeIndex, Sim,
+    data::{Flaw, mix},
+    grid::Due,
+    node::{Attempt, index_of},
+};
+
+const TRANSFERS_MAX: u32 = 16;
+
+pub(crate) struct Fetch {
+    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
+    stage: Option<u8>,
+    first: u32,
+    inputs: Vec<Input>,
+    /// Inputs to ask for, in no order, and those whose holders have all failed.
+    wanted: Vec<u32>,
+    stuck: Vec<u32>,
+    missing: u32,
+    transfers: u32,
+    is_impatient: bool,
+    pub is_computing: bool,
+}
+
+#[derive(Clone, Default)]
+struct Input {
+    root: Option<Root>,
+    holders: [Option<u32>; 4],
+    /// A bit for each holder that has failed to serve it.
+    failed: u8,
+    flaw: Option<Flaw>,
+    from: Option<u32>,
+    request: u32,
+}
+
+impl Fetch {
+    pub fn into_cache(self) -> Vec<Option<Flaw>> {
+        self.inputs.iter().map(|input| input.flaw).collect()
+    }
+
+    pub fn roots(&self) -> impl Iterator<Item = Root> {
+        self.inputs.iter().filter_map(|input| input.root)
+    }
+
+    /// Each producer, and what is wrong with its piece.
+    pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
+        (self.first..).zip(self.inputs.iter().filter_map(|input| input.flaw))
+    }
+}
+
+impl Sim {
+    pub(crate) fn begin(&mut self, who: NodeIndex, assignment: Assignment) {
+        let Assignment { job, task, attempt, duty, .. } = assignment;
+        let (stage, read) = match duty {
+            Duty::Publish => (None, 0..0),
+            _ if duty.runs_kernel() => (task.stage.checked_sub(1), assignment.pipeline.reads(task).producers),
+            _ => (Some(task.stage), task.index..task.index + 1),
+        };
+        let cached = duty.runs_kernel().then(|| self.nodes[who].cache.remove(&(job, task))).flatten();
+        let inputs = cached
+            .unwrap_or(vec![None; read.len()])
+            .into_iter()
+            .map(|flaw| Input { flaw, ..Input::default() });
+        let fetch = Fetch {
+            stage,
+            first: read.start,
+            inputs: inputs.collect(),
+            wanted: Vec::new(),
+            stuck: Vec::new(),
+            missing: read.len() as u32,
+            transfers: 0,
+            is_impatient: false,
+            is_computing: false,
+        };
+        let sources = assignment.sources.clone();
+        self.nodes[who].attempts.insert(attempt, Attempt { assignment, fetch, report: None });
+        self.learn(who, attempt, &sources);
+    }
+
+    pub(crate) fn on_sources(&mut self, who: NodeIndex, job: JobId, stage: u8, sources: &[Source]) {
+        let reads_it =
+            |attempt: &&Attempt| attempt.assignment.job == job && attempt.fetch.stage == Some(stage);
+        let readers: Vec<_> =
+            self.nodes[who].attempts.values().filter(reads_it).map(|at| at.assignment.attempt).collect();
+        readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
+    }
+
+    fn learn(&mut self, who: NodeIndex, id: AttemptId, sources: &[Source]) {
+        let Attempt { assignment, fetch, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        if fetch.is_computing {
+            return;
+        }
+        let (data, piece) = (&self.jobs[&assignment.job], assignment.pipeline.reads(assignment.task).piece);
+        for source in sources {
+            let at = source.index.wrapping_sub(fetch.first);
+            let Some(input) = fetch.inputs.get_mut(at as usize) else { continue };
+            let (was_done, is_new) = (input.root.and(input.flaw).is_some(), input.root != Some(source.root));
+            if is_new && (!assignment.duty.runs_kernel() || input.flaw != Some(data.flaw(source.root, piece)))
+            {
+                input.flaw = None;
+            }
+            let holder = |nth: usize| source.holders.get(nth).map(|peer| index_of(peer.id) as u32);
+            (input.root, input.holders, input.failed) = (Some(source.root), std::array::from_fn(holder), 0);
+            if input.from.is_some()
+                && (is_new || !input.holders.contains(&input.from))
+                && fetch.stage.is_some()
+            {
+                input.from = None;
+                fetch.transfers -= 1;
+            }
+            fetch.missing = fetch.missing + u32::from(was_done) - u32::from(input.flaw.is_some());
+            fetch.wanted.extend((input.flaw.is_none() && input.from.is_none()).then_some(at));
+        }
+        self.pump(who, id);
+    }
+
+    /// Starts as many transfers as it may, or the work itself once all is here.
+    fn pump(&mut self, who: NodeIndex, id: AttemptId) {
+        loop {
+            let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
+            if fetch.missing == 0 {
+                fetch.is_computing = true;
+                return self.compute(who, id);
+            }
+            if fetch.wanted.is_empty() || fetch.transfers >= TRANSFERS_MAX {
+                return;
+            }
+            let at = fetch.wanted.swap_remove(self.dice.random_range(0..fetch.wanted.len()));
+            if fetch.inputs[at as usize].flaw.is_none() && fetch.inputs[at as usize].from.is_none() {
+                self.request(who, id, at);
+            }
+        }
+    }
+
+    fn request(&mut self, who: NodeIndex, id: AttemptId, at: u32) {
+        let bytes = self.input_bytes(who, id, at);
+        let seconds = |mbit: f64| bytes as f64 * 8e-6 / mbit;
+        let chosen = self.choose_holder(who, id, at, seconds);
+        let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
+        let Some(from) = chosen else {
+            fetch.stuck.push(at);
+            if !std::mem::replace(&mut fetch.is_impatient, true) {
+                let patience = self.timing.beat * (Welcome::BEATS_MISSED_MAX + 2);
+                self.at(self.now + patience, Due::Impatient { who, attempt: id });
+            }
+            return;
+        };
+        let input = &mut fetch.inputs[at as usize];
+        (input.from, input.request) = (Some(from as u32), input.request + 1);
+        fetch.transfers += 1;
+        let due = Due::Fetched { who, attempt: id, input: at, request: input.request };
+        if from == who || self.nodes[from].is_notary && self.nodes[who].is_notary {
+            return self.at(self.now, due);
+        }
+        if !self.serves(from) {
+            return self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, due);
+        }
+        let (up_s, down_s) =
+            (seconds(self.nodes[from].machine.up_mbit), seconds(self.nodes[who].machine.down_mbit));
+        let done =
+            self.nodes[from].up.reserve(self.now, up_s).max(self.nodes[who].down.reserve(self.now, down_s));
+        let hops = self.count_transfer(from, who, bytes);
+        self.at(done + self.timing.round_trip * hops, due);
+    }
+
+    fn choose_holder(
+        &mut self,
+        who: NodeIndex,
+        id: AttemptId,
+        at: u32,
+        seconds: impl Fn(f64) -> f64,
+    ) -> Option<NodeIndex> {
+        let fetch = &self.nodes[who].attempts[&id].fetch;
+        if fetch.stage.is_none() {
+            let up: Vec<_> =
+                self.notaries.iter().copied().filter(|&notary| self.nodes[notary].is_up).collect();
+            return up.choose(&mut self.dice).copied();
+        }
+        let input = &fetch.inputs[at as usize];
+        let untried = (0..).zip(input.holders).filter(|(nth, _)| input.failed >> nth & 1 == 0);
+        untried.filter_map(|(_, holder)| Some(holder? as NodeIndex)).min_by_key(|&holder| {
+            match &self.nodes[holder] {
+                _ if holder == who => Duration::ZERO,
+                node => node.up.quote(self.now, seconds(node.machine.up_mbit)),
+            }
+        })
+    }
+
+    fn input_bytes(&self, who: NodeIndex, id: AttemptId, at: u32) -> u64 {
+        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let (model, pipeline) = (&self.jobs[&assignment.job].model, &assignment.pipeline);
+        match fetch.stage {
+            None => model.input_bytes / u64::from(model.parts),
+            Some(_) if assignment.duty == Duty::Keep => model.extra_bytes(assignment.task),
+            Some(_) if !assignment.duty.runs_kernel() => model.output_bytes(assignment.task),
+            Some(stage) => model.piece_bytes(pipeline, TaskId::new(stage, fetch.first + at), 0),
+        }
+    }
+
+    /// Returns how many round trips the transfer takes.
+    fn count_transfer(&mut self, from: NodeIndex, to: NodeIndex, bytes: u64) -> u32 {
+        let is_relayed = |share: f64| {
+            share > 0.0 && (mix(&(from.min(to), from.max(to))) >> 1) % 1000 < (share * 1e3) as u64
+        };
+        self.totals.pieces_fetched += 1;
+        match (self.nodes[from].is_notary, self.nodes[to].is_notary) {
+            (true, _) => self.totals.bytes_from_notaries += bytes,
+            (_, true) => self.totals.bytes_to_notaries += bytes,
+            _ => {
+                self.totals.bytes_between_workers += bytes;
+                if is_relayed(self.timing.relayed_share) {
+                    self.totals.bytes_relayed += bytes;
+                    return 2;
+                }
+            }
+        }
+        1
+    }
+
+    fn serves(&self, holder: NodeIndex) -> bool {
+        self.nodes[holder].is_up && self.nodes[holder].conduct != Conduct::Withholds
+    }
+
+    pub(crate) fn on_fetched(&mut self, who: NodeIndex, id: AttemptId, at: u32, request: u32) {
+        let Some(Attempt { assignment, fetch, .. }) = self.nodes[who].attempts.get(&id) else { return };
+        let input = &fetch.inputs[at as usize];
+        let (Some(from), Some(root)) = (input.from.filter(|_| input.request == request), input.root) else {
+            return;
+        };
+        let holder = &self.nodes[from as NodeIndex];
+        let producer = fetch.stage.map(|stage| (assignment.job, TaskId::new(stage, fetch.first + at)));
+        let arrived = (from as NodeIndex == who || self.serves(from as NodeIndex))
+            && producer.is_none_or(|producer| holder.shelf.get(&producer) == Some(&root));
+        let flaw = self.jobs[&assignment.job].flaw(root, assignment.pipeline.reads(assignment.task).piece);
+        if self.nodes[who].conduct == Conduct::Complains {
+            self.report(who, Report::Complaint { attempt: id, holders: vec![holder.id] });
+        }
+
+        let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
+        let input = &mut fetch.inputs[at as usize];
+        input.from = None;
+        fetch.transfers -= 1;
+        if arrived {
+            input.flaw = Some(flaw);
+            fetch.missing -= 1;
+        } else {
+            input.failed |=
+                input.holders.iter().position(|&holder| holder == Some(from)).map_or(0, |nth| 1 << nth);
+            fetch.wanted.push(at);
+        }
+        self.pump(who, id);
+    }
+
+    /// Complains of the holders that it is stuck on, and tries them again.
+    pub(crate) fn on_impatient(&mut self, who: NodeIndex, id: AttemptId) {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        fetch.is_impatient = false;
+        let mut holders = Vec::new();
+        for at in std::mem::take(&mut fetch.stuck) {
+            let input = &mut fetch.inputs[at as usize];
+            if input.flaw.is_none() && (std::mem::take(&mut input.failed) != 0 || fetch.stage.is_none()) {
+                holders.extend(input.holders.into_iter().flatten());
+                fetch.wanted.push(at);
+            }
+        }
+        if !fetch.is_computing {
+            self.pump(who, id);
+        }
+        holders.sort_unstable();
+        holders.dedup();
+        let holders: Vec<_> =
+            holders.iter().take(COMPLAINT_HOLDERS_MAX).map(|&at| self.nodes[at as NodeIndex].id).collect();
+        if !holders.is_empty() {
+            self.report(who, Report::Complaint { attempt: id, holders });
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The simulation's clock, and what a test can do to the grid.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    time::Duration,
+};
+
+use assay_commit::{Hash, PieceRef, Root};
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
+use assay_protocol::{AttemptId, Report, Welcome};
+use assay_schedule::Event;
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    Conduct, JobModel, Machine, NodeIndex, Timing,
+    check::Checker,
+    data::{Flaws, JobData},
+    leader::Leader,
+    node::Node,
+};
+
+pub struct Sim {
+    pub(crate) timing: Timing,
+    pub(crate) now: Duration,
+    pub(crate) dice: StdRng,
+    pub(crate) leader: Leader,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) notaries: Vec<NodeIndex>,
+    pub(crate) jobs: BTreeMap<JobId, JobData>,
+    /// What the liars share: for a task, the true output and what one of them said instead.
+    pub(crate) told: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
+    pub(crate) stored: BTreeSet<Root>,
+    /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
+    pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
+    pub(crate) checker: Checker,
+    pub(crate) totals: Totals,
+    agenda: BinaryHeap<Reverse<(Duration, Due)>>,
+}
+
+/// Something that is to happen at a set time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Due {
+    Fetched { who: NodeIndex, attempt: AttemptId, input: u32, request: u32 },
+    Computed { who: NodeIndex, attempt: AttemptId },
+    Impatient { who: NodeIndex, attempt: AttemptId },
+    Connect(NodeIndex),
+    Missed(NodeIndex),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub lies: u64,
+    pub pieces_fetched: u64,
+    pub bytes_between_workers: u64,
+    pub bytes_relayed: u64,
+    pub bytes_from_notaries: u64,
+    pub bytes_to_notaries: u64,
+    pub cpu_s: f64,
+    /// The part of it that went into producing and restoring outputs.
+    pub making_cpu_s: f64,
+    pub messages_to_coordinators: u64,
+    pub log_bytes: u64,
+    /// How many times each task's kernel was run to produce it, by stage.
+    pub produced: BTreeMap<u8, u64>,
+}
+
+impl Sim {
+    pub fn new(seed: u64, timing: Timing) -> Self {
+        let mut dice = StdRng::seed_from_u64(seed);
+        Self {
+            timing,
+            now: Duration::ZERO,
+            leader: Leader::new(&mut dice, timing.beat),
+            dice,
+            nodes: Vec::new(),
+            notaries: Vec::new(),
+            jobs: BTreeMap::new(),
+            told: BTreeMap::new(),
+            stored: BTreeSet::new(),
+            faulty_tallies: BTreeSet::new(),
+            checker: Checker::default(),
+            totals: Totals::default(),
+            agenda: BinaryHeap::new(),
+        }
+    }
+
+    pub fn add_notary(&mut self, machine: Machine) -> NodeIndex {
+        self.notaries.push(self.nodes.len());
+        self.add(true, machine, Conduct::Honest)
+    }
+
+    /// A worker with an account of its own.
+    pub fn add_worker(&mut self, machine: Machine, conduct: Conduct) -> NodeIndex {
+        self.add_identity(&format!("account-{}", self.nodes.len()), machine, conduct)
+    }
+
+    pub fn add_identity(&mut self, account: &str, machine: Machine, conduct: Conduct) -> NodeIndex {
+        let (index, invitation) = (self.add(false, machine, conduct), Hash::of(account.as_bytes()));
+        self.leader.append(Command::Admin(Admin::Invite {
+            invitation,
+            account: account.into(),
+            expires: None,
+        }));
+        self.leader.append(Command::Enroll { worker: self.nodes[index].id, invitation, at: 0 });
+        index
+    }
+
+    fn add(&mut self, is_notary: bool, machine: Machine, conduct: Conduct) -> NodeIndex {
+        let index = self.nodes.len();
+        self.nodes.push(Node::new(index, is_notary, machine, conduct));
+        self.at(self.now, Due::Connect(index));
+        index
+    }
+
+    /// Returns once the job is acknowledged.
+    pub fn submit(&mut self, model: JobModel) -> JobId {
+        let job = JobId(self.jobs.len() as u64 + 1);
+        let part = |index| PieceRef {
+            hash: Hash::of_value("part", &(job, index)),
+            bytes: model.input_bytes / u64::from(model.parts),
+        };
+        let (pipeline, parts, fingerprint) =
+            (model.pipeline(), (0..model.parts).map(part).collect(), Hash([0; 32]));
+        let upload =
+            Upload { job, key: job.to_string(), fingerprint, draft: pipeline.clone().into(), opened: 0 };
+        self.leader.append(Command::Open(upload.into()));
+        let submission = Submission { job, pipeline, parts, inputs: Vec::new(), audits: model.audits, at: 0 };
+        self.leader.append(Command::Submit(submission.into()));
+        assert!(
+            self.ledger().job(job).is_some(),
+            "the model is not a valid job: {:?}",
+            model.pipeline().validate()
+        );
+        self.jobs.insert(job, JobData::new(job, model));
+        job
+    }
+
+    /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
+    pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
+        let node = &mut self.nodes[who];
+        (node.is_up, node.is_connected) = (false, false);
+        node.attempts.clear();
+        node.cache.clear();
+        (node.up, node.down, node.cpu) = Default::default();
+        if loses_disk {
+            node.shelf.clear();
+        }
+        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+    }
+
+    pub fn restart(&mut self, who: NodeIndex) {
+        self.nodes[who].is_up = true;
+        self.at(self.now, Due::Connect(who));
+    }
+
+    /// The runner loses its session for a while, and works on.
+    pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
+        self.nodes[who].is_connected = false;
+        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+        self.at(self.now + span, Due::Connect(who));
+    }
+
+    /// The runner says that it is leaving, and goes when it is released.
+    pub fn ask_to_leave(&mut self, who: NodeIndex) {
+        self.report(who, Report::Leaving);
+    }
+
+    pub fn set_conduct(&mut self, who: NodeIndex, conduct: Conduct) {
+        self.nodes[who].conduct = conduct;
+    }
+
+    pub fn corrupt_tally(&mut self, job: JobId, task: TaskId) {
+        self.faulty_tallies.insert((job, task));
+    }
+
+    pub fn step(&mut self) {
+        let end = self.now + self.timing.tick;
+        while let Some(&Reverse((at, due))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= end) {
+            self.agenda.pop();
+            self.now = self.now.max(at);
+            match due {
+                Due::Fetched { who, attempt, input, request } => {
+                    self.on_fetched(who, attempt, input, request)
+                }
+                Due::Computed { who, attempt } => self.on_computed(who, attempt),
+                Due::Impatient { who, attempt } => self.on_impatient(who, attempt),
+                Due::Connect(who) => self.connect(who),
+                Due::Missed(who) if self.nodes[who].is_connected => {}
+                Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),
+            }
+        }
+        self.now = end;
+        self.step_leader();
+        self.check();
+    }
+
+    /// Steps until `done`, and says whether that was within `limit` of virtual time.
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) && self.now < end {
+            self.step();
+        }
+        done(self)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    pub(crate) fn at(&mut self, time: Duration, due: Due) {
+        self.agenda.push(Reverse((time, due)));
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.leader.ledger
+    }
+
+    pub fn job(&self, id: JobId) -> &Job {
+        self.ledger().job(id).expect("an acknowledged job is never lost")
+    }
+
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    pub fn id_of(&self, who: NodeIndex) -> assay_commit::NodeId {
+        self.nodes[who].id
+    }
+
+    pub fn is_convicted(&self, who: NodeIndex) -> bool {
+        self.ledger().convictions().iter().any(|conviction| conviction.worker() == self.nodes[who].id)
+    }
+
+    /// The workers that are running.
+    pub fn workers(&self) -> Vec<NodeIndex> {
+        (0..self.nodes.len()).filter(|&who| self.nodes[who].is_up && !self.nodes[who].is_notary).collect()
+    }
+}

@@ -1,0 +1,153 @@
+//! The coordinators, as one log and one scheduler. Raft itself is tested in `assay-replica`; here it is what it
+//! promises: a failover keeps some prefix of the entries under way, and nothing else of the old leader.
+
+use std::time::{Duration, Instant};
+
+use assay_ledger::{Command, Ledger, Outcome};
+use assay_protocol::{Report, ToRunner, Welcome};
+use assay_schedule::{Activity, Effect, Event, Policy, Proposal, Scheduler, Start};
+use rand::{RngExt, rngs::StdRng};
+
+use crate::{NodeIndex, Sim, grid::Due, node::index_of};
+
+pub(crate) struct Leader {
+    pub ledger: Ledger,
+    scheduler: Scheduler,
+    term: u64,
+    elected: Duration,
+    inbox: Vec<Event>,
+    uncommitted: Vec<(Proposal, Command)>,
+    /// In real time. It is only reported, and steers nothing.
+    pub longest_entry: Duration,
+}
+
+impl Leader {
+    pub fn new(dice: &mut StdRng, beat: Duration) -> Self {
+        let ledger = Ledger::default();
+        Self {
+            scheduler: scheduler(1, dice, &ledger),
+            ledger,
+            term: 1,
+            elected: Duration::ZERO,
+            inbox: vec![Event::Beat(beat)],
+            uncommitted: Vec::new(),
+            longest_entry: Duration::ZERO,
+        }
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        self.inbox.push(event);
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "measures how long the ledger stalls")]
+    pub fn append(&mut self, command: Command) -> Outcome {
+        let (mut changes, began) = (Vec::new(), Instant::now());
+        let outcome = self.ledger.apply(command, &mut changes);
+        self.longest_entry = self.longest_entry.max(began.elapsed());
+        self.inbox.extend(changes.into_iter().map(Event::Changed));
+        outcome
+    }
+}
+
+fn scheduler(term: u64, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
+    Scheduler::new(Start { term, seed: dice.random(), unix_time: 0, policy: Policy::default() }, ledger)
+}
+
+impl Sim {
+    /// The leader dies. Its successor starts from a snapshot, and a third of the runners are slow to find it.
+    pub fn fail_over(&mut self) {
+        let mut uncommitted = std::mem::take(&mut self.leader.uncommitted);
+        uncommitted.truncate(self.dice.random_range(0..=uncommitted.len()));
+        uncommitted.into_iter().for_each(|(_, command)| _ = self.leader.append(command));
+        let snapshot = postcard::to_stdvec(&self.leader.ledger).expect("a ledger serializes");
+        let leader = &mut self.leader;
+        leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
+        (leader.term, leader.elected) = (leader.term + 1, self.now);
+        leader.scheduler = scheduler(leader.term, &mut self.dice, &leader.ledger);
+        leader.inbox = vec![Event::Beat(self.timing.beat)];
+        for who in 0..self.nodes.len() {
+            if std::mem::take(&mut self.nodes[who].is_connected) {
+                let beats = if self.dice.random_ratio(1, 3) { Welcome::BEATS_MISSED_MAX } else { 1 };
+                let delay = (self.timing.beat * beats).mul_f64(self.dice.random());
+                self.at(self.now + delay, Due::Connect(who));
+            }
+        }
+    }
+
+    pub fn activity(&self) -> Activity {
+        self.leader.scheduler.activity()
+    }
+
+    pub(crate) fn connect(&mut self, who: NodeIndex) {
+        let node = &mut self.nodes[who];
+        if node.is_up {
+            node.is_connected = true;
+            self.leader.tell(Event::Present {
+                runner: node.id,
+                notary: node.is_notary,
+                inventory: node.inventory(),
+            });
+            self.totals.messages_to_coordinators += 1;
+            let reports: Vec<_> =
+                node.attempts.values().filter_map(|attempt| attempt.report.clone()).collect();
+            reports.into_iter().for_each(|report| self.report(who, report));
+        }
+    }
+
+    pub(crate) fn report(&mut self, who: NodeIndex, report: Report) {
+        if self.nodes[who].is_connected {
+            self.totals.messages_to_coordinators += 1;
+            self.leader.tell(Event::Report { runner: self.nodes[who].id, report });
+        }
+    }
+
+    pub(crate) fn step_leader(&mut self) {
+        let leader = &mut self.leader;
+        for (proposal, command) in std::mem::take(&mut leader.uncommitted) {
+            self.totals.log_bytes +=
+                postcard::to_stdvec(&command).expect("a command serializes").len() as u64;
+            let outcome = Some(leader.append(command));
+            leader.tell(Event::Decided { proposal, outcome });
+        }
+        let now = self.now - leader.elected;
+        for event in std::mem::take(&mut leader.inbox) {
+            leader.scheduler.handle(&leader.ledger, now, event);
+        }
+        for effect in leader.scheduler.step(&leader.ledger, now) {
+            match effect {
+                Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
+                Effect::Assign { to, assignment } => {
+                    self.check_assignment(index_of(to), &assignment);
+                    if self.nodes[index_of(to)].is_connected {
+                        self.begin(index_of(to), assignment);
+                    }
+                }
+                Effect::Send { to, message } => {
+                    to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, who: NodeIndex, message: &ToRunner) {
+        let node = &mut self.nodes[who];
+        match message {
+            _ if !node.is_connected => {}
+            ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, *stage, sources),
+            ToRunner::End(attempt) => {
+                if let Some(ended) =
+                    node.attempts.remove(attempt).filter(|ended| ended.assignment.duty.runs_kernel())
+                {
+                    node.cache
+                        .insert((ended.assignment.job, ended.assignment.task), ended.fetch.into_cache());
+                }
+            }
+            ToRunner::Forget(job) => {
+                node.shelf.retain(|(of, _), _| of != job);
+                node.cache.retain(|(of, _), _| of != job);
+            }
+            ToRunner::Refused(_) | ToRunner::Released => self.kill(who, true),
+            other => unreachable!("the scheduler does not send {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! A grid in virtual time.
+//!
+//! The ledger and the scheduler are the ones that coordinators run. Everything around them is modelled: the log,
+//! the sessions, the runners, their links and their data. A seed replays exactly, and every promise is checked
+//! after every step. All figures that come from here are simulated.
+
+mod check;
+mod conduct;
+mod data;
+mod duties;
+mod fetch;
+mod grid;
+mod leader;
+mod model;
+mod node;
+pub mod profile;
+
+pub use conduct::{Conduct, Spread};
+pub use grid::{Sim, Totals};
+pub use model::{JobModel, Machine, StageModel, Timing};
+pub use node::NodeIndex;

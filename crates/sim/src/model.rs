@@ -1,0 +1,114 @@
+//! What a simulation is made of: machines, jobs and delays.
+
+use std::time::Duration;
+
+use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_ledger::AuditPolicy;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    pub cores: u32,
+    pub down_mbit: f64,
+    pub up_mbit: f64,
+}
+
+impl Machine {
+    pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0 };
+    pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0 };
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The step of the simulation, and the time that a message or a log entry takes.
+    pub tick: Duration,
+    pub beat: Duration,
+    /// What a request for a piece costs besides its bytes.
+    pub round_trip: Duration,
+    /// The share of pairs of workers that cannot reach each other but through the relay.
+    pub relayed_share: f64,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let millis = Duration::from_millis;
+        Self { tick: millis(20), beat: millis(400), round_trip: millis(10), relayed_share: 0.0 }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct JobModel {
+    pub input_bytes: u64,
+    pub parts: u32,
+    pub stages: Vec<StageModel>,
+    pub audits: AuditPolicy,
+}
+
+/// Sizes and times are for the whole stage, and shared evenly among its tasks.
+#[derive(Clone, Debug)]
+pub struct StageModel {
+    pub name: &'static str,
+    pub tasks: u32,
+    pub edge: Edge,
+    pub cover: Cover,
+    pub forward_bytes: u64,
+    /// A piece that only a notary reads, and its size.
+    pub extra: Option<(Extra, u64)>,
+    pub run_cpu_s: f64,
+    pub seal_cpu_s: f64,
+}
+
+impl JobModel {
+    pub fn pipeline(&self) -> Pipeline {
+        let stage = |of: &StageModel| Stage {
+            name: of.name.into(),
+            tasks: of.tasks,
+            edge: of.edge,
+            extras: of.extra.iter().map(|(extra, _)| extra.clone()).collect(),
+            output_bytes_max: u64::MAX / 2,
+            cover: of.cover,
+        };
+        Pipeline {
+            program: ProgramRef {
+                name: "model".into(),
+                version: 1,
+                params: "{}".into(),
+                attachments: Vec::new(),
+            },
+            parts: self.parts,
+            stages: self.stages.iter().map(stage).collect(),
+            risk: Risk::default(),
+        }
+    }
+
+    /// The same job with one cover throughout, as under weakened assurance or with a kernel that has no tally.
+    pub fn with_cover(mut self, cover: Cover) -> Self {
+        self.stages.iter_mut().for_each(|stage| stage.cover = cover);
+        self
+    }
+
+    pub fn with_audit_rate(self, rate: f64) -> Self {
+        Self { audits: AuditPolicy::Fixed(rate), ..self }
+    }
+
+    pub(crate) fn stage(&self, task: TaskId) -> &StageModel {
+        &self.stages[usize::from(task.stage)]
+    }
+
+    pub(crate) fn piece_bytes(&self, pipeline: &Pipeline, task: TaskId, piece: u32) -> u64 {
+        let (stage, forward) = (self.stage(task), pipeline.consumers(task).len() as u64);
+        let of_stage = match &stage.extra {
+            Some((_, bytes)) if u64::from(piece) >= forward => *bytes,
+            _ => stage.forward_bytes / forward,
+        };
+        of_stage / u64::from(stage.tasks)
+    }
+
+    pub(crate) fn extra_bytes(&self, task: TaskId) -> u64 {
+        let stage = self.stage(task);
+        stage.extra.as_ref().map_or(0, |(_, bytes)| bytes / u64::from(stage.tasks))
+    }
+
+    pub(crate) fn output_bytes(&self, task: TaskId) -> u64 {
+        self.stage(task).forward_bytes / u64::from(self.stage(task).tasks) + self.extra_bytes(task)
+    }
+}

@@ -1,0 +1,135 @@
+//! Random grids, jobs, liars and faults. The simulation checks every promise after every step; this adds that once
+//! the faults end, every job finalizes. `ASSAY_SEED=N` replays one seed, and `ASSAY_SEEDS=N` runs more.
+
+use std::{panic, time::Duration};
+
+use assay_dataflow::{Cover, Edge, Extra, JobId, TaskId};
+use assay_sim::{Conduct, JobModel, Machine, Sim, Spread, StageModel, Timing, profile::tidewater_job};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const SEEDS: u64 = 3000;
+
+#[test]
+fn every_promise_holds_and_every_job_finalizes() {
+    let setting = |name| std::env::var(name).ok().map(|value: String| value.parse::<u64>().unwrap());
+    let seeds =
+        setting("ASSAY_SEED").map_or(0..setting("ASSAY_SEEDS").unwrap_or(SEEDS), |seed| seed..seed + 1);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let failed: Vec<u64> = std::thread::scope(|scope| {
+        let share = |nth| seeds.clone().skip(nth).step_by(threads);
+        let fails = |&seed: &u64| panic::catch_unwind(|| run(seed)).is_err();
+        let spawn = |nth| scope.spawn(move || share(nth).filter(fails).take(3).collect::<Vec<_>>());
+        (0..threads)
+            .map(spawn)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
+    });
+    assert!(failed.is_empty(), "replay with ASSAY_SEED set to one of {failed:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let (once, again) = (run(7), run(7));
+    assert_eq!((once.now(), once.totals()), (again.now(), again.totals()));
+}
+
+fn run(seed: u64) -> Sim {
+    let dice = &mut StdRng::seed_from_u64(seed);
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    let notaries = [(); 3].map(|()| grid.add_notary(Machine::NOTARY));
+    (0..dice.random_range(1..12)).for_each(|_| _ = grid.add_worker(machine(dice), Conduct::Honest));
+    let hostile = dice.random_range(0..7);
+    (0..hostile).for_each(|_| _ = grid.add_worker(machine(dice), misconduct(dice)));
+
+    let mut jobs = vec![submit(&mut grid, dice, hostile)];
+    let mut down = Vec::new();
+    for _ in 0..dice.random_range(0..25) {
+        grid.run_for(Duration::from_millis(dice.random_range(0..2500)));
+        let worker = grid.workers().choose(dice).copied().unwrap_or(notaries[0]);
+        let victim = if dice.random_ratio(1, 5) { *notaries.choose(dice).unwrap() } else { worker };
+        match dice.random_range(0..9) {
+            0 => grid.fail_over(),
+            1 | 2 => {
+                grid.kill(victim, dice.random());
+                down.push(victim);
+            }
+            3 => down.pop().into_iter().for_each(|who| grid.restart(who)),
+            4 => grid.cut_off(victim, Duration::from_millis(dice.random_range(0..8000))),
+            5 if !notaries.contains(&worker) => grid.ask_to_leave(worker),
+            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, dice, hostile)),
+            7 if dice.random_ratio(1, 4) => grid.workers().into_iter().for_each(|who| grid.kill(who, true)),
+            _ => _ = grid.add_worker(machine(dice), Conduct::Honest),
+        }
+    }
+
+    // The faults end, but the hostile workers stay.
+    down.into_iter().for_each(|who| grid.restart(who));
+    grid.add_worker(Machine::HOME, Conduct::Honest);
+    grid.run_until(Duration::from_secs(4 * 3600), |grid| {
+        jobs.iter().all(|&job| grid.job(job).ending.is_some())
+    });
+    for &job in &jobs {
+        let state = grid.job(job);
+        let unproven: Vec<_> =
+            state.tasks().filter(|(id, task)| !task.proven && id.stage > 0).take(2).collect();
+        assert!(
+            grid.is_right(job),
+            "seed {seed}: {:?}\n{:?}\n{unproven:?}\n{:?}",
+            state.ending,
+            state.stages,
+            grid.activity()
+        );
+    }
+    grid
+}
+
+fn machine(dice: &mut StdRng) -> Machine {
+    Machine {
+        cores: dice.random_range(1..3),
+        down_mbit: 100.0,
+        up_mbit: *[2.0, 20.0, 50.0].choose(dice).unwrap(),
+    }
+}
+
+fn misconduct(dice: &mut StdRng) -> Conduct {
+    let spreads =
+        [Spread::Pieces(1), Spread::Pieces(3), Spread::EveryPiece, Spread::Malformed, Spread::Rejection];
+    let spread = *spreads.choose(dice).unwrap();
+    match dice.random_range(0..12) {
+        0 => Conduct::Lies(1.0, spread),
+        1 | 2 => Conduct::Lies(0.1, spread),
+        3..7 => Conduct::LiesOnce(dice.random_range(0..4), spread),
+        7 => Conduct::Vouches,
+        8 => Conduct::Withholds,
+        9 => Conduct::Stalls,
+        10 => Conduct::Complains,
+        _ => Conduct::GivesUp,
+    }
+}
+
+fn submit(grid: &mut Sim, dice: &mut StdRng, hostile: u8) -> JobId {
+    let reducers = dice.random_range(1..14);
+    let model = tidewater_job(4e7, dice.random_range(1..9), reducers, reducers * dice.random_range(1..6));
+    let model = match dice.random_range(0..5) {
+        0 => model.with_cover(Cover::FullAudit(hostile.max(1))),
+        1 => two_shuffles(model, dice).with_cover(Cover::FullAudit(hostile.max(1))),
+        2 => model.with_audit_rate(0.0),
+        3 => model.with_audit_rate(0.5),
+        _ => model,
+    };
+    let job = grid.submit(model);
+    if dice.random_ratio(1, 20) {
+        grid.corrupt_tally(job, TaskId::new(dice.random_range(1..3), 0));
+    }
+    job
+}
+
+fn two_shuffles(mut model: JobModel, dice: &mut StdRng) -> JobModel {
+    let extra = Some((Extra::File("second/{}".into()), 1000));
+    let second =
+        StageModel { tasks: dice.random_range(1..9), edge: Edge::AllToAll, extra, ..model.stages[1].clone() };
+    model.stages.insert(3, second);
+    model
+}

@@ -1,0 +1,255 @@
+//! What the grid does in the situations that its design is about.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use assay_dataflow::{Cover, JobId, TaskId};
+use assay_ledger::{CaughtBy, Ending};
+use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+
+const LONG_ENOUGH: Duration = Duration::from_secs(3600);
+
+fn grid(seed: u64, honest: usize) -> Sim {
+    let mut grid = Sim::new(seed, Timing::default());
+    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
+    (0..honest).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    grid
+}
+
+/// 20 mappers, 20 reducers and 60 graph tasks.
+fn job() -> JobModel {
+    tidewater_job(1e8, 20, 20, 60)
+}
+
+fn finish(grid: &mut Sim, job: JobId) {
+    assert!(grid.run_until(LONG_ENOUGH, |grid| grid.job(job).ending.is_some()), "{:?}", grid.job(job).stages);
+}
+
+fn run(grid: &mut Sim, model: JobModel) -> JobId {
+    grid.step();
+    let job = grid.submit(model);
+    finish(grid, job);
+    job
+}
+
+fn recomputed(grid: &Sim, job: JobId) -> Vec<u32> {
+    grid.job(job).stages.iter().map(|stage| stage.recomputed).collect()
+}
+
+#[test]
+fn a_single_lie_gets_past_sampling() {
+    let spoiled = (0..100).filter(|&seed| {
+        let mut grid = grid(seed, 19);
+        grid.add_worker(Machine::HOME, Conduct::LiesOnce(1, Spread::EveryPiece));
+        let job = run(&mut grid, job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.03));
+        !grid.is_right(job)
+    });
+    assert!(spoiled.count() > 80);
+}
+
+#[test]
+fn cover_catches_a_single_lie_in_any_stage_without_any_audit() {
+    for stage in 0..4 {
+        let mut grid = grid(1, 0);
+        let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(stage, Spread::Pieces(1)));
+        grid.step();
+        let job = grid.submit(job().with_audit_rate(0.0));
+        grid.run_until(LONG_ENOUGH, |grid| grid.totals().lies == 1);
+        grid.add_worker(Machine::HOME, Conduct::Honest);
+        finish(&mut grid, job);
+        assert!(grid.is_right(job) && grid.is_convicted(liar));
+        let caught_by = if stage < 3 { CaughtBy::Seal } else { CaughtBy::NotaryRun };
+        assert_eq!(grid.ledger().convictions()[0].caught_by, caught_by);
+    }
+}
+
+/// Runs a job with no seals and no audits up to its last task, and only then lets the liar be caught elsewhere.
+fn convict_late(spread: Spread) -> (Sim, JobId) {
+    let mut grid = grid(3, 19);
+    let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
+    grid.step();
+    let mut model = job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+    model.stages[3].run_cpu_s = 8.0;
+    let job = grid.submit(model);
+    grid.run_until(LONG_ENOUGH, |grid| grid.totals().lies == 1);
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(2).standing == 60);
+    grid.set_conduct(liar, Conduct::Lies(1.0, Spread::Pieces(1)));
+    grid.submit(tidewater_job(1e5, 20, 1, 1).with_audit_rate(1.0));
+    assert!(grid.run_until(LONG_ENOUGH, |grid| grid.is_convicted(liar)) && grid.job(job).ending.is_none());
+    finish(&mut grid, job);
+    assert!(grid.is_right(job));
+    (grid, job)
+}
+
+#[test]
+fn a_late_conviction_redoes_only_the_tainted_lineage() {
+    // The liar also made one reducer and three graph tasks, honestly. They are void, but change nothing downstream.
+    let (grid, job) = convict_late(Spread::Pieces(3));
+    let redone = recomputed(&grid, job);
+    assert_eq!(redone[0], 1, "no other mapper runs again");
+    assert!((3..=4).contains(&redone[1]) && (3..=6).contains(&redone[2]), "{redone:?}");
+    assert_eq!(grid.job(job).taints[0].tainted[..3], redone[..3]);
+}
+
+#[test]
+fn a_lie_in_every_piece_redoes_every_reducer_and_no_other_mapper() {
+    let (grid, job) = convict_late(Spread::EveryPiece);
+    assert_eq!(recomputed(&grid, job)[..2], [1, 20]);
+}
+
+#[test]
+fn a_lie_in_three_pieces_costs_three_reducers_one_new_piece_each() {
+    let mut calm = grid(5, 20);
+    run(&mut calm, job().with_audit_rate(0.0));
+    let mut grid = grid(5, 19);
+    let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, Spread::Pieces(3)));
+    grid.step();
+    let job = grid.submit(job().with_audit_rate(0.0));
+    finish(&mut grid, job);
+    assert!(grid.is_right(job) && grid.is_convicted(liar));
+    assert_eq!(recomputed(&grid, job)[..2], [1, 3]);
+    let extra = grid.totals().bytes_between_workers - calm.totals().bytes_between_workers;
+    assert!(extra < calm.totals().bytes_between_workers / 10, "whole reducers were fetched again");
+}
+
+#[test]
+fn half_the_accounts_colluding_only_cost_time() {
+    let mut grid = grid(2, 10);
+    (0..10).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Lies(0.3, Spread::Pieces(2))));
+    let job = run(&mut grid, job());
+    assert!(grid.is_right(job));
+}
+
+#[test]
+fn with_every_worker_lying_the_job_waits() {
+    let mut grid = grid(2, 0);
+    (0..10).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Lies(1.0, Spread::Pieces(1))));
+    let job = grid.submit(job());
+    grid.run_for(Duration::from_secs(600));
+    assert_eq!(grid.job(job).ending, None);
+    grid.add_worker(Machine::HOME, Conduct::Honest);
+    finish(&mut grid, job);
+    assert!(grid.is_right(job));
+}
+
+/// How often each account was drawn to audit the mappers of one large job, over how often it could have been.
+fn draw_shares(grid: &mut Sim) -> BTreeMap<String, f64> {
+    grid.step();
+    let job = grid.submit(tidewater_job(1e8, 6000, 1, 1).with_audit_rate(1.0));
+    let mut first_draws = BTreeMap::new();
+    while first_draws.len() < 6000 {
+        grid.step();
+        for (id, task) in grid.job(job).tasks().take(6000).filter(|(_, task)| !task.auditors.is_empty()) {
+            first_draws.entry(id).or_insert((task.signers[0].account, task.auditors[0]));
+        }
+    }
+    let share = |account| {
+        let eligible = first_draws.values().filter(|(producer, _)| *producer != account);
+        eligible.clone().filter(|(_, auditor)| *auditor == account).count() as f64 / eligible.count() as f64
+    };
+    grid.ledger().members().accounts().map(|(id, account)| (account.name.clone(), share(id))).collect()
+}
+
+#[test]
+fn identities_speed_and_declining_buy_no_seat_in_a_draw() {
+    let mut grid = grid(4, 0);
+    let busy = Machine { cores: 50, ..Machine::HOME };
+    (0..8).for_each(|_| _ = grid.add_worker(Machine { cores: 20, ..Machine::HOME }, Conduct::Honest));
+    (0..1000)
+        .for_each(|_| _ = grid.add_identity("sybil", Machine { cores: 1, ..Machine::HOME }, Conduct::Honest));
+    grid.add_identity("eager", busy, Conduct::Honest);
+    grid.add_identity("declines", Machine::HOME, Conduct::GivesUp);
+    for (account, share) in draw_shares(&mut grid) {
+        assert!((0.075..0.125).contains(&share), "{account} had {share} of the draws, and not a tenth");
+    }
+}
+
+#[test]
+fn a_failover_does_not_roll_a_draw_again() {
+    let mut grid = grid(6, 20);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e10, 20, 20, 20));
+    let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(0, 0)).auditors.clone();
+    grid.run_until(LONG_ENOUGH, |grid| !auditors(grid).is_empty());
+    let drawn = auditors(&grid);
+    grid.fail_over();
+    grid.run_until(LONG_ENOUGH, |grid| auditors(grid) != drawn);
+    assert_eq!(grid.job(job).task(TaskId::new(0, 0)).signers[1].account, drawn[0]);
+}
+
+#[test]
+fn running_tasks_survive_a_failover() {
+    let mut grid = grid(6, 20);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e10, 20, 20, 20));
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 20);
+    grid.fail_over();
+    finish(&mut grid, job);
+    assert_eq!((grid.totals().produced[&1], grid.job(job).progress.regenerated), (20, 0));
+}
+
+#[test]
+fn a_lost_output_is_regenerated_once_however_many_miss_it() {
+    let mut grid = grid(7, 50);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e10, 50, 50, 50).with_audit_rate(0.0));
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 50);
+    let lost: Vec<NodeIndex> = grid.workers().into_iter().take(20).collect();
+    lost.iter().for_each(|&who| grid.kill(who, true));
+    finish(&mut grid, job);
+    assert!(grid.is_right(job));
+    assert_eq!(grid.job(job).progress.regenerated, 20);
+}
+
+#[test]
+fn a_worker_that_leaves_politely_hands_over_what_it_holds() {
+    let mut grid = grid(7, 10);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e9, 10, 10, 10).with_audit_rate(0.0));
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 10);
+    let leaver = grid.workers()[0];
+    grid.ask_to_leave(leaver);
+    finish(&mut grid, job);
+    assert!(!grid.workers().contains(&leaver));
+    assert_eq!(grid.job(job).progress.regenerated, 0);
+}
+
+#[test]
+fn a_slow_honest_stage_is_neither_timed_out_nor_left_to_the_notaries() {
+    let mut model = job();
+    model.stages[0].run_cpu_s = 20.0 * 900.0;
+    let mut grid = grid(8, 40);
+    let job = run(&mut grid, model.with_audit_rate(0.0));
+    assert!(grid.is_right(job) && grid.job(job).counts(0).judged <= 4, "{:?}", grid.job(job).stages);
+}
+
+#[test]
+fn a_small_job_is_not_kept_waiting_by_a_large_one() {
+    let mut grid = grid(9, 10);
+    let large = grid.submit(tidewater_job(2e10, 2000, 40, 400));
+    grid.run_for(Duration::from_secs(5));
+    let small = grid.submit(tidewater_job(1e7, 10, 10, 10));
+    finish(&mut grid, small);
+    assert!(grid.job(large).counts(0).committed < 2000);
+}
+
+#[test]
+fn a_seal_that_breaks_with_nobody_to_blame_is_tallied_afresh() {
+    let mut grid = grid(10, 5);
+    let job = grid.submit(job());
+    grid.corrupt_tally(job, TaskId::new(1, 4));
+    finish(&mut grid, job);
+    assert!(matches!(grid.job(job).ending, Some(Ending::Finalized { .. })));
+    assert_eq!((grid.job(job).tally_round, grid.ledger().convictions().len()), (1, 0));
+}
+
+#[test]
+fn nothing_at_the_coordinators_grows_with_pieces() {
+    let cost = |mappers, reducers| {
+        let mut grid = grid(11, 100);
+        run(&mut grid, tidewater_job(1e9, mappers, reducers, 4000).with_audit_rate(0.03));
+        (grid.totals().log_bytes as f64, grid.totals().messages_to_coordinators as f64)
+    };
+    // 802 mappers and reducers either way: 1,600 pieces, then 160,800.
+    let (few, many) = (cost(800, 2), cost(402, 400));
+    assert!(many.0 < 1.5 * few.0 && many.1 < 1.5 * few.1, "{few:?} against {many:?}");
+}
