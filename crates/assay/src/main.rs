@@ -29,6 +29,11 @@ enum Command {
     /// Lend this PC to a grid
     #[command(subcommand)]
     Worker(assay_worker::cli::Command),
+    #[command(flatten)]
+    Setup(assay_setup::cli::Command),
+    /// Run a coordinator, which keeps the ledger and hands out work
+    #[command(subcommand)]
+    Coordinator(assay_coordinator::cli::Command),
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
@@ -41,6 +46,8 @@ async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
         Command::Worker(command) => assay_worker::cli::run(command, catalog, || Ok(Vec::new())).await,
+        Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
+        Command::Setup(command) => assay_setup::cli::run(command),
         Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }

@@ -31,7 +31,9 @@ const STREAMS_MAX: u32 = 128;
 /// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// All that a peer can make us buffer on one connection, or that we buffer for it.
-const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// The same for a peer that anybody could be. A window can grow but never shrink, so all begin with this one.
+const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
 /// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -121,7 +123,11 @@ impl Endpoint {
             address = address.with_relay_url(relay.url.clone());
         }
         match tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)).await {
-            Ok(dialled) => dialled.map(Connection).map_err(|why| unreachable(with_causes(&why))),
+            Ok(Ok(connection)) => {
+                connection.set_receive_window(CONNECTION_WINDOW_BYTES.into());
+                Ok(Connection(connection))
+            }
+            Ok(Err(why)) => Err(unreachable(with_causes(&why))),
             Err(_) => Err(unreachable(format!("no answer within {DIAL_TIMEOUT:?}"))),
         }
     }
@@ -129,17 +135,17 @@ impl Endpoint {
     /// Accepts connections for one protocol from anybody, and closes those beyond `connections_max` at once.
     /// Keys cost nothing, so the caller must not let a stranger keep a connection for long.
     pub fn listen(&self, alpn: &[u8], connections_max: usize) -> Listener {
-        self.listen_to(alpn, connections_max, |_| true)
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, None)
     }
 
-    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts.
+    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts. They may send faster.
     pub fn listen_to(
         &self,
         alpn: &[u8],
         connections_max: usize,
         admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
     ) -> Listener {
-        self.0.routes.add(&self.0.iroh, alpn, connections_max, Box::new(admits))
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, Some(Box::new(admits)))
     }
 
     /// Closes every connection, and tells the peers so.
@@ -172,7 +178,7 @@ fn transport() -> QuicTransportConfig {
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
-        .receive_window(CONNECTION_WINDOW_BYTES.into())
+        .receive_window(STRANGER_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)

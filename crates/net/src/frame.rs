@@ -35,7 +35,7 @@ pub async fn read_frame<T: DeserializeOwned>(
     from: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
 ) -> Result<T, Error> {
-    Ok(postcard::from_bytes(&read_frame_bytes(from, bytes_max).await?)?)
+    decode(&read_frame_bytes(from, bytes_max).await?)
 }
 
 /// A frame's content, not yet decoded.
@@ -43,6 +43,16 @@ pub async fn read_frame_bytes(
     from: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
 ) -> Result<Vec<u8>, Error> {
+    let bytes = read_length(from, bytes_max).await?;
+    read_content(from, bytes).await
+}
+
+pub fn decode<T: DeserializeOwned>(content: &[u8]) -> Result<T, Error> {
+    Ok(postcard::from_bytes(content)?)
+}
+
+/// The first half of reading a frame, for a reader that has to find room for the second.
+pub async fn read_length(from: &mut (impl AsyncRead + Unpin), bytes_max: usize) -> Result<usize, Error> {
     let mut length = [0; LENGTH_BYTES];
     let arrived = from.read(&mut length).await?;
     if arrived == 0 {
@@ -50,9 +60,10 @@ pub async fn read_frame_bytes(
     }
     from.read_exact(&mut length[arrived..]).await?;
     let bytes = u32::from_le_bytes(length) as usize;
-    if bytes > bytes_max {
-        return Err(Error::TooLong { bytes, bytes_max });
-    }
+    if bytes <= bytes_max { Ok(bytes) } else { Err(Error::TooLong { bytes, bytes_max }) }
+}
+
+pub async fn read_content(from: &mut (impl AsyncRead + Unpin), bytes: usize) -> Result<Vec<u8>, Error> {
     let mut content = Vec::with_capacity(bytes.min(RESERVED_BYTES_MAX));
     if from.take(bytes as u64).read_to_end(&mut content).await? < bytes {
         return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());

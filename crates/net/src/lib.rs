@@ -16,7 +16,9 @@ mod request;
 pub use ask::Asker;
 pub use endpoint::{ADDRESSES_MAX, Config, Connection, Endpoint};
 pub use error::Error;
-pub use frame::{encode_frame, frames, read_frame, read_frame_bytes, write_frame};
+pub use frame::{
+    decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,
+};
 pub use iroh::endpoint::{RecvStream, SendStream};
 pub use limiter::Limiter;
 pub use listen::Listener;

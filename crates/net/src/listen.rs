@@ -13,7 +13,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::Connection;
+use crate::{Connection, endpoint::CONNECTION_WINDOW_BYTES};
 
 /// At about 1,300 handshakes a CPU-second, this is under two seconds of work. More are refused, and dial again.
 const HANDSHAKES_MAX: usize = 2048;
@@ -52,7 +52,7 @@ type Admits = Box<dyn Fn(NodeId) -> bool + Send + Sync>;
 pub(crate) struct Routes(Mutex<BTreeMap<Vec<u8>, Arc<Route>>>);
 
 struct Route {
-    admits: Admits,
+    admits: Option<Admits>,
     places: Arc<Semaphore>,
     listener: mpsc::Sender<Connection>,
 }
@@ -63,7 +63,7 @@ impl Routes {
         iroh: &iroh::Endpoint,
         alpn: &[u8],
         connections_max: usize,
-        admits: Admits,
+        admits: Option<Admits>,
     ) -> Listener {
         let (listener, connections) = mpsc::channel(connections_max);
         let places = Arc::new(Semaphore::new(connections_max));
@@ -76,9 +76,12 @@ impl Routes {
     /// Hands a connection to its listener, and returns the place that it takes up there.
     fn deliver(&self, connection: Connection) -> Option<OwnedSemaphorePermit> {
         let route = self.0.lock().unwrap().get(connection.0.alpn())?.clone();
-        if !(route.admits)(connection.remote()) {
-            connection.close("this node does not know your key");
-            return None;
+        if let Some(admits) = &route.admits {
+            if !admits(connection.remote()) {
+                connection.close("this node does not know your key");
+                return None;
+            }
+            connection.set_receive_window(CONNECTION_WINDOW_BYTES);
         }
         let Ok(place) = route.places.clone().try_acquire_owned() else {
             connection.close("this node has too many connections");

@@ -1,0 +1,113 @@
+//! A coordinator's configuration file. It holds keys, and lives outside the data folder.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use assay_api::server::Tls;
+use assay_commit::SecretKey;
+use assay_dataflow::Pipeline;
+use assay_ledger::AuditPolicy;
+use assay_protocol::{Member, Roster};
+use serde::{Deserialize, Serialize};
+
+const ROOT_TOKEN_CHARS_MIN: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This node's key. It finds its name and its seat in the roster by it.
+    pub key: SecretKey,
+    /// Signs tickets, passes and receipts. All coordinators share it.
+    pub grid_key: SecretKey,
+    /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
+    pub root_token: String,
+    pub dir: PathBuf,
+    /// UDP, for runners and the other coordinators.
+    pub bind: SocketAddr,
+    /// TCP, for clients.
+    pub http: SocketAddr,
+    pub tls: Option<Tls>,
+    pub roster: Roster,
+    #[cfg(feature = "lab")]
+    #[serde(default, skip_serializing_if = "crate::Weakening::is_none")]
+    pub lab: crate::Weakening,
+}
+
+impl Config {
+    /// A configuration with no TLS, and one port for both UDP and TCP.
+    pub fn new(
+        key: SecretKey,
+        grid_key: SecretKey,
+        root_token: String,
+        dir: PathBuf,
+        bind: SocketAddr,
+        roster: Roster,
+    ) -> Self {
+        Self {
+            key,
+            grid_key,
+            root_token,
+            dir,
+            bind,
+            http: bind,
+            tls: None,
+            roster,
+            #[cfg(feature = "lab")]
+            lab: crate::Weakening::default(),
+        }
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let name = path.display();
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read {name}; `assay init` writes it"))?;
+        let config: Self =
+            toml::from_str(&text).with_context(|| format!("{name} is not a coordinator's configuration"))?;
+        config.check().with_context(|| format!("{name} is inconsistent"))?;
+        Ok(config)
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        let Self { key, grid_key, roster, .. } = self;
+        ensure!(
+            roster.is_coordinator(key.id()),
+            "the roster lists no coordinator with this node's key, {}; use the file made for this host",
+            key.id()
+        );
+        ensure!(
+            grid_key.id() == roster.grid_key,
+            "grid_key is the secret of {}, but the roster's grid is {}; copy it from another coordinator",
+            grid_key.id(),
+            roster.grid_key
+        );
+        ensure!(
+            self.root_token.len() >= ROOT_TOKEN_CHARS_MIN,
+            "root_token is easy to guess; use at least {ROOT_TOKEN_CHARS_MIN} random characters"
+        );
+        ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
+        Ok(())
+    }
+
+    /// This node's place among the roster's coordinators.
+    pub fn seat(&self) -> usize {
+        let seat = self.roster.coordinators.iter().position(|member| member.peer.id == self.key.id());
+        seat.expect("a checked configuration lists its own node")
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.roster.coordinators[self.seat()]
+    }
+
+    /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
+    pub fn settle_assurance(&self, pipeline: &mut Pipeline) -> AuditPolicy {
+        #[cfg(feature = "lab")]
+        return self.lab.apply(pipeline);
+        #[cfg(not(feature = "lab"))]
+        AuditPolicy::Weighted
+    }
+}

@@ -1,0 +1,138 @@
+//! Where runners connect. Every coordinator is a gateway, so the leader holds a third or a fifth of the sessions.
+//!
+//! A gateway is the border: all that passes it on the way to the leader comes from an admitted runner, within
+//! its allowance, with every signature checked. It decides nothing about work.
+//!
+//! - `admission`: who may have a session.
+//! - `session`: one runner's stream, from `Join` to silence.
+//! - `vetting`: what a runner may say.
+//! - `allowance`: how much it may say.
+//! - `uplink`: keeping a link to whoever leads.
+
+mod admission;
+mod allowance;
+mod session;
+mod uplink;
+mod vetting;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use assay_commit::NodeId;
+use assay_ledger::Refusal;
+use assay_net::{Endpoint, Limiter};
+use assay_protocol::alpn;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+pub(crate) use self::admission::would_admit;
+use self::session::{Ending, Session};
+use crate::{
+    leader::Lobby,
+    link::{SessionId, Up},
+    shared::Shared,
+};
+
+/// The whole of a fleet four times the target, should the other gateways be down.
+const SESSIONS_MAX: usize = 120_000;
+/// The beat lengthens to keep the whole grid's beats to this many: 2.5 s for 25,000 workers.
+const BEATS_PER_SECOND: u32 = 10_000;
+const BEAT_MIN: Duration = Duration::from_millis(400);
+const BEAT_MAX: Duration = Duration::from_secs(10);
+/// What a new leader is sent by all gateways together, so that it hears of 25,000 workers in two seconds.
+const INVENTORIES_PER_SECOND: u64 = 12_500;
+/// All the memory that workers' long frames may take while they arrive.
+const LONG_FRAME_BYTES_MAX: usize = 256 << 20;
+/// How soon a suspended account's sessions close. The ledger refuses its answers at once.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Gateway {
+    shared: Arc<Shared>,
+    sessions: Mutex<Sessions>,
+    uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
+    inventory_pace: Limiter,
+    long_frames: Semaphore,
+}
+
+/// At most one session for each runner.
+#[derive(Default)]
+struct Sessions {
+    by_id: HashMap<SessionId, Arc<Session>>,
+    by_runner: HashMap<NodeId, SessionId>,
+    opened: u64,
+}
+
+pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
+    let gateways = shared.config.roster.coordinators.len() as u64;
+    let gateway = Arc::new(Gateway {
+        shared,
+        sessions: Mutex::default(),
+        uplink: watch::Sender::new(None),
+        inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
+        long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
+    });
+    let listener = endpoint.listen(alpn::SESSION, SESSIONS_MAX);
+    tokio::select! {
+        () = listener.serve(|connection| session::serve(gateway.clone(), connection)) => {}
+        () = uplink::maintain(&gateway, &endpoint, &lobby) => {}
+        () = gateway.review_admissions() => {}
+    }
+}
+
+pub(crate) fn beat_for(runners: u64) -> Duration {
+    // Whole thousands, so that one worker's coming or going is no news for the rest.
+    (Duration::from_secs(runners.next_multiple_of(1000)) / BEATS_PER_SECOND).clamp(BEAT_MIN, BEAT_MAX)
+}
+
+impl Gateway {
+    fn sessions(&self) -> MutexGuard<'_, Sessions> {
+        self.sessions.lock().unwrap()
+    }
+
+    /// Makes `session` its runner's only one.
+    fn register(&self, session: Arc<Session>) -> SessionId {
+        let mut sessions = self.sessions();
+        sessions.opened += 1;
+        let id = SessionId(sessions.opened);
+        let earlier = sessions.by_runner.insert(session.runner, id);
+        if let Some(earlier) = earlier.and_then(|earlier| sessions.by_id.remove(&earlier)) {
+            earlier.end(Ending::Displaced);
+        }
+        sessions.by_id.insert(id, session);
+        self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
+        id
+    }
+
+    fn unregister(&self, id: SessionId) {
+        let mut sessions = self.sessions();
+        if let Some(session) = sessions.by_id.remove(&id) {
+            sessions.by_runner.remove(&session.runner);
+        }
+        self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
+    }
+
+    /// The beat for a fleet that has as many sessions at every gateway as it has here.
+    fn beat(&self) -> Duration {
+        beat_for(
+            self.shared.metrics.sessions.get() as u64 * self.shared.config.roster.coordinators.len() as u64,
+        )
+    }
+
+    /// Ends the sessions of workers that the ledger no longer admits.
+    async fn review_admissions(&self) {
+        loop {
+            tokio::time::sleep(REVIEW_PERIOD).await;
+            let members = self.shared.replica.peek(|ledger| ledger.members().clone());
+            let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+            for session in sessions.iter().filter(|session| !session.is_notary) {
+                // A worker that has only just enrolled may be unknown to our copy.
+                if members.admit(session.runner).is_err_and(|why| why != Refusal::UnknownWorker) {
+                    session.end(Ending::Doubted);
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+}

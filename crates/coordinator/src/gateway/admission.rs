@@ -1,0 +1,70 @@
+//! Who may have a session.
+//!
+//! A refusal is final: the worker stops, and its owner is told why. So it is only ever given on a linearizable
+//! read. An admission may rest on this node's own copy of the ledger, which is corrected within moments.
+
+use assay_commit::{Hash, NodeId};
+use assay_ledger::{Command, Ledger, Outcome, Refusal};
+use assay_protocol::{Join, VERSION};
+
+use crate::shared::{Replicated, Shared, unix_time};
+
+#[derive(Debug)]
+pub(super) enum Denial {
+    Refused(String),
+    /// This coordinator cannot tell just now. The runner should try another.
+    Undecided,
+}
+
+pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+    if shared.config.roster.is_notary(runner)
+        || shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok()
+    {
+        return Ok(());
+    }
+    let Some(secret) = join.invitation else {
+        let why = "this node has no invitation, and is not a notary in the coordinators' roster";
+        return Err(Denial::Refused(why.to_owned()));
+    };
+    // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
+    let check = |ledger: &Replicated| would_admit(ledger, runner, Some(secret));
+    if shared.replica.peek(check).is_err() {
+        shared.replica.read(check).await.map_err(|_| Denial::Undecided)??;
+    }
+    let enroll = Command::Enroll { worker: runner, invitation: Hash::of(&secret.0), at: unix_time() };
+    match shared.replica.propose(enroll).await {
+        Ok(Outcome::Done) => Ok(()),
+        Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
+        Ok(_) | Err(_) => Err(Denial::Undecided),
+    }
+}
+
+pub(super) fn check_version(version: u32) -> Result<(), Denial> {
+    if version == VERSION {
+        return Ok(());
+    }
+    let advice =
+        if version < VERSION { "install a newer assay" } else { "install the grid's version of assay" };
+    Err(Denial::Refused(format!(
+        "this grid speaks protocol {VERSION}, and this node speaks {version}: {advice}"
+    )))
+}
+
+/// Whether the worker is a member, or could become one with this invitation's secret.
+pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>) -> Result<(), Refusal> {
+    let members = ledger.members();
+    match (members.admit(worker), secret) {
+        (Err(Refusal::UnknownWorker | Refusal::InvitationRevoked), Some(secret)) => {
+            let account = members.check_invitation(&Hash::of(&secret.0), unix_time())?.account;
+            let is_own = members.account_of(worker).is_none_or(|first| first == account);
+            if is_own { Ok(()) } else { Err(Refusal::InvitationRevoked) }
+        }
+        (standing, _) => standing.map(drop),
+    }
+}
+
+impl From<Refusal> for Denial {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal.to_string())
+    }
+}

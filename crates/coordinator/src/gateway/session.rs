@@ -1,0 +1,279 @@
+//! One runner's stream, from `Join` to silence.
+//!
+//! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always
+//! hears a runner's inventory first, and what was said to an old one is dropped with the old link.
+
+use std::{
+    sync::{Arc, Mutex, OnceLock},
+    time::Duration,
+};
+
+use assay_commit::NodeId;
+use assay_net::{
+    Connection, Error, RecvStream, SendStream, decode, encode_frame, read_content, read_frame_bytes,
+    read_length, write_frame,
+};
+use assay_protocol::{Assignment, Join, ToCoordinator, ToRunner, Welcome};
+use bytes::Bytes;
+use tokio::{
+    sync::{Notify, mpsc},
+    time::timeout,
+};
+
+use super::{
+    Gateway,
+    admission::{self, Denial},
+    allowance::Allowance,
+    vetting::{Breach, vet_inventory, vet_report},
+};
+use crate::link::{SessionId, Up};
+
+/// All the time that a stranger gets, and the longest that we wait for a goodbye to be read.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Leaves room for the `Join` of a later version.
+const JOIN_BYTES_MAX: usize = 1024;
+/// Frames up to this size are read without asking: 25,000 of them are 400 MB at worst.
+const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
+/// An inventory of 200,000 outputs for a worker, and of two million for a notary.
+const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
+const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
+/// For one long frame in, or one batch out.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
+const OUTBOX_MAX: usize = 65_536;
+const BATCH_MESSAGES_MAX: usize = 64;
+
+pub(super) struct Session {
+    pub runner: NodeId,
+    pub is_notary: bool,
+    outbox: mpsc::Sender<Outgoing>,
+    /// The beat that the runner was last told.
+    beat: Mutex<Duration>,
+    allowance: Mutex<Allowance>,
+    ending: OnceLock<Ending>,
+    ended: Notify,
+}
+
+pub(super) enum Outgoing {
+    Frame(Bytes),
+    Assign(Box<Assignment>),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Ending {
+    #[error(transparent)]
+    Lost(#[from] Error),
+    #[error("it broke the rules: {0}")]
+    Breach(#[from] Breach),
+    #[error("it does not read what it is sent")]
+    Backlog,
+    #[error("it has a newer session")]
+    Displaced,
+    #[error("this coordinator cannot reach the leader")]
+    Leaderless,
+    /// The runner joins again, and is then either admitted or refused on a fresh read.
+    #[error("it may no longer be a member")]
+    Doubted,
+}
+
+pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
+    let Ok(Some((to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await else {
+        return connection.close("no session was opened");
+    };
+    let (session, outbox) = Session::new(&gateway, connection.remote());
+    let id = gateway.register(session.clone());
+    let mut uplink = None;
+    tokio::select! {
+        Err(ending) = session.listen(&gateway, id, from, &mut uplink) => session.end(ending),
+        Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
+        () = session.take_stock_for_each_leader(&gateway) => {}
+        () = session.ended.notified() => {}
+    }
+    let ending = session.ending.get_or_init(|| Ending::Leaderless);
+    tracing::debug!(runner = %session.runner, %ending, "session ended");
+    gateway.unregister(id);
+    connection.close(&ending.to_string());
+    let will_be_back = match ending {
+        Ending::Displaced | Ending::Leaderless | Ending::Doubted => true,
+        Ending::Lost(_) => gateway.shared.pulse.stalled_lately(),
+        Ending::Breach(_) | Ending::Backlog => false,
+    };
+    if let Some(uplink) = uplink {
+        let _ = uplink.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
+    }
+}
+
+/// Reads the `Join`, and returns the streams of a runner that is admitted.
+async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SendStream, RecvStream)> {
+    let (mut to, mut from) = connection.accept().await.ok()?;
+    let frame = read_frame_bytes(&mut from, JOIN_BYTES_MAX).await.ok()?;
+    gateway.shared.metrics.runner_messages.inc();
+    let runner = connection.remote();
+    let verdict = async {
+        let join = parse_join(&frame)?;
+        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| Denial::Undecided)?;
+        admission::admit(&gateway.shared, runner, &join).await
+    };
+    match verdict.await {
+        Ok(()) => return Some((to, from)),
+        Err(Denial::Undecided) => {}
+        Err(Denial::Refused(why)) => {
+            tracing::debug!(%runner, why, "refused a runner");
+            gateway.shared.metrics.refusals.inc();
+            write_frame(&mut to, &ToRunner::Refused(why)).await.ok()?;
+            // Closing first could discard the refusal unread.
+            connection.closed().await;
+        }
+    }
+    None
+}
+
+/// The version is read by itself, since all that follows it may have changed.
+fn parse_join(frame: &[u8]) -> Result<Join, Denial> {
+    if let Ok((0u32, version)) = decode(frame) {
+        admission::check_version(version)?;
+    }
+    match decode(frame) {
+        Ok(ToCoordinator::Join(join)) => Ok(join),
+        _ => Err(Denial::Refused("a session must begin with a Join".to_owned())),
+    }
+}
+
+impl Session {
+    fn new(gateway: &Gateway, runner: NodeId) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
+        let (outbox, outgoing) = mpsc::channel(OUTBOX_MAX);
+        let session = Self {
+            runner,
+            is_notary: gateway.shared.config.roster.is_notary(runner),
+            outbox,
+            beat: Mutex::new(gateway.beat()),
+            allowance: Mutex::new(Allowance::new()),
+            ending: OnceLock::new(),
+            ended: Notify::new(),
+        };
+        (Arc::new(session), outgoing)
+    }
+
+    /// Never waits. A message that cannot be queued ends the session, so none is lost unnoticed.
+    pub fn send(&self, message: Outgoing) {
+        if self.outbox.try_send(message).is_err() {
+            self.end(Ending::Backlog);
+        }
+    }
+
+    /// The first reason given stands.
+    pub fn end(&self, ending: Ending) {
+        let _ = self.ending.set(ending);
+        self.ended.notify_one();
+    }
+
+    fn beat(&self) -> Duration {
+        *self.beat.lock().unwrap()
+    }
+
+    async fn take_stock_for_each_leader(&self, gateway: &Gateway) {
+        let mut uplinks = gateway.uplink.subscribe();
+        while uplinks.wait_for(Option::is_some).await.is_ok() {
+            if !self.is_notary {
+                gateway.inventory_pace.take(1).await;
+            }
+            if uplinks.borrow_and_update().is_some() {
+                self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
+                let _ = uplinks.changed().await;
+            }
+        }
+    }
+
+    async fn listen(
+        &self,
+        gateway: &Gateway,
+        id: SessionId,
+        mut from: RecvStream,
+        uplink: &mut Option<mpsc::Sender<Up>>,
+    ) -> Result<(), Ending> {
+        let roster = &gateway.shared.config.roster;
+        loop {
+            let (message, bytes) = self.receive(gateway, &mut from).await?;
+            gateway.shared.metrics.runner_messages.inc();
+            let news = match message {
+                ToCoordinator::Inventory(mut inventory) => {
+                    vet_inventory(roster, self.runner, &mut inventory).await?;
+                    uplink.clone_from(&gateway.uplink.borrow());
+                    Some(Up::Inventory(id, Box::new(inventory)))
+                }
+                ToCoordinator::Report(mut report) => {
+                    vet_report(roster, self.runner, &mut report)?;
+                    Some(Up::Report(id, report))
+                }
+                ToCoordinator::Beat | ToCoordinator::Join(_) => None,
+            };
+            if let (Some(news), Some(uplink)) = (news, &uplink) {
+                // If the link has broken, the next one asks for everything again.
+                let _ = uplink.send(news).await;
+            }
+            let debt = self.allowance.lock().unwrap().spend(bytes);
+            if !self.is_notary && !debt.is_zero() {
+                tokio::time::sleep(debt).await;
+            }
+        }
+    }
+
+    async fn receive(
+        &self,
+        gateway: &Gateway,
+        from: &mut RecvStream,
+    ) -> Result<(ToCoordinator, usize), Error> {
+        let pulse = &gateway.shared.pulse;
+        let patience = || self.beat() * Welcome::BEATS_MISSED_MAX;
+        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
+        let silent = || Error::Timeout(patience());
+        let bytes = pulse.within(patience, read_length(from, bytes_max)).await.ok_or_else(silent)??;
+        let content = if bytes <= SHORT_FRAME_BYTES_MAX {
+            pulse.within(patience, read_content(from, bytes)).await
+        } else {
+            let _room = gateway.long_frames.acquire_many(if self.is_notary { 0 } else { bytes as u32 }).await;
+            pulse.within(|| TRANSFER_TIMEOUT, read_content(from, bytes)).await
+        };
+        Ok((decode(&content.ok_or_else(silent)??)?, bytes))
+    }
+
+    async fn speak(
+        &self,
+        gateway: &Gateway,
+        mut to: SendStream,
+        mut outbox: mpsc::Receiver<Outgoing>,
+    ) -> Result<(), Ending> {
+        let welcome = Welcome { roster: gateway.shared.config.roster.clone(), beat: self.beat() };
+        write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
+        loop {
+            let mut batch = Vec::new();
+            let is_idle =
+                timeout(self.beat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
+            let mut frames: Vec<_> = batch.into_iter().map(|message| self.encode(gateway, message)).collect();
+            if is_idle || gateway.beat() > self.beat() {
+                frames.push(encode_frame(&ToRunner::Beat(self.adjust_beat(gateway.beat()))));
+            }
+            let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
+            written.map_err(|_| Ending::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
+        }
+    }
+
+    /// A beat shortens only gradually, because the runner may still be waiting out the last.
+    fn adjust_beat(&self, wanted: Duration) -> Duration {
+        let mut beat = self.beat.lock().unwrap();
+        *beat = wanted.max(*beat * 3 / 4);
+        *beat
+    }
+
+    fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {
+        match message {
+            Outgoing::Frame(frame) => frame,
+            Outgoing::Assign(assignment) => {
+                gateway.shared.metrics.assignments.inc();
+                self.allowance.lock().unwrap().reward_assignment();
+                let ticket = Box::new(gateway.shared.config.grid_key.sign(assignment.ticket(self.runner)));
+                encode_frame(&ToRunner::Assign { assignment, ticket })
+            }
+        }
+    }
+}

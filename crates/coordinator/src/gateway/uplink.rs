@@ -1,0 +1,102 @@
+//! Keeping a link to whoever leads, and passing on what comes down it.
+
+use std::time::Duration;
+
+use assay_net::{Endpoint, Error};
+use tokio::time::{Instant, timeout};
+
+use super::{
+    Gateway,
+    session::{Ending, Outgoing},
+};
+use crate::{
+    leader::Lobby,
+    link::{self, Down, GatewayEnd},
+};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// Longer than an election. After it we are probably cut off, and our runners are better served elsewhere.
+const LEADERLESS_MAX: Duration = Duration::from_secs(5);
+
+pub(super) async fn maintain(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
+    tokio::join!(follow_leaders(gateway, endpoint, lobby), shed_sessions_while_leaderless(gateway));
+}
+
+async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
+    let shared = &gateway.shared;
+    let mut leaders = shared.replica.leader();
+    loop {
+        let leader = *leaders.borrow_and_update();
+        if let Some(leader) = leader.filter(|_| shared.replica.health().is_ready()) {
+            // An election that fails leaves the link be: only another leader, or a new term, ends it.
+            let succeeded =
+                async { leaders.wait_for(|now| now.is_some_and(|now| now != leader)).await.is_ok() };
+            let began = Instant::now();
+            tokio::select! {
+                ended = link_to(gateway, endpoint, lobby, leader.seat) => {
+                    tracing::debug!(seat = leader.seat, ?ended, lasted = ?began.elapsed(), "no link to the leader");
+                }
+                _ = succeeded => {}
+            }
+            gateway.uplink.send_if_modified(|uplink| uplink.take().is_some());
+            shared.view.send_replace(Default::default());
+        }
+        let _ = timeout(REDIAL_PAUSE, leaders.changed()).await;
+    }
+}
+
+async fn link_to(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby, seat: usize) -> Result<(), Error> {
+    let config = &gateway.shared.config;
+    let (ours, leaders) = link::pair();
+    if seat == config.seat() {
+        lobby.enter(seat, leaders);
+        relay(gateway, ours).await;
+        return Ok(());
+    }
+    let dial =
+        async { endpoint.connect(&config.roster.coordinators[seat].peer, link::ALPN).await?.open().await };
+    let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
+    tokio::join!(leaders.carry(streams, &gateway.shared.pulse), relay(gateway, ours)).0
+}
+
+async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) {
+    // A leader greets a link with its view. Until then, no runner is troubled for an inventory.
+    let Some(greeting) = receive.recv().await else { return };
+    deliver(gateway, greeting);
+    gateway.uplink.send_replace(Some(send));
+    tracing::info!("linked to the leader");
+    while let Some(message) = receive.recv().await {
+        deliver(gateway, message);
+    }
+}
+
+/// A message for a session that has ended is dropped: the leader is about to hear of that.
+fn deliver(gateway: &Gateway, message: Down) {
+    let sessions = gateway.sessions();
+    let session = |id| sessions.by_id.get(&id).into_iter();
+    match message {
+        Down::Assign(id, assignment) => {
+            if let Some(session) = session(id).next() {
+                session.send(Outgoing::Assign(assignment));
+            }
+        }
+        Down::Send(ids, frame) => {
+            ids.into_iter()
+                .flat_map(session)
+                .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
+        }
+        Down::Evict(id) => session(id).for_each(|session| session.end(Ending::Displaced)),
+        Down::View(view) => drop(gateway.shared.view.send_replace(view)),
+    }
+}
+
+async fn shed_sessions_while_leaderless(gateway: &Gateway) {
+    let mut uplinks = gateway.uplink.subscribe();
+    while uplinks.wait_for(Option::is_none).await.is_ok() {
+        let relinked = async { uplinks.wait_for(Option::is_some).await.is_ok() };
+        if gateway.shared.pulse.within(|| LEADERLESS_MAX, relinked).await.is_none() {
+            gateway.sessions().by_id.values().for_each(|session| session.end(Ending::Leaderless));
+        }
+    }
+}

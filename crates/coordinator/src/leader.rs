@@ -1,0 +1,113 @@
+//! What a coordinator does while it leads.
+//!
+//! All of it is soft state, made afresh for each term and thrown away at its end. A leader that has been deposed
+//! without knowing can waste some work, but can break no promise: it changes facts only through the log.
+//!
+//! - `term`: the loop around the scheduler.
+//! - `routes`: which gateway each runner is behind.
+//! - `proposer`: commands into the log, and their outcomes back.
+
+mod proposer;
+mod routes;
+mod term;
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_ledger::Command;
+use assay_net::{Connection, Endpoint};
+use tokio::{sync::mpsc, time::timeout};
+
+use crate::{
+    link::{self, LeaderEnd},
+    shared::{Shared, unix_time},
+};
+
+/// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
+const LINKS_MAX: usize = 64;
+const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
+/// The ledger knows when an upload began, not when it was last active. 20 TB of reads pack into 2.4 TB, which take
+/// two days at 100 Mbit/s.
+const UPLOAD_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+const UPLOAD_REVIEW_PERIOD: Duration = Duration::from_secs(600);
+
+/// Where gateways' links wait for the leader's loop. While this node does not lead, they are dropped.
+#[derive(Clone, Default)]
+pub(crate) struct Lobby(Arc<Mutex<Option<mpsc::Sender<Arrival>>>>);
+
+struct Arrival {
+    seat: usize,
+    link: LeaderEnd,
+}
+
+impl Lobby {
+    pub fn enter(&self, seat: usize, link: LeaderEnd) {
+        if let Some(door) = &*self.0.lock().unwrap() {
+            let _ = door.try_send(Arrival { seat, link });
+        }
+    }
+
+    fn open(&self) -> mpsc::Receiver<Arrival> {
+        let (door, arrivals) = mpsc::channel(LINKS_MAX);
+        *self.0.lock().unwrap() = Some(door);
+        arrivals
+    }
+}
+
+pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
+    let roster = shared.config.roster.clone();
+    let links = endpoint.listen_to(link::ALPN, LINKS_MAX, move |node| roster.is_coordinator(node));
+    tokio::select! {
+        () = links.serve(|connection| accept_link(shared.clone(), lobby.clone(), connection)) => {}
+        () = lead_when_elected(&shared, &lobby) => {}
+    }
+}
+
+async fn accept_link(shared: Arc<Shared>, lobby: Lobby, connection: Connection) {
+    let coordinators = &shared.config.roster.coordinators;
+    let seat = coordinators.iter().position(|member| member.peer.id == connection.remote());
+    let (Some(seat), Ok(streams)) = (seat, connection.accept().await) else { return };
+    let (gateways, ours) = link::pair();
+    lobby.enter(seat, ours);
+    let ended = gateways.carry(streams, &shared.pulse).await;
+    tracing::debug!(seat, ?ended, "a gateway's link has ended");
+}
+
+async fn lead_when_elected(shared: &Arc<Shared>, lobby: &Lobby) {
+    let mut leaders = shared.replica.leader();
+    let seat = shared.config.seat();
+    while let Ok(Some(elected)) =
+        leaders.wait_for(|now| now.is_some_and(|now| now.seat == seat)).await.map(|now| *now)
+    {
+        tracing::info!(term = elected.term, "leading");
+        let deposed = || async { _ = shared.replica.leader().wait_for(|now| *now != Some(elected)).await };
+        tokio::select! {
+            () = deposed() => {}
+            lapsed = term::run(shared.clone(), elected.term, lobby.open()) => {
+                // A second scheduler in one term would reuse the first one's names for attempts.
+                if timeout(DEPOSAL_WAIT, deposed()).await.is_err() {
+                    return tracing::error!(%lapsed, "the scheduler cannot keep up, so another node should lead");
+                }
+            }
+            () = abandon_old_uploads(shared) => {}
+        }
+        tracing::info!(term = elected.term, "no longer leading");
+    }
+}
+
+/// A client that vanished in mid-upload would otherwise leave its parts in the store for ever.
+async fn abandon_old_uploads(shared: &Shared) {
+    loop {
+        tokio::time::sleep(UPLOAD_REVIEW_PERIOD).await;
+        let cutoff = unix_time().saturating_sub(UPLOAD_AGE_MAX.as_secs());
+        let old: Vec<_> = shared.replica.peek(|ledger| {
+            ledger.uploads().filter(|upload| upload.opened < cutoff).map(|upload| upload.job).collect()
+        });
+        for job in old {
+            let outcome = shared.replica.propose(Command::Abandon(job)).await;
+            tracing::info!(%job, ?outcome, "abandoning an upload that was never finished");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A clock that runs only while this process does.
+//!
+//! A coordinator that was paused, swapped out or starved has heard nothing from anybody. By the wall clock all
+//! its workers would be overdue at once, and their outputs would be regenerated for no reason. So silence is
+//! measured in time during which we were able to listen.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep};
+
+const TICK: Duration = Duration::from_millis(50);
+/// A tick that takes this long was a stall, and counts as one that came on time.
+const STALL: Duration = Duration::from_millis(200);
+/// How long it takes to work through what piled up during a stall.
+const RECOVERY: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    awake_ms: AtomicU64,
+    recovered_at_ms: AtomicU64,
+}
+
+impl Pulse {
+    pub async fn run(&self) {
+        loop {
+            let before = Instant::now();
+            sleep(TICK).await;
+            let took = before.elapsed();
+            let awake = if took < STALL { took } else { TICK };
+            self.awake_ms.fetch_add(awake.as_millis() as u64, Relaxed);
+            if took >= STALL {
+                tracing::debug!(?took, "this process was stalled");
+                self.recovered_at_ms.store((self.now() + RECOVERY).as_millis() as u64, Relaxed);
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.awake_ms.load(Relaxed))
+    }
+
+    /// Whether peers may lately have given up on us, through no fault of theirs.
+    pub fn stalled_lately(&self) -> bool {
+        self.awake_ms.load(Relaxed) < self.recovered_at_ms.load(Relaxed)
+    }
+
+    /// Waits for `future`, unless our patience runs out first. The patience may change meanwhile.
+    pub async fn within<T>(
+        &self,
+        patience: impl Fn() -> Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let start = self.now();
+        let expiry = async {
+            while let Some(left) = (start + patience()).checked_sub(self.now()) {
+                sleep(left.max(TICK)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = expiry => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::pending, sync::Arc};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_freeze_uses_up_no_patience() {
+        let pulse = Arc::new(Pulse::default());
+        let (ticking, waiting) = (pulse.clone(), pulse.clone());
+        tokio::spawn(async move { ticking.run().await });
+        let wait =
+            tokio::spawn(async move { waiting.within(|| Duration::from_secs(2), pending::<()>()).await });
+        sleep(Duration::from_secs(1)).await;
+        assert!(!pulse.stalled_lately());
+
+        tokio::time::advance(Duration::from_secs(60)).await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(pulse.stalled_lately() && !wait.is_finished());
+
+        sleep(Duration::from_secs(1)).await;
+        assert!(wait.is_finished());
+    }
+}

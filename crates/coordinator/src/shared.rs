@@ -1,0 +1,75 @@
+//! What every part of a coordinator can see.
+
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use assay_api::Fleet;
+use assay_dataflow::JobId;
+use assay_kernel::Catalog;
+use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
+use assay_replica::{Machine, Replica};
+use assay_schedule::JobActivity;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{Config, metrics::Metrics, pulse::Pulse};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    #[allow(dead_code, reason = "only the HTTP API loads programs")]
+    pub catalog: Arc<dyn Catalog>,
+    pub replica: Replica<Replicated>,
+    /// The leader's latest word, or the default while this node has no link to one.
+    pub view: watch::Sender<Arc<View>>,
+    pub metrics: Metrics,
+    pub pulse: Pulse,
+}
+
+impl Shared {
+    pub fn view(&self) -> Arc<View> {
+        self.view.borrow().clone()
+    }
+}
+
+/// Soft state, for people to look at. It rises and falls, and no promise rests on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub fleet: Fleet,
+    /// The attempts under way for each running job.
+    pub running: BTreeMap<JobId, u64>,
+    pub jobs: BTreeMap<JobId, JobActivity>,
+    /// The seats of the coordinators that have a link to the leader.
+    pub gateways: Vec<usize>,
+    /// The notaries that are online, by their place in the roster.
+    pub notaries: Vec<usize>,
+}
+
+/// The ledger, as the state machine that Raft drives.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Replicated(Ledger);
+
+impl Machine for Replicated {
+    type Command = Command;
+    type Outcome = Outcome;
+    type Change = Change;
+
+    fn apply(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
+        self.0.apply(command, changes)
+    }
+}
+
+impl Deref for Replicated {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.0
+    }
+}
+
+pub(crate) fn unix_time() -> UnixTime {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}

@@ -1,0 +1,97 @@
+//! Sessions with real coordinators, over real connections.
+
+mod harness;
+
+use assay_commit::Hash;
+use assay_ledger::{Admin, Command};
+use assay_net::Asker;
+use assay_protocol::{Ask, Inventory, JobState, Join, Reply, ToCoordinator, ToRunner, VERSION};
+use harness::{Grid, JOB, answer, fresh_key, until};
+
+async fn refusal(grid: &Grid, version: u32, invitation: Option<Hash>) -> String {
+    match grid.dial(grid.follower(), fresh_key(), Join { version, invitation }).await.hear().await {
+        Some(ToRunner::Refused(why)) => why,
+        other => panic!("expected a refusal, but heard {other:?}"),
+    }
+}
+
+fn committed(grid: &Grid, seat: usize) -> u64 {
+    grid.node(seat).replica.peek(|ledger| ledger.job(JOB).map_or(0, |job| job.progress.committed))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_is_turned_away_is_told_why() {
+    let grid = Grid::start().await;
+    let (good, expired) = (grid.invite(None).await, grid.invite(Some(1)).await);
+    assert!(refusal(&grid, VERSION + 1, Some(good)).await.contains("protocol"));
+    assert!(refusal(&grid, VERSION, None).await.contains("not a notary"));
+    assert!(refusal(&grid, VERSION, Some(Hash([0; 32]))).await.contains("does not know the invitation"));
+    assert!(refusal(&grid, VERSION, Some(expired)).await.contains("expired"));
+
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(good)).await;
+    grid.commit(Command::Admin(Admin::RevokeInvitation(Hash::of(&good.0)))).await;
+    while worker.hear().await.is_some() {}
+    let mut again =
+        grid.dial(grid.follower(), worker.key, Join { version: VERSION, invitation: Some(good) }).await;
+    assert!(matches!(again.hear().await, Some(ToRunner::Refused(why)) if why.contains("revoked")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_task_outlives_the_leader_that_assigned_it() {
+    let mut grid = Grid::start().await;
+    let (leader, follower) = (grid.leader(), grid.follower());
+    let mut worker = grid.join(follower, fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { assignment, ticket }) = worker.hear().await else { panic!("no assignment") };
+    assert_eq!(ticket.verify(grid.roster.grid_key).unwrap(), &assignment.ticket(worker.key.id()));
+
+    grid.crash(leader);
+    assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
+    worker.say(ToCoordinator::Inventory(Inventory { running: vec![*ticket], ..worker.inventory() }));
+    worker.say(answer(&worker.key, &assignment));
+    until(|| committed(&grid, follower) == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_in_anothers_name_ends_the_session_and_reaches_no_ledger() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { assignment, .. }) = worker.hear().await else { panic!("no assignment") };
+    worker.say(answer(&fresh_key(), &assignment));
+    assert_eq!(worker.hear().await, None);
+    assert_eq!(committed(&grid, grid.leader()), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_worker_leaves_the_fleet() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    until(|| grid.node(0).view().fleet.workers == 1).await;
+    worker.fall_silent();
+    assert_eq!(worker.hear().await, None);
+    until(|| grid.node(0).view().fleet.workers == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_without_a_majority_lets_its_runners_go_and_refuses_none() {
+    let mut grid = Grid::start().await;
+    let mut worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
+    grid.crash(1);
+    grid.crash(2);
+    assert_eq!(worker.hear().await, None);
+    let unknown = Join { version: VERSION, invitation: Some(Hash([0; 32])) };
+    assert_eq!(grid.dial(0, fresh_key(), unknown).await.hear().await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_notary_may_ask_about_a_job() {
+    let grid = Grid::start().await;
+    let notary = grid.join(0, grid.notary.clone(), None).await;
+    let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
+    let [notary, worker] = [notary, worker]
+        .map(|runner| Asker::new(runner.endpoint, [grid.roster.coordinators[0].peer.clone()]));
+    assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(JobState::Unknown));
+    assert!(matches!(worker.ask(&Ask::Credit).await, Ok(Reply::Credit(_))));
+    assert!(worker.ask(&Ask::Job(JOB)).await.is_err());
+}

@@ -1,0 +1,193 @@
+//! The operator's folder.
+//!
+//! ```text
+//! grid.toml, ca.key   every secret of the grid; needed again only to replace a host
+//! client.toml, ca.crt what the operator's own client needs
+//! HOST/               what to install on that host
+//! ```
+
+use std::{
+    fs::{self, OpenOptions},
+    io::Write,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use assay_api::server::Tls;
+use assay_commit::NodeId;
+use serde::Serialize;
+
+use crate::{Grid, Node, authority::Authority, host::Host};
+
+const CONFIG_DIR: &str = "/etc/assay";
+const DATA_DIR: &str = "/var/lib/assay";
+
+pub struct Folder(pub PathBuf);
+
+#[derive(Serialize)]
+struct ClientFile<'a> {
+    api: Vec<String>,
+    token: &'a str,
+    ca: &'a str,
+    grid_key: NodeId,
+}
+
+impl Folder {
+    /// The coordinators get `port`, the notaries the next, and the relay the one after.
+    pub fn found(&self, hosts: &[Host], port: u16) -> Result<Grid> {
+        ensure!([3, 5].contains(&hosts.len()), "name 3 or 5 hosts: an even number survives no more failures");
+        let is_unused = fs::read_dir(&self.0).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(
+            is_unused,
+            "{} is not empty, and may hold a grid's only keys; choose another",
+            self.0.display()
+        );
+        let nodes = |role, port| {
+            hosts
+                .iter()
+                .enumerate()
+                .map(|(at, host)| node(role, format!("{role}-{at}"), host, port))
+                .collect()
+        };
+        let relay = node("relay", "relay".to_owned(), &hosts[0], port + 2);
+        let grid = Grid::new(nodes("coordinator", port), nodes("notary", port + 1), Some(relay));
+        ensure_distinct(&grid)?;
+
+        let authority = Authority::generate()?;
+        let credentials = authority.credentials()?;
+        self.write("ca.key", &credentials.key)?;
+        self.write("ca.crt", &credentials.certificate)?;
+        hosts.iter().try_for_each(|host| self.certify(&authority, host))?;
+        self.write_grid(&grid)?;
+        Ok(grid)
+    }
+
+    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The relay
+    /// keeps its key, which every invitation names.
+    pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
+        let mut grid: Grid = toml::from_str(&self.read("grid.toml")?).context("grid.toml is damaged")?;
+        let is_old = |node: &&mut Node| folder_of(node) == old;
+        ensure!(grid.coordinators.iter_mut().any(|node| is_old(&node)), "this grid has no host {old}");
+        for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
+            for place in nodes.iter_mut().filter(is_old) {
+                *place = node(role, place.name.clone(), new, place.address.port());
+            }
+        }
+        for relay in grid.relay.iter_mut().filter(is_old) {
+            (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
+        }
+        ensure_distinct(&grid)?;
+        self.certify(&Authority::from_key(&self.read("ca.key")?)?, new)?;
+        self.write_grid(&grid)?;
+        if new.name != old {
+            let _ = fs::remove_dir_all(self.0.join(old));
+        }
+        Ok(grid)
+    }
+
+    fn certify(&self, authority: &Authority, host: &Host) -> Result<()> {
+        let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
+        self.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
+        self.write(&format!("{}/tls.key", host.name), &credentials.key)
+    }
+
+    fn write_grid(&self, grid: &Grid) -> Result<()> {
+        self.write("grid.toml", &toml::to_string(grid)?)?;
+        let api = grid.coordinators.iter().map(Node::url).collect();
+        let client = ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.grid_key.id() };
+        self.write("client.toml", &toml::to_string(&client)?)?;
+        for node in &grid.coordinators {
+            self.write_role("coordinator", node, &grid.coordinator_config(node))?;
+        }
+        for node in &grid.notaries {
+            self.write_role("notary", node, &grid.notary_config(node))?;
+        }
+        grid.relay.iter().try_for_each(|node| self.write_role("relay", node, &grid.relay_config(node)))
+    }
+
+    fn write_role(&self, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
+        let (host, unit) = (folder_of(node), include_str!("assay.service").replace("@ROLE@", role));
+        self.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
+        self.write(&format!("{host}/assay-{role}.service"), &unit)?;
+        self.write(&format!("{host}/install.sh"), include_str!("install.sh"))
+    }
+
+    fn read(&self, name: &str) -> Result<String> {
+        let path = self.0.join(name);
+        fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}; name the folder that `assay init` wrote", path.display())
+        })
+    }
+
+    /// For the owner's eyes only.
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.0.join(name);
+        let mut options = OpenOptions::new();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        fs::create_dir_all(path.with_file_name(""))
+            .and_then(|()| options.write(true).create(true).truncate(true).open(&path))
+            .and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
+    let config = Path::new(CONFIG_DIR);
+    let tls = Some(Tls { certificate: config.join("tls.crt"), key: config.join("tls.key") });
+    let plain = Node::new(name, SocketAddr::new(host.ip, port), Path::new(DATA_DIR).join(role));
+    Node { host: host.in_url(), tls, ..plain }
+}
+
+pub fn folder_of(node: &Node) -> &str {
+    node.host.trim_matches(['[', ']'])
+}
+
+fn ensure_distinct(grid: &Grid) -> Result<()> {
+    for (at, node) in grid.coordinators.iter().enumerate() {
+        let is_same = |other: &Node| other.host == node.host || other.address == node.address;
+        ensure!(
+            !grid.coordinators[..at].iter().any(is_same),
+            "{} is named twice; each host must be a machine of its own",
+            node.host
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hosts(list: &str) -> Vec<Host> {
+        list.split(' ').map(|host| host.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_replaced_host_is_locked_out_and_the_rest_of_the_grid_stays() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let before = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400).unwrap().roster();
+        assert!(folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).is_err());
+        assert!(folder.replace("a.test", &hosts("192.0.2.2")[0]).is_err());
+
+        folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
+        for host in ["a.test", "d.test", "2001:db8::3"] {
+            let path = dir.path().join(host).join("coordinator.toml");
+            let after = assay_coordinator::Config::read(&path).unwrap().roster;
+            assert_eq!((after.grid_key, &after.relay), (before.grid_key, &before.relay));
+            assert_eq!(after.coordinators[2], before.coordinators[2]);
+            assert_eq!(after.coordinators[1].url, "https://d.test:7400");
+            assert!(!after.is_coordinator(before.coordinators[1].peer.id));
+            assert!(!after.is_notary(before.notaries[1].peer.id));
+        }
+    }
+
+    #[test]
+    fn no_host_name_escapes_the_folder() {
+        for name in ["..=192.0.2.1", "a/b=192.0.2.1", "=192.0.2.1", "a b=192.0.2.1"] {
+            assert!(name.parse::<Host>().is_err(), "{name}");
+        }
+    }
+}

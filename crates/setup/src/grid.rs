@@ -1,0 +1,113 @@
+//! A whole grid's trusted nodes with all their secrets, from which each node's configuration follows.
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use assay_api::server::Tls;
+use assay_commit::{Hash, SecretKey};
+use assay_protocol::{Member, Peer, Roster};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grid {
+    pub grid_key: SecretKey,
+    pub root_token: String,
+    pub tally_secret: Hash,
+    pub coordinators: Vec<Node>,
+    pub notaries: Vec<Node>,
+    pub relay: Option<Node>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    pub key: SecretKey,
+    /// What clients call its machine: a domain name, or an IP address as a URL writes it.
+    pub host: String,
+    /// Where the world reaches it. The port serves both UDP and TCP.
+    pub address: SocketAddr,
+    pub dir: PathBuf,
+    pub tls: Option<Tls>,
+}
+
+impl Grid {
+    /// Draws fresh secrets.
+    pub fn new(coordinators: Vec<Node>, notaries: Vec<Node>, relay: Option<Node>) -> Self {
+        let (root_token, tally_secret) = (Hash(rand::random()).to_string(), Hash(rand::random()));
+        Self {
+            grid_key: SecretKey::from_bytes(rand::random()),
+            root_token,
+            tally_secret,
+            coordinators,
+            notaries,
+            relay,
+        }
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster {
+            grid_key: self.grid_key.id(),
+            relay: self.relay.as_ref().map(|relay| assay_net::relay_url(&relay.authority(), relay.key.id())),
+            coordinators: self.coordinators.iter().map(Node::member).collect(),
+            notaries: self.notaries.iter().map(Node::member).collect(),
+        }
+    }
+
+    pub fn coordinator_config(&self, node: &Node) -> assay_coordinator::Config {
+        let (key, grid_key, root_token) = (node.key.clone(), self.grid_key.clone(), self.root_token.clone());
+        let mut config = assay_coordinator::Config::new(
+            key,
+            grid_key,
+            root_token,
+            node.dir.clone(),
+            node.bind(),
+            self.roster(),
+        );
+        config.tls = node.tls.clone();
+        config
+    }
+
+    pub fn notary_config(&self, node: &Node) -> assay_notary::Config {
+        let (key, dir, bind) = (node.key.clone(), node.dir.clone(), node.bind());
+        let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster());
+        assay_notary::Config { tls: node.tls.clone(), ..config }
+    }
+
+    pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
+        assay_relay::Config { key: node.key.clone(), bind: node.bind(), roster: self.roster() }
+    }
+}
+
+impl Node {
+    /// A node with a fresh key and no TLS, known by its IP address.
+    pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
+        let host = if address.is_ipv6() { format!("[{}]", address.ip()) } else { address.ip().to_string() };
+        Self { name, key: SecretKey::from_bytes(rand::random()), host, address, dir, tls: None }
+    }
+
+    pub fn url(&self) -> String {
+        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.authority())
+    }
+
+    fn authority(&self) -> String {
+        format!("{}:{}", self.host, self.address.port())
+    }
+
+    fn member(&self) -> Member {
+        let peer = Peer { id: self.key.id(), addresses: vec![self.address] };
+        Member { name: self.name.clone(), peer, url: self.url() }
+    }
+
+    /// Every interface, since a cloud machine's public address is often on none of them.
+    fn bind(&self) -> SocketAddr {
+        match self.address {
+            local if local.ip().is_loopback() => local,
+            SocketAddr::V4(public) => (Ipv4Addr::UNSPECIFIED, public.port()).into(),
+            SocketAddr::V6(public) => (Ipv6Addr::UNSPECIFIED, public.port()).into(),
+        }
+    }
+}

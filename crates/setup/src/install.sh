@@ -1,0 +1,22 @@
+#!/bin/sh
+# Installs this host's part of the grid, and starts or restarts it. Run it as root, once the assay program is at
+# /usr/local/bin/assay. Pass --new-grid when the grid is first founded, and never again.
+set -eu
+cd "$(dirname "$0")"
+case "${1:-}" in "" | --new-grid) ;; *) echo "usage: $0 [--new-grid]" >&2 && exit 2 ;; esac
+[ -x /usr/local/bin/assay ] || { echo "copy the assay program to /usr/local/bin/assay first" >&2 && exit 1; }
+
+id assay >/dev/null 2>&1 || useradd --system --home-dir /var/lib/assay --shell /usr/sbin/nologin assay
+install -d -m 750 -g assay /etc/assay
+install -d -m 700 -o assay -g assay /var/lib/assay
+install -m 640 -g assay ./*.toml tls.crt tls.key /etc/assay
+install -m 644 ./*.service /etc/systemd/system
+
+if [ "${1:-}" = --new-grid ]; then
+    runuser -u assay -- /usr/local/bin/assay coordinator format --config /etc/assay/coordinator.toml
+fi
+systemctl daemon-reload
+for unit in *.service; do
+    systemctl enable "$unit"
+    systemctl restart "$unit"
+done
