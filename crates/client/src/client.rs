@@ -143,6 +143,16 @@ impl Client {
         };
     }
 
+    /// Forces recovery on every coordinator that can be reached, and says how each took it.
+    pub async fn force_recovery(&self) -> Vec<(&str, Result<(), String>)> {
+        let force = async |url: &String| {
+            let request = self.http.post(format!("{url}/v1/admin/recover")).bearer_auth(&self.token);
+            send(request.timeout(PATIENCE)).await.map(drop).map_err(|miss| miss.to_string())
+        };
+        let urls = self.coordinators.urls();
+        urls.iter().map(String::as_str).zip(join_all(urls.iter().map(force)).await).collect()
+    }
+
     pub async fn accounts(&self) -> Result<Vec<Account>, Error> {
         self.get("/v1/accounts").await
     }

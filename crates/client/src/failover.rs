@@ -33,6 +33,10 @@ impl Failover {
         Self { urls, preferred: AtomicUsize::new(0) }
     }
 
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
     /// Sends `request` to one node after another until one gives a final answer, or `patience` runs out.
     /// `expected` is how long a healthy node is meant to take, beyond the usual.
     pub async fn ask<T, F: Future<Output = Result<T, Miss>>>(

@@ -15,18 +15,48 @@ use crate::Client;
 pub enum Cluster {
     /// Ask every coordinator and notary how it is. Exit 1 if no majority of coordinators is ready
     Status,
+    /// After a restart, go on with a bare majority of coordinators rather than wait for the rest
+    ///
+    /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for more than a majority.
+    /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
+    /// jobs may be lost, and the absent coordinators must come back on empty disks. It takes the root token.
+    Recover {
+        /// Confirm that you have read `--help`
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
 }
 
 impl Cluster {
     pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let cluster = client.cluster().await?;
-        output.print(&cluster, show::cluster(&cluster))?;
-        let states = cluster.coordinators.iter().map(|node| node.state);
-        let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
-        let all = cluster.coordinators.len();
-        ensure!(ready > all / 2, "only {ready} of {all} coordinators are ready, so jobs are paused");
-        Ok(())
+        match self {
+            Self::Status => cluster_status(client, output).await,
+            Self::Recover { .. } => recover(client, output).await,
+        }
     }
+}
+
+async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
+    let cluster = client.cluster().await?;
+    output.print(&cluster, show::cluster(&cluster))?;
+    let states = cluster.coordinators.iter().map(|node| node.state);
+    let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
+    let all = cluster.coordinators.len();
+    ensure!(ready > all / 2, "only {ready} of {all} coordinators are ready, so jobs are paused");
+    Ok(())
+}
+
+async fn recover(client: &Client, output: Output) -> anyhow::Result<()> {
+    let replies = client.force_recovery().await;
+    let json = replies.iter().map(|(url, reply)| json!({ "url": url, "error": reply.as_ref().err() }));
+    let text = replies.iter().map(|(url, reply)| match reply {
+        Ok(()) => format!("{url}\tforced\n"),
+        Err(why) => format!("{url}\t{why}\n"),
+    });
+    output.print(&json.collect::<Vec<_>>(), text.collect::<String>())?;
+    ensure!(replies.iter().any(|(_, reply)| reply.is_ok()), "no coordinator took the order");
+    eprintln!("See whether it worked with: assay cluster status");
+    Ok(())
 }
 
 #[derive(clap::Subcommand)]

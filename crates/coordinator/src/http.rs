@@ -1,0 +1,155 @@
+//! The clients' API. Each handler reads the ledger or proposes to it, and holds no state of its own.
+//!
+//! Any coordinator may answer. Its reads are linearizable, so no client ever sees a status go backward, or a
+//! revoked token work, by asking another. One that cannot be sure answers 503, and the client moves on.
+
+mod admin;
+mod auth;
+mod explain;
+mod grid;
+mod intake;
+mod jobs;
+mod report;
+
+use std::sync::Arc;
+
+use assay_api::{Admission, Cause, Problem, notary::bearer};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, Outcome, Refusal};
+use assay_protocol::{Access, Pass};
+use assay_replica::ProposeError;
+use axum::{
+    Json, Router,
+    body::to_bytes,
+    extract::{DefaultBodyLimit, State},
+    http::header::CONTENT_TYPE,
+    middleware::map_response,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::shared::{Shared, unix_time};
+
+/// A slip is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
+const SUBMISSION_BYTES_MAX: usize = 128 << 20;
+/// A pass outlives the revocation of the token that got it by at most this. Clients renew it by themselves.
+const PASS_LIFETIME_S: u64 = 15 * 60;
+
+type Api = State<Arc<Shared>>;
+type Reply<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "assay", description = "A coordinator's API. Every request is safe to send again."),
+    components(schemas(Problem)),
+    security(("token" = [])),
+)]
+struct Document;
+
+pub(crate) fn router(shared: Arc<Shared>) -> Router {
+    let (router, document) = routes();
+    let router = router.route("/v1/openapi.json", get(Json(document)));
+    router.layer(map_response(as_problem)).with_state(shared)
+}
+
+/// Routes and their documentation come from the same declarations, so neither can go stale.
+fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(intake::submit))
+        .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
+        .routes(routes!(intake::open))
+        .routes(routes!(intake::renew))
+        .routes(routes!(intake::abandon))
+        .routes(routes!(jobs::list))
+        .routes(routes!(jobs::status))
+        .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::explanation))
+        .routes(routes!(jobs::receipt))
+        .routes(routes!(jobs::download))
+        .routes(routes!(grid::health))
+        .routes(routes!(grid::cluster))
+        .routes(routes!(grid::fleet))
+        .routes(routes!(grid::accounts))
+        .routes(routes!(grid::leaderboard))
+        .routes(routes!(grid::convictions))
+        .routes(routes!(admin::invite, admin::invitations))
+        .routes(routes!(admin::revoke_invitation))
+        .routes(routes!(admin::issue_token, admin::tokens))
+        .routes(routes!(admin::revoke_token))
+        .routes(routes!(admin::pardon))
+        .routes(routes!(admin::recover))
+        .split_for_parts();
+    document_what_all_share(&mut document);
+    (router, document)
+}
+
+fn document_what_all_share(document: &mut openapi::OpenApi) {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let problem = ResponseBuilder::new()
+        .description("Not done. After a 503, ask another coordinator.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    let paths = document.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]).flatten() {
+        operation.responses.responses.insert("default".into(), problem.clone().into());
+    }
+}
+
+/// axum refuses unknown routes and malformed bodies in plain text. Clients get one kind of error.
+async fn as_problem(response: Response) -> Response {
+    let status = response.status();
+    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if !status.is_client_error() || is_json {
+        return response;
+    }
+    let text = to_bytes(response.into_body(), 4096).await.unwrap_or_default();
+    let why = if text.is_empty() { status.to_string() } else { String::from_utf8_lossy(&text).into() };
+    (status, Json(Cause::of_http_status(status.as_u16()).because(why))).into_response()
+}
+
+async fn propose(shared: &Shared, command: Command) -> Result<Outcome, Problem> {
+    match shared.replica.propose(command).await.map_err(unproposed)? {
+        Outcome::Refused(refusal) => Err(refused(refusal)),
+        outcome => Ok(outcome),
+    }
+}
+
+/// Every command is harmless to repeat, so an unknown fate is just one more reason to try again.
+fn unproposed(error: ProposeError) -> Problem {
+    match error {
+        ProposeError::NotApplied(_) | ProposeError::Unknown => Cause::Unavailable.because(error),
+        ProposeError::TooLarge => Cause::Invalid.because(error),
+    }
+}
+
+fn refused(refusal: Refusal) -> Problem {
+    use Refusal::*;
+    match refusal {
+        UnknownJob | UnknownAccount | UnknownInvitation | UnknownToken => Cause::NotFound.because(refusal),
+        JobEnded | KeyReused => Cause::Conflict.because(refusal),
+        _ => Cause::Invalid.because(refusal),
+    }
+}
+
+fn admission(shared: &Shared, job: JobId, access: Access) -> Admission {
+    let pass = shared.config.grid_key.sign(Pass { job, access, expires: unix_time() + PASS_LIFETIME_S });
+    let notaries = shared.config.roster.notaries.iter().map(|notary| notary.url.clone()).collect();
+    Admission { notaries, pass: bearer(&pass) }
+}
+
+/// Names end up in the ledger for good, and on other people's terminals.
+fn check_name(what: &str, name: &str, bytes_max: usize) -> Result<(), Problem> {
+    if (1..=bytes_max).contains(&name.len()) && !name.contains(char::is_control) {
+        return Ok(());
+    }
+    Err(Cause::Invalid.because(format!("{what} must be 1 to {bytes_max} bytes of printable text")))
+}

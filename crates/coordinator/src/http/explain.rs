@@ -1,0 +1,108 @@
+//! A job's state in plain sentences.
+//!
+//! The reasons mirror the ledger's rule for finalizing: every result file proven and stored, and no audit or
+//! dispute open. They are made from counts alone, so no tally can find its way into one.
+
+use assay_api::{Explanation, StageActivity, StageTaint, Taint};
+use assay_dataflow::{Cover, Stage};
+use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+
+use super::report;
+use crate::shared::View;
+
+pub fn explain(ledger: &Ledger, job: &Job, view: &View) -> Explanation {
+    let id = job.id;
+    let (headline, waiting_for) = match &job.ending {
+        Some(Ending::Finalized { root, .. }) => {
+            (format!("Job {id} is finalized, with root {root}. Its receipt says how each stage was proven."), vec![])
+        }
+        Some(Ending::Failed { reason, .. }) => (format!("Job {id} failed, and has no result: {reason}"), vec![]),
+        None => (format!("Job {id} is not final yet."), obstacles(job, view)),
+    };
+    let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
+    Explanation { headline, waiting_for, convictions }
+}
+
+fn obstacles(job: &Job, view: &View) -> Vec<String> {
+    let stages = (0..).zip(&job.pipeline.stages);
+    let mut reasons: Vec<String> = stages
+        .flat_map(|(at, stage)| stage_obstacles(stage, job.counts(at).committed, report::stage_activity(job, at)))
+        .collect();
+    if reasons.is_empty() {
+        reasons.push("Everything is proven and stored. A notary is writing the list of the result's files.".into());
+    }
+    if view.fleet.notaries == 0 {
+        reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
+    }
+    if view.fleet.workers == 0 {
+        reasons.insert(0, "No worker is online. The job will wait for volunteers; it will not fail.".into());
+    }
+    reasons
+}
+
+fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {
+    let proof = match stage.cover {
+        Cover::NextSeal => "committed, and will be proven by the next stage's seals",
+        Cover::Seal => "committed, but not yet sealed by a notary",
+        Cover::NotaryRun => "committed, but not yet confirmed by a notary's own run",
+        Cover::FullAudit(_) => "committed, but not yet confirmed by every audit from proven inputs",
+    };
+    let unstored = if stage.is_kept() { now.proven.saturating_sub(now.stored) } else { 0 };
+    let states = [
+        (stage.tasks - committed, "not committed yet"),
+        (committed.saturating_sub(now.standing.max(now.proven)), "tainted by a lie, and being recomputed"),
+        (now.disputed, "in dispute, for a notary to settle"),
+        (now.broken_seals, "under a broken seal, while a notary finds the cause"),
+        (now.auditing, "waiting for an auditor's answer"),
+        (now.standing.saturating_sub(now.proven), proof),
+        (unstored, "proven, but not yet in the store"),
+    ];
+    states.into_iter().filter(|&(tasks, _)| tasks > 0).map(|(tasks, state)| {
+        format!("{} {} {state}.", share(tasks, stage), if tasks == 1 { "is" } else { "are" })
+    })
+}
+
+/// "3 of 48 shuffle tasks".
+fn share(tasks: u32, stage: &Stage) -> String {
+    format!("{tasks} of {} {} {}", stage.tasks, stage.name, if stage.tasks == 1 { "task" } else { "tasks" })
+}
+
+fn tell(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> Taint {
+    let stages = (0..).zip(&job.pipeline.stages).zip(&taint.tainted).map(|((at, stage), &tainted)| StageTaint {
+        stage: stage.name.clone(),
+        tainted,
+        spared: stage.tasks.saturating_sub(tainted),
+        sample: taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect(),
+    });
+    let story = format!("{}\n{}", the_lie(ledger, job, taint), the_cost(job, taint));
+    Taint { worker: taint.worker, story, stages: stages.collect(), confirmed: taint.spared }
+}
+
+fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
+    let record = &ledger.convictions()[taint.conviction];
+    let assay_api::Conviction { worker, account, stage, task, job: lied_in, .. } = report::conviction(ledger, record);
+    let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
+    let how = match record.caught_by {
+        CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",
+        CaughtBy::Seal => "A seal broke, so a notary ran the task",
+        CaughtBy::NotaryRun => "A notary ran the task",
+    };
+    format!(
+        "Worker {worker:.12}, of account {account}, signed a wrong output for {stage} task {task}{elsewhere}.\n\
+         {how} and got another output. The worker was convicted, and its account suspended."
+    )
+}
+
+fn the_cost(job: &Job, taint: &ledger::Taint) -> String {
+    let touched = job.pipeline.stages.iter().zip(&taint.tainted).filter(|&(_, &tainted)| tainted > 0);
+    let shares: Vec<String> = touched.map(|(stage, &tainted)| share(tainted, stage)).collect();
+    let spared = job.progress.tasks.saturating_sub(taint.tainted.iter().map(|&tasks| u64::from(tasks)).sum());
+    let cost = match shares.as_slice() {
+        [] => "It tainted no task of this job.".into(),
+        _ => format!("It tainted {}, and spared the other {spared}.", shares.join(", ")),
+    };
+    match taint.spared {
+        0 => cost,
+        own => format!("{cost} Of the account's own outputs, {own} stood, having been confirmed by others."),
+    }
+}

@@ -1,0 +1,82 @@
+//! The grid as a whole: its own machines, its volunteers, and those who lied.
+
+use std::cmp::Reverse;
+
+use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, Problem};
+use assay_ledger::Ledger;
+use assay_protocol::Member;
+use axum::{Json, extract::State, http::HeaderMap};
+
+use super::{
+    Api, Reply,
+    auth::{self, Reader},
+    report,
+};
+
+const LEADERBOARD_ROWS: usize = 100;
+
+/// Say whether this coordinator can serve, and if not, what it is waiting for.
+#[utoipa::path(get, path = "/healthz", tag = "grid", security(()), responses((status = OK, body = String)))]
+pub async fn health(State(shared): Api) -> Result<String, Problem> {
+    let health = shared.replica.health();
+    if health.is_ready() { Ok(format!("{health}\n")) } else { Err(Cause::Unavailable.because(health)) }
+}
+
+/// List the coordinators and notaries, as this one sees them. It works without a majority.
+#[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
+pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
+    auth::authorize_diagnosis(&shared, &headers).await?;
+    let (view, roster) = (shared.view(), &shared.config.roster);
+    let mut coordinators = nodes(&roster.coordinators, &view.gateways);
+    if let Some(leader) = *shared.replica.leader().borrow() {
+        coordinators[leader.seat].state = NodeState::Leader;
+    }
+    let notaries = nodes(&roster.notaries, &view.notaries);
+    Ok(Json(Cluster { grid_key: roster.grid_key, coordinators, notaries, fleet: view.fleet }))
+}
+
+fn nodes(members: &[Member], online: &[usize]) -> Vec<NodeHealth> {
+    let node = |(place, member): (usize, &Member)| NodeHealth {
+        name: member.name.clone(),
+        url: member.url.clone(),
+        state: if online.contains(&place) { NodeState::Ready } else { NodeState::Unknown },
+        detail: None,
+    };
+    members.iter().enumerate().map(node).collect()
+}
+
+/// Count who is online.
+#[utoipa::path(get, path = "/v1/fleet", tag = "grid", responses((status = OK, body = Fleet)))]
+pub async fn fleet(State(shared): Api, _: Reader) -> Json<Fleet> {
+    Json(shared.view().fleet)
+}
+
+/// List every account, those with the most proven work first.
+#[utoipa::path(get, path = "/v1/accounts", tag = "grid", responses((status = OK, body = Vec<Account>)))]
+pub async fn accounts(Reader(ledger): Reader) -> Json<Vec<Account>> {
+    Json(ranked(&ledger).collect())
+}
+
+/// List the hundred accounts in good standing that have the most proven work.
+#[utoipa::path(get, path = "/v1/leaderboard", tag = "grid", responses((status = OK, body = Vec<Account>)))]
+pub async fn leaderboard(Reader(ledger): Reader) -> Json<Vec<Account>> {
+    Json(ranked(&ledger).filter(|account| !account.suspended).take(LEADERBOARD_ROWS).collect())
+}
+
+fn ranked(ledger: &Ledger) -> impl Iterator<Item = Account> {
+    let mut accounts: Vec<_> = ledger.members().accounts().map(|(_, account)| account).collect();
+    accounts.sort_by_key(|account| Reverse((account.proven_tasks, account.proven_bytes)));
+    accounts.into_iter().map(|account| Account {
+        name: account.name.clone(),
+        workers: account.workers.into(),
+        suspended: account.suspended,
+        tasks: account.proven_tasks,
+        bytes: account.proven_bytes,
+    })
+}
+
+/// List every conviction with its evidence, oldest first.
+#[utoipa::path(get, path = "/v1/convictions", tag = "grid", responses((status = OK, body = Vec<Conviction>)))]
+pub async fn convictions(Reader(ledger): Reader) -> Json<Vec<Conviction>> {
+    Json(ledger.convictions().iter().map(|conviction| report::conviction(&ledger, conviction)).collect())
+}

@@ -1,0 +1,114 @@
+//! Watching jobs, stopping them, and getting at their results.
+
+use std::time::Duration;
+
+use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
+use assay_commit::{Hash, PieceRef};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, Ending, Job, Ledger};
+use assay_protocol::Access;
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    Api, Reply, admission,
+    auth::{self, Reader, Submitter},
+    explain::explain,
+    propose, report,
+};
+use crate::shared::{Shared, unix_time};
+
+const WAIT_MAX: Duration = Duration::from_secs(30);
+/// A look at this node's own ledger is a lock and a map lookup, so a waiting client costs next to nothing.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+/// List every job, oldest first.
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = OK, body = Vec<JobStatus>)))]
+pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobStatus>> {
+    let (view, mut jobs) = (shared.view(), ledger.jobs().collect::<Vec<_>>());
+    jobs.sort_by_key(|job| job.number);
+    Json(jobs.into_iter().map(|job| report::status(job, &view)).collect())
+}
+
+/// Show how far a job has come.
+#[utoipa::path(get, path = "/v1/jobs/{id}", tag = "jobs", params(("id" = String, Path), StatusQuery),
+    responses((status = OK, body = JobStatus)))]
+pub async fn status(
+    State(shared): Api,
+    Reader(mut ledger): Reader,
+    Path(id): Path<String>,
+    Query(query): Query<StatusQuery>,
+) -> Reply<JobStatus> {
+    let job = find(&ledger, &id)?;
+    if job.ending.is_none() && query.wait_ms > 0 {
+        let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
+        ledger = auth::read(&shared).await?;
+    }
+    Ok(Json(report::status(find(&ledger, &id)?, &shared.view())))
+}
+
+async fn ended(shared: &Shared, job: JobId) {
+    while shared.replica.peek(|ledger| ledger.running_job(job).is_some()) {
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Stop a job. It ends as failed, unless it is finalized first.
+#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = JobStatus)))]
+pub async fn cancel(State(shared): Api, Submitter(ledger): Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+    let cancel = Command::Fail { job: find(&ledger, &id)?.id, reason: "cancelled".into(), at: unix_time() };
+    match propose(&shared, cancel).await {
+        Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
+        _cancelled_or_already_over => {}
+    }
+    let status = report::status(find(&auth::read(&shared).await?, &id)?, &shared.view());
+    match status.root {
+        Some(_) => Err(Cause::Conflict.because(format!("job {id} is already finalized, and that is for good"))),
+        None => Ok(Json(status)),
+    }
+}
+
+/// Say why a job is not final yet, and what each conviction cost it.
+#[utoipa::path(get, path = "/v1/jobs/{id}/explanation", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = Explanation)))]
+pub async fn explanation(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<Explanation> {
+    Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared.view())))
+}
+
+/// Get a finalized job's signed receipt. It is the same from every coordinator, for ever.
+#[utoipa::path(get, path = "/v1/jobs/{id}/receipt", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = SignedReceipt)))]
+pub async fn receipt(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<SignedReceipt> {
+    let job = find(&ledger, &id)?;
+    let (root, listing) = result(job)?;
+    Ok(Json(SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key)))
+}
+
+/// Get a pass to download a finalized job's result from the notaries.
+#[utoipa::path(get, path = "/v1/jobs/{id}/pass", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = Admission)))]
+pub async fn download(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<Admission> {
+    let job = find(&ledger, &id)?;
+    result(job)?;
+    Ok(Json(admission(&shared, job.id, Access::Download)))
+}
+
+fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {
+    let unknown = || Cause::NotFound.because(format!("there is no job {id}; `assay job list` shows those there are"));
+    id.parse().ok().and_then(|id| ledger.job(id)).ok_or_else(unknown)
+}
+
+/// The root and the listing. Nothing of a result is handed out before it is final.
+fn result(job: &Job) -> Result<(Hash, PieceRef), Problem> {
+    let id = job.id;
+    let why = match &job.ending {
+        Some(Ending::Finalized { root, listing, .. }) => return Ok((*root, *listing)),
+        Some(Ending::Failed { reason, .. }) => format!("job {id} has no result, because it failed: {reason}"),
+        None => format!("job {id} is not finalized yet; `assay job wait {id}` returns when it is"),
+    };
+    Err(Cause::Conflict.because(why))
+}

@@ -1,0 +1,113 @@
+//! The ledger's facts, in the shapes that clients see.
+//!
+//! The cost is in stages and convictions, never in tasks: a job of 400,000 is reported as fast as a job of 4.
+
+use std::collections::BTreeSet;
+
+use assay_api::{
+    Activity, Conviction, JobStatus, Phase, Progress, Receipt, RemainingRisk, StageActivity, StageProof,
+    StageStatus,
+};
+use assay_commit::{Hash, PieceRef};
+use assay_dataflow::Cover;
+use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+
+use crate::shared::View;
+
+pub fn status(job: &Job, view: &View) -> JobStatus {
+    let (root, failure) = match &job.ending {
+        Some(Ending::Finalized { root, .. }) => (Some(*root), None),
+        Some(Ending::Failed { reason, .. }) => (None, Some(reason.clone())),
+        None => (None, None),
+    };
+    let stages = job.pipeline.stages.iter().zip(&job.stages).map(|(stage, counts)| StageStatus {
+        name: stage.name.clone(),
+        tasks: stage.tasks,
+        committed: counts.committed,
+        recomputed: counts.recomputed,
+        convictions: counts.convictions,
+    });
+    let mut seen = BTreeSet::new();
+    JobStatus {
+        id: job.id,
+        phase: phase(job.phase),
+        root,
+        failure,
+        program: job.pipeline.program.name.clone(),
+        submitted_at: job.submitted,
+        progress: progress(job.progress),
+        stages: stages.collect(),
+        convicted: job.taints.iter().map(|taint| taint.worker).filter(|&worker| seen.insert(worker)).collect(),
+        activity: Activity {
+            workers_online: view.fleet.workers,
+            running: view.running.get(&job.id).filter(|_| job.ending.is_none()).map_or(0, |&runs| runs),
+            stages: (0..job.stages.len() as u8).map(|stage| stage_activity(job, stage)).collect(),
+        },
+    }
+}
+
+fn phase(phase: ledger::Phase) -> Phase {
+    match phase {
+        ledger::Phase::Accepted => Phase::Accepted,
+        ledger::Phase::Running => Phase::Running,
+        ledger::Phase::Verifying => Phase::Verifying,
+        ledger::Phase::Finalized => Phase::Finalized,
+        ledger::Phase::Failed => Phase::Failed,
+    }
+}
+
+fn progress(progress: ledger::Progress) -> Progress {
+    let ledger::Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = progress;
+    Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
+}
+
+pub fn stage_activity(job: &Job, stage: u8) -> StageActivity {
+    let (counts, plan) = (job.counts(stage), job.pipeline.stage(stage));
+    let is_proven_by_next = plan.cover == Cover::NextSeal && job.stage_proven(stage + 1);
+    StageActivity {
+        standing: counts.standing,
+        proven: if is_proven_by_next { plan.tasks } else { counts.proven },
+        stored: counts.stored,
+        auditing: counts.auditing,
+        disputed: counts.disputed,
+        broken_seals: counts.broken,
+        bytes: counts.bytes,
+    }
+}
+
+/// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
+pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
+    let convictions = job.taints.iter().map(|taint| conviction(ledger, &ledger.convictions()[taint.conviction]));
+    Receipt {
+        job: job.id,
+        root,
+        listing,
+        program: job.pipeline.program.clone(),
+        inputs: job.inputs.to_vec(),
+        input_root: job.input.hash,
+        stages: StageProof::of(&job.pipeline),
+        risk: RemainingRisk::of(&job.pipeline),
+        convictions: convictions.collect(),
+    }
+}
+
+pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {
+    let (job, task) = (conviction.lie.body.job, conviction.lie.body.task);
+    let lied_in = ledger.job(job).expect("the ledger forgets no job");
+    let caught_by = match conviction.caught_by {
+        CaughtBy::Audit => "audit",
+        CaughtBy::Seal => "seal",
+        CaughtBy::NotaryRun => "notary-run",
+    };
+    Conviction {
+        worker: conviction.worker(),
+        account: ledger.members().account(conviction.account).name.clone(),
+        job,
+        stage: lied_in.pipeline.stage(task.stage).name.clone(),
+        task: task.index,
+        caught_by: caught_by.into(),
+        at: conviction.at,
+        lie: conviction.lie.clone(),
+        truth: conviction.truth.clone(),
+    }
+}
