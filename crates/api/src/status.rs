@@ -84,16 +84,21 @@ pub struct StageStatus {
 /// Figures that rise and fall.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
-    /// By the leader's latest word, like `running`.
+    /// By the leader's latest word, like the figures for attempts.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
     pub running: u64,
+    /// Attempts that wait for a free worker, or for a free notary.
+    pub queued_for_workers: u32,
+    pub queued_for_notaries: u32,
     pub stages: Vec<StageActivity>,
 }
 
 /// How many of a stage's tasks are in each state just now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StageActivity {
+    /// Attempts under way, of every kind.
+    pub running: u32,
     /// Committed, and not tainted.
     pub standing: u32,
     pub proven: u32,

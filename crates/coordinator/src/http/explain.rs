@@ -24,12 +24,16 @@ pub fn explain(ledger: &Ledger, job: &Job, view: &View) -> Explanation {
 }
 
 fn obstacles(job: &Job, view: &View) -> Vec<String> {
-    let stages = (0..).zip(&job.pipeline.stages);
-    let mut reasons: Vec<String> = stages
-        .flat_map(|(at, stage)| stage_obstacles(stage, job.counts(at).committed, report::stage_activity(job, at)))
-        .collect();
+    let activity = report::activity(job, view);
+    let stages = job.pipeline.stages.iter().zip(&job.stages).zip(activity.stages);
+    let mut reasons: Vec<String> =
+        stages.flat_map(|((stage, counts), now)| stage_obstacles(stage, counts.committed, now)).collect();
     if reasons.is_empty() {
         reasons.push("Everything is proven and stored. A notary is writing the list of the result's files.".into());
+    }
+    let queues = [(activity.queued_for_workers, "worker"), (activity.queued_for_notaries, "notary")];
+    for (runs, runner) in queues.into_iter().filter(|&(runs, _)| runs > 0) {
+        reasons.push(format!("{runs} {} for a free {runner}.", if runs == 1 { "run waits" } else { "runs wait" }));
     }
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());

@@ -38,11 +38,7 @@ pub fn status(job: &Job, view: &View) -> JobStatus {
         progress: progress(job.progress),
         stages: stages.collect(),
         convicted: job.taints.iter().map(|taint| taint.worker).filter(|&worker| seen.insert(worker)).collect(),
-        activity: Activity {
-            workers_online: view.fleet.workers,
-            running: view.running.get(&job.id).filter(|_| job.ending.is_none()).map_or(0, |&runs| runs),
-            stages: (0..job.stages.len() as u8).map(|stage| stage_activity(job, stage)).collect(),
-        },
+        activity: activity(job, view),
     }
 }
 
@@ -61,10 +57,23 @@ fn progress(progress: ledger::Progress) -> Progress {
     Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
 }
 
-pub fn stage_activity(job: &Job, stage: u8) -> StageActivity {
+pub fn activity(job: &Job, view: &View) -> Activity {
+    let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
+    let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
+    Activity {
+        workers_online: view.fleet.workers,
+        running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
+        queued_for_workers: soft.queued_for_workers,
+        queued_for_notaries: soft.queued_for_notaries,
+        stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
+    }
+}
+
+fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
     let (counts, plan) = (job.counts(stage), job.pipeline.stage(stage));
     let is_proven_by_next = plan.cover == Cover::NextSeal && job.stage_proven(stage + 1);
     StageActivity {
+        running,
         standing: counts.standing,
         proven: if is_proven_by_next { plan.tasks } else { counts.proven },
         stored: counts.stored,
