@@ -14,6 +14,7 @@ mod ask;
 pub mod cli;
 mod config;
 mod gateway;
+mod http;
 mod leader;
 mod link;
 mod metrics;
@@ -72,7 +73,7 @@ impl Coordinator {
         parts.spawn(leader::run(shared.clone(), endpoint.clone(), lobby.clone()));
         parts.spawn(gateway::run(shared.clone(), endpoint.clone(), lobby));
         parts.spawn(ask::serve(shared.clone(), endpoint.clone()));
-        parts.spawn(server.serve(metrics::router(shared.clone())));
+        parts.spawn(server.serve(http::router(shared.clone()).merge(metrics::router(shared.clone()))));
         Ok(Self { shared, endpoint, parts })
     }
 

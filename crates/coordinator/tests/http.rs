@@ -56,7 +56,8 @@ impl Grid {
             peer: Peer { id: key.id(), addresses: vec![address] },
             url: url.clone(),
         };
-        let (coordinators, notaries) = (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
+        let (coordinators, notaries) =
+            (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
         let roster = Roster { grid_key: key(1).id(), relay: None, coordinators, notaries };
         let config = Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, roster);
         assay_coordinator::format(&config)?;
@@ -143,7 +144,11 @@ async fn every_route_asks_for_the_scope_that_it_should() {
         assert!(matches!(status(request().bearer_auth("guess")).await, 401 | 403), "{method} {path}");
         for (scope, token) in &tokens {
             let is_let_in = !matches!(status(request().bearer_auth(token)).await, 401 | 403);
-            assert_eq!(is_let_in, needed.is_some_and(|needed| *scope >= needed), "{method} {path} as {scope:?}");
+            assert_eq!(
+                is_let_in,
+                needed.is_some_and(|needed| *scope >= needed),
+                "{method} {path} as {scope:?}"
+            );
         }
     }
 }
@@ -247,21 +252,28 @@ async fn a_job_with_no_fleet_waits_says_why_and_can_be_cancelled() {
     let grid = Grid::start().await;
     let id = grid.job("key").await;
     let explanation = grid.root.explain(id).await.unwrap();
-    assert_eq!(explanation.waiting_for[0], "No worker is online. The job will wait for volunteers; it will not fail.");
+    assert_eq!(
+        explanation.waiting_for[0],
+        "No worker is online. The job will wait for volunteers; it will not fail."
+    );
     assert!(explanation.waiting_for.contains(&"1 of 1 copy task is not committed yet.".into()));
     assert_eq!(cause(grid.root.receipt(id).await), Some(Cause::Conflict));
     assert_eq!(cause(grid.root.download_pass(id).await), Some(Cause::Conflict));
 
     let (waited, cancelled) = tokio::join!(grid.root.wait(id, |_| ()), grid.root.cancel(id));
     for status in [waited, cancelled, grid.root.cancel(id).await].map(Result::unwrap) {
-        assert_eq!((status.phase, status.failure.as_deref(), status.root), (Phase::Failed, Some("cancelled"), None));
+        assert_eq!(
+            (status.phase, status.failure.as_deref(), status.root),
+            (Phase::Failed, Some("cancelled"), None)
+        );
     }
 }
 
 #[tokio::test]
 async fn every_refusal_is_json_and_every_schema_is_defined() {
     let grid = Grid::start().await;
-    let post = |path: &str| reqwest::Client::new().post(format!("{}{path}", grid.url)).bearer_auth(ROOT_TOKEN);
+    let post =
+        |path: &str| reqwest::Client::new().post(format!("{}{path}", grid.url)).bearer_auth(ROOT_TOKEN);
     for request in [post("/nowhere"), post("/v1/fleet"), post("/v1/jobs"), post("/v1/jobs").json(&[1])] {
         let response = request.send().await.unwrap();
         assert!(response.status().is_client_error());

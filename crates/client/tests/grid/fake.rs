@@ -130,7 +130,9 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
     let slip = |job, piece| -> Json<Signed<Saved>> { Json(grid_key().sign(Saved { job, piece })) };
     let has = move |State(record): State<Shared>, Route((job, hash, bytes)): Named| async move {
         let is_saved = record.lock().unwrap().store.contains_key(&hash);
-        is_saved.then(|| slip(job, PieceRef { hash, bytes })).ok_or_else(|| refuse(Cause::NotFound, "not saved"))
+        is_saved
+            .then(|| slip(job, PieceRef { hash, bytes }))
+            .ok_or_else(|| refuse(Cause::NotFound, "not saved"))
     };
     let put = move |State(record): State<Shared>, Route((job, ..)): Named, bytes: Bytes| async move {
         if kind == Notary::Full {
@@ -217,7 +219,8 @@ impl Plan for Verbatim {
             output_bytes_max: 1 << 20,
             cover: Cover::FullAudit(3),
         };
-        let program = ProgramRef { name: "verbatim".into(), version: 1, params: "{}".into(), attachments: vec![] };
+        let program =
+            ProgramRef { name: "verbatim".into(), version: 1, params: "{}".into(), attachments: vec![] };
         Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
     }
 

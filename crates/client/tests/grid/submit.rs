@@ -65,14 +65,18 @@ async fn a_key_finds_its_job_again_but_only_for_the_same_bytes() {
     submit(&grid, "abc").await.unwrap();
     assert_eq!(submit(&grid, "abc").await.unwrap(), JOB);
     let error = submit(&grid, "abx").await.unwrap_err().to_string();
-    assert_eq!(error, format!("the key \"key\" already made job {JOB}, from other input; choose another key"));
+    assert_eq!(
+        error,
+        format!("the key \"key\" already made job {JOB}, from other input; choose another key")
+    );
     assert_submitted_once(&grid, "abc");
     assert_eq!(grid.record.lock().unwrap().puts[&0], 3);
 }
 
 #[tokio::test]
 async fn bad_input_or_a_full_store_leaves_no_job_and_no_upload() {
-    for (notary, letters, cause) in [(Good, "abc!d", "part 3: it shouts"), (Full, "abc", "the disk is full")] {
+    for (notary, letters, cause) in [(Good, "abc!d", "part 3: it shouts"), (Full, "abc", "the disk is full")]
+    {
         let grid = Grid::with(&[notary, notary]).await;
         let error = submit(&grid, letters).await.unwrap_err().to_string();
         assert!(error.ends_with(cause), "{error}");
@@ -85,6 +89,9 @@ async fn bad_input_or_a_full_store_leaves_no_job_and_no_upload() {
 async fn an_outage_keeps_the_upload_for_a_retry() {
     let grid = Grid::with(&[Dead]).await;
     let error = submit(&grid, "abc").await.unwrap_err().to_string();
-    assert!(error.starts_with("no notary can take or serve the job's data\n  http://127.0.0.1:1: "), "{error}");
+    assert!(
+        error.starts_with("no notary can take or serve the job's data\n  http://127.0.0.1:1: "),
+        "{error}"
+    );
     assert!(!grid.record.lock().unwrap().abandoned);
 }

@@ -31,7 +31,9 @@ fn every_change_to_the_files_is_named() {
     assert_eq!(write(".hidden", ""), ".hidden is not part of the result");
     assert_eq!(rejection_after(|dir| fs::create_dir(dir.join("more"))), "more is not part of the result");
     assert_eq!(rejection_after(|dir| fs::remove_file(dir.join("empty"))), "empty is missing");
-    assert!(rejection_after(|dir| fs::remove_file(dir.join("receipt.json"))).starts_with("there is no receipt"));
+    assert!(
+        rejection_after(|dir| fs::remove_file(dir.join("receipt.json"))).starts_with("there is no receipt")
+    );
 }
 
 #[cfg(unix)]

@@ -70,7 +70,11 @@ pub async fn revoke_invitation(State(shared): Api, _: Operator, Path(id): Path<H
 
 /// Issue a token.
 #[utoipa::path(post, path = "/v1/tokens", tag = "admin", responses((status = OK, body = IssuedToken)))]
-pub async fn issue_token(State(shared): Api, _: Operator, Json(request): Json<NewToken>) -> Reply<IssuedToken> {
+pub async fn issue_token(
+    State(shared): Api,
+    _: Operator,
+    Json(request): Json<NewToken>,
+) -> Reply<IssuedToken> {
     let NewToken { name, scope, secret } = request;
     check_name("a token's name", &name, NAME_BYTES_MAX)?;
     let token = format!("{TOKEN_PREFIX}{}", secret.unwrap_or_else(|| Hash(rand::random())));

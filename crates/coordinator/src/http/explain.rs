@@ -13,10 +13,13 @@ use crate::shared::View;
 pub fn explain(ledger: &Ledger, job: &Job, view: &View) -> Explanation {
     let id = job.id;
     let (headline, waiting_for) = match &job.ending {
-        Some(Ending::Finalized { root, .. }) => {
-            (format!("Job {id} is finalized, with root {root}. Its receipt says how each stage was proven."), vec![])
+        Some(Ending::Finalized { root, .. }) => (
+            format!("Job {id} is finalized, with root {root}. Its receipt says how each stage was proven."),
+            vec![],
+        ),
+        Some(Ending::Failed { reason, .. }) => {
+            (format!("Job {id} failed, and has no result: {reason}"), vec![])
         }
-        Some(Ending::Failed { reason, .. }) => (format!("Job {id} failed, and has no result: {reason}"), vec![]),
         None => (format!("Job {id} is not final yet."), obstacles(job, view)),
     };
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
@@ -29,11 +32,16 @@ fn obstacles(job: &Job, view: &View) -> Vec<String> {
     let mut reasons: Vec<String> =
         stages.flat_map(|((stage, counts), now)| stage_obstacles(stage, counts.committed, now)).collect();
     if reasons.is_empty() {
-        reasons.push("Everything is proven and stored. A notary is writing the list of the result's files.".into());
+        reasons.push(
+            "Everything is proven and stored. A notary is writing the list of the result's files.".into(),
+        );
     }
     let queues = [(activity.queued_for_workers, "worker"), (activity.queued_for_notaries, "notary")];
     for (runs, runner) in queues.into_iter().filter(|&(runs, _)| runs > 0) {
-        reasons.push(format!("{runs} {} for a free {runner}.", if runs == 1 { "run waits" } else { "runs wait" }));
+        reasons.push(format!(
+            "{runs} {} for a free {runner}.",
+            if runs == 1 { "run waits" } else { "runs wait" }
+        ));
     }
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
@@ -72,19 +80,21 @@ fn share(tasks: u32, stage: &Stage) -> String {
 }
 
 fn tell(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> Taint {
-    let stages = (0..).zip(&job.pipeline.stages).zip(&taint.tainted).map(|((at, stage), &tainted)| StageTaint {
-        stage: stage.name.clone(),
-        tainted,
-        spared: stage.tasks.saturating_sub(tainted),
-        sample: taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect(),
-    });
+    let stages =
+        (0..).zip(&job.pipeline.stages).zip(&taint.tainted).map(|((at, stage), &tainted)| StageTaint {
+            stage: stage.name.clone(),
+            tainted,
+            spared: stage.tasks.saturating_sub(tainted),
+            sample: taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect(),
+        });
     let story = format!("{}\n{}", the_lie(ledger, job, taint), the_cost(job, taint));
     Taint { worker: taint.worker, story, stages: stages.collect(), confirmed: taint.spared }
 }
 
 fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
     let record = &ledger.convictions()[taint.conviction];
-    let assay_api::Conviction { worker, account, stage, task, job: lied_in, .. } = report::conviction(ledger, record);
+    let assay_api::Conviction { worker, account, stage, task, job: lied_in, .. } =
+        report::conviction(ledger, record);
     let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
     let how = match record.caught_by {
         CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",

@@ -36,7 +36,8 @@ pub async fn open(State(shared): Api, _: Submitter, Json(request): Json<NewUploa
     shared.config.settle_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
     let (fresh, draft) = (JobId(rand::random()), Arc::new(draft));
-    let upload = assay_ledger::Upload { job: fresh, key, fingerprint, draft: draft.clone(), opened: unix_time() };
+    let upload =
+        assay_ledger::Upload { job: fresh, key, fingerprint, draft: draft.clone(), opened: unix_time() };
     let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
     let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
         return Err(try_again());
@@ -55,7 +56,11 @@ pub async fn open(State(shared): Api, _: Submitter, Json(request): Json<NewUploa
 /// Get a fresh pass for an upload that has outlasted its first.
 #[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
-pub async fn renew(State(shared): Api, Submitter(ledger): Submitter, Path(id): Path<JobId>) -> Reply<Admission> {
+pub async fn renew(
+    State(shared): Api,
+    Submitter(ledger): Submitter,
+    Path(id): Path<JobId>,
+) -> Reply<Admission> {
     ledger.upload(id).ok_or_else(|| no_upload(id))?;
     Ok(Json(admission(&shared, id, Access::Upload)))
 }
@@ -70,17 +75,23 @@ pub async fn abandon(State(shared): Api, _: Submitter, Path(id): Path<JobId>) ->
 
 /// Turn an upload into a job. The reply is the acknowledgement.
 #[utoipa::path(post, path = "/v1/jobs", tag = "submitting", responses((status = OK, body = Acknowledged)))]
-pub async fn submit(State(shared): Api, _: Submitter, Json(request): Json<Submission>) -> Reply<Acknowledged> {
+pub async fn submit(
+    State(shared): Api,
+    _: Submitter,
+    Json(request): Json<Submission>,
+) -> Reply<Acknowledged> {
     let id = request.id;
     // 36,000 signatures take seconds, which the threads that carry Raft's heartbeats do not have.
     let checker = shared.clone();
     let checking = tokio::task::spawn_blocking(move || {
-        check_submission(&request, &checker.config.roster, checker.catalog.as_ref()).map(|parts| (request, parts))
+        check_submission(&request, &checker.config.roster, checker.catalog.as_ref())
+            .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
     let Submission { mut pipeline, inputs, .. } = request;
     let (audits, input) = (shared.config.settle_assurance(&mut pipeline), parts.root().0);
-    let submission = assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time() };
+    let submission =
+        assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time() };
     match propose(&shared, Command::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,
@@ -103,10 +114,15 @@ fn invalid(why: impl ToString) -> Problem {
 }
 
 /// Returns the input parts, each known to be in the store.
-fn check_submission(request: &Submission, roster: &Roster, catalog: &dyn Catalog) -> Result<PieceTable, Problem> {
+fn check_submission(
+    request: &Submission,
+    roster: &Roster,
+    catalog: &dyn Catalog,
+) -> Result<PieceTable, Problem> {
     let Submission { id, pipeline, parts, attachments, inputs } = request;
     check_pipeline(pipeline, catalog)?;
-    if inputs.iter().map(|file| file.name.len() + size_of::<[u64; 2]>()).sum::<usize>() > INPUT_LIST_BYTES_MAX {
+    if inputs.iter().map(|file| file.name.len() + size_of::<[u64; 2]>()).sum::<usize>() > INPUT_LIST_BYTES_MAX
+    {
         return Err(invalid("it names too many files; join some of them"));
     }
     if saved(*id, attachments, roster)? != pipeline.program.attachments {
@@ -131,7 +147,9 @@ fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Prob
     }
     let (risk, accepted) = (pipeline.collusion_risk(), pipeline.risk.accepted);
     if risk >= accepted {
-        return Err(invalid(format!("its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}")));
+        return Err(invalid(format!(
+            "its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}"
+        )));
     }
     // A coordinator holds no job data, so it can try only the programs that are built in.
     if pipeline.program.attachments.is_empty() {

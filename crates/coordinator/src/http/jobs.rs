@@ -44,7 +44,8 @@ pub async fn status(
 ) -> Reply<JobStatus> {
     let job = find(&ledger, &id)?;
     if job.ending.is_none() && query.wait_ms > 0 {
-        let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
+        let _or_not =
+            timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
         ledger = auth::read(&shared).await?;
     }
     Ok(Json(report::status(find(&ledger, &id)?, &shared.view())))
@@ -59,7 +60,11 @@ async fn ended(shared: &Shared, job: JobId) {
 /// Stop a job. It ends as failed, unless it is finalized first.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = JobStatus)))]
-pub async fn cancel(State(shared): Api, Submitter(ledger): Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+pub async fn cancel(
+    State(shared): Api,
+    Submitter(ledger): Submitter,
+    Path(id): Path<String>,
+) -> Reply<JobStatus> {
     let cancel = Command::Fail { job: find(&ledger, &id)?.id, reason: "cancelled".into(), at: unix_time() };
     match propose(&shared, cancel).await {
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
@@ -67,7 +72,9 @@ pub async fn cancel(State(shared): Api, Submitter(ledger): Submitter, Path(id): 
     }
     let status = report::status(find(&auth::read(&shared).await?, &id)?, &shared.view());
     match status.root {
-        Some(_) => Err(Cause::Conflict.because(format!("job {id} is already finalized, and that is for good"))),
+        Some(_) => {
+            Err(Cause::Conflict.because(format!("job {id} is already finalized, and that is for good")))
+        }
         None => Ok(Json(status)),
     }
 }
@@ -75,14 +82,22 @@ pub async fn cancel(State(shared): Api, Submitter(ledger): Submitter, Path(id): 
 /// Say why a job is not final yet, and what each conviction cost it.
 #[utoipa::path(get, path = "/v1/jobs/{id}/explanation", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = Explanation)))]
-pub async fn explanation(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<Explanation> {
+pub async fn explanation(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<Explanation> {
     Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared.view())))
 }
 
 /// Get a finalized job's signed receipt. It is the same from every coordinator, for ever.
 #[utoipa::path(get, path = "/v1/jobs/{id}/receipt", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = SignedReceipt)))]
-pub async fn receipt(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<SignedReceipt> {
+pub async fn receipt(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<SignedReceipt> {
     let job = find(&ledger, &id)?;
     let (root, listing) = result(job)?;
     Ok(Json(SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key)))
@@ -91,14 +106,19 @@ pub async fn receipt(State(shared): Api, Reader(ledger): Reader, Path(id): Path<
 /// Get a pass to download a finalized job's result from the notaries.
 #[utoipa::path(get, path = "/v1/jobs/{id}/pass", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
-pub async fn download(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<Admission> {
+pub async fn download(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
     Ok(Json(admission(&shared, job.id, Access::Download)))
 }
 
 fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {
-    let unknown = || Cause::NotFound.because(format!("there is no job {id}; `assay job list` shows those there are"));
+    let unknown =
+        || Cause::NotFound.because(format!("there is no job {id}; `assay job list` shows those there are"));
     id.parse().ok().and_then(|id| ledger.job(id)).ok_or_else(unknown)
 }
 

@@ -37,7 +37,12 @@ pub fn status(job: &Job, view: &View) -> JobStatus {
         submitted_at: job.submitted,
         progress: progress(job.progress),
         stages: stages.collect(),
-        convicted: job.taints.iter().map(|taint| taint.worker).filter(|&worker| seen.insert(worker)).collect(),
+        convicted: job
+            .taints
+            .iter()
+            .map(|taint| taint.worker)
+            .filter(|&worker| seen.insert(worker))
+            .collect(),
         activity: activity(job, view),
     }
 }
@@ -86,7 +91,8 @@ fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
 
 /// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
 pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
-    let convictions = job.taints.iter().map(|taint| conviction(ledger, &ledger.convictions()[taint.conviction]));
+    let convictions =
+        job.taints.iter().map(|taint| conviction(ledger, &ledger.convictions()[taint.conviction]));
     Receipt {
         job: job.id,
         root,
