@@ -34,6 +34,9 @@ enum Command {
     /// Run a coordinator, which keeps the ledger and hands out work
     #[command(subcommand)]
     Coordinator(assay_coordinator::cli::Command),
+    /// Run a notary: it takes in input, checks seals, settles disputes and keeps results
+    #[command(subcommand)]
+    Notary(assay_notary::cli::Command),
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
@@ -48,6 +51,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Worker(command) => assay_worker::cli::run(command, catalog, || Ok(Vec::new())).await,
         Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
         Command::Setup(command) => assay_setup::cli::run(command),
+        Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
         Command::Completions { shell } => print_completions(shell),
     }

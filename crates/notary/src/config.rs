@@ -1,7 +1,8 @@
 //! A notary's configuration file. It holds the node's keys, so it lives outside the data directory.
 
-use std::{fmt, net::SocketAddr, path::PathBuf};
+use std::{fmt, net::SocketAddr, path::PathBuf, thread};
 
+use anyhow::ensure;
 use assay_api::server::Tls;
 use assay_commit::{Hash, SecretKey};
 use assay_protocol::Roster;
@@ -55,5 +56,20 @@ impl Config {
         let (link_mbit, cores, tls, store, imports) = Default::default();
         let tally_secret = TallySecret(tally_secret);
         Self { key, tally_secret, dir, bind, http, link_mbit, cores, tls, store, imports, roster }
+    }
+
+    pub(crate) fn cores(&self) -> u32 {
+        self.cores.unwrap_or_else(|| thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let id = self.key.id();
+        ensure!(
+            self.roster.is_notary(id),
+            "the roster lists no notary with this node's id, {id}: add it there"
+        );
+        ensure!(self.link_mbit.is_none_or(|mbit| mbit > 0.0), "link_mbit must be above 0, or left out");
+        ensure!(self.cores() > 0, "cores must be above 0, or left out");
+        Ok(())
     }
 }

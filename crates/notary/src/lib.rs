@@ -1,5 +1,25 @@
-//! The notary: the trusted node that touches data.
+//! The notary: the one trusted node that touches a job's data.
+//!
+//! It takes in the input and tallies it, serves it to workers, keeps their piece tables, checks seals, settles
+//! disputes by running a task itself, and stores the result. It holds no decisions: what it finds goes to the
+//! ledger, and what it keeps goes to the store, so any notary can carry on where another died.
 
+mod cache;
+pub mod cli;
 mod config;
+mod error;
+mod http;
+mod inputs;
+mod intake;
+mod jobs;
+mod links;
+mod metrics;
+mod node;
+mod notary;
+mod office;
+mod tables;
+mod tallies;
+mod vault;
 
 pub use config::{Config, TallySecret};
+pub use node::Node;

@@ -129,8 +129,8 @@ impl Peer {
         }
     }
 
-    pub async fn confirm(&self, key: Key) -> Result<(), Error> {
-        match self.ask(Request::Confirm(key)).await? {
+    pub async fn confirm(&self, key: Key, bytes: u64) -> Result<(), Error> {
+        match self.ask(Request::Confirm { key, bytes }).await? {
             Reply::Done => Ok(()),
             other => Err(other.into_error()),
         }
@@ -173,7 +173,7 @@ impl Store {
                 }
                 Err(error) => Err(error),
             },
-            Request::Confirm(key) => volume.confirm(key).await.map(|()| Reply::Done),
+            Request::Confirm { key, bytes } => volume.confirm(key, bytes).await.map(|()| Reply::Done),
             Request::Jobs => volume.jobs().await.map(Reply::Jobs),
             Request::Names(job, kind) => volume.names(job, kind).await.map(Reply::Names),
         };

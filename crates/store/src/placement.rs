@@ -48,10 +48,10 @@ impl Holder {
         }
     }
 
-    pub async fn confirm(&self, key: Key) -> Result<(), Error> {
+    pub async fn confirm(&self, key: Key, bytes: u64) -> Result<(), Error> {
         match self {
-            Self::Here(volume) => volume.confirm(key).await,
-            Self::There(peer) => peer.confirm(key).await,
+            Self::Here(volume) => volume.confirm(key, bytes).await,
+            Self::There(peer) => peer.confirm(key, bytes).await,
         }
     }
 

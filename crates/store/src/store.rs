@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use assay_commit::{Hash, NodeId, Piece};
+use assay_commit::{Hash, NodeId, Piece, PieceRef};
 use assay_dataflow::JobId;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future, stream};
@@ -110,9 +110,10 @@ impl Store {
     }
 
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
-    pub async fn is_saved(&self, key: Key) -> bool {
+    pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
+        let key = kind.key(job, name.hash);
         let mut copies = Canvass::start(self.readable(key, Effort::Brief), self.quorum(), |holder| {
-            async move { holder.confirm(key).await }.boxed()
+            async move { holder.confirm(key, name.bytes).await }.boxed()
         });
         let confirmed = async {
             for _ in 0..self.quorum() {

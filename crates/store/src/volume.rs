@@ -123,9 +123,13 @@ impl Volume {
         Ok(Object { bytes, chunks: chunks.boxed() })
     }
 
-    /// Succeeds if a good copy is here, and would outlast a power cut.
-    pub async fn confirm(self: &Arc<Self>, key: Key) -> Result<(), Error> {
-        self.get(key).await?.drain().await?;
+    /// Succeeds if a good copy of this size is here, and would outlast a power cut.
+    pub async fn confirm(self: &Arc<Self>, key: Key, bytes: u64) -> Result<(), Error> {
+        let object = self.get(key).await?;
+        if object.bytes != bytes {
+            return Err(Error::Missing(key));
+        }
+        object.drain().await?;
         self.sync_folders(key).await
     }
 

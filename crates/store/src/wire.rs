@@ -30,7 +30,10 @@ pub(crate) enum Request {
         bytes: u64,
     },
     Get(Key),
-    Confirm(Key),
+    Confirm {
+        key: Key,
+        bytes: u64,
+    },
     Jobs,
     Names(JobId, Kind),
 }

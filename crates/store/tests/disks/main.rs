@@ -4,7 +4,7 @@ mod cluster;
 
 use std::fs;
 
-use assay_commit::{Extent, Hash, Piece};
+use assay_commit::{Extent, Hash, Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, ResultFile};
 use assay_store::{Error, Key, Kind, Needed};
 use cluster::{Cluster, JOB, piece, until};
@@ -24,8 +24,10 @@ async fn objects_of_any_size_get_three_copies_and_any_notary_reads_them() {
         let key = cluster.save_fully(Kind::Input, &piece).await;
         for at in 0..5 {
             assert_eq!(cluster.node(at).load(key).await.unwrap(), piece.to_bytes().unwrap());
-            assert!(cluster.node(at).is_saved(key).await);
+            assert!(cluster.node(at).is_saved(JOB, Kind::Input, piece.name()).await);
         }
+        let wrong_size = PieceRef { bytes: 2, ..piece.name() };
+        assert!(!cluster.node(0).is_saved(JOB, Kind::Input, wrong_size).await);
     }
 }
 
@@ -41,7 +43,7 @@ async fn one_copy_is_saved_only_where_there_is_one_notary() {
     cluster.start(1);
     cluster.start(2);
     assert_eq!(cluster.holders(input(&piece)), [0]);
-    assert!(!cluster.node(1).is_saved(input(&piece)).await);
+    assert!(!cluster.node(1).is_saved(JOB, Kind::Input, piece.name()).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -73,7 +75,7 @@ async fn a_frozen_notary_is_passed_over_and_catches_up_when_it_thaws() {
     until(|| cluster.node(0).reach() == (2, 2)).await;
     let pieces: Vec<_> = (0..300).map(|seed| piece(seed, 100)).collect();
     for piece in &pieces {
-        assert!(!cluster.node(0).is_saved(input(piece)).await);
+        assert!(!cluster.node(0).is_saved(JOB, Kind::Input, piece.name()).await);
         cluster.node(0).save(JOB, Kind::Input, piece).await.unwrap();
     }
     let tried = cluster.world.frozen_streams.lock().unwrap().len();
@@ -108,7 +110,7 @@ async fn rotten_copies_are_never_read_or_counted() {
         cluster.rot(0, key);
         cluster.rot(1, key);
         assert_eq!(cluster.node(0).load(key).await.unwrap(), piece.to_bytes().unwrap());
-        assert!(!cluster.node(2).is_saved(key).await);
+        assert!(!cluster.node(2).is_saved(JOB, Kind::Input, piece.name()).await);
         let streamed: Vec<_> = cluster.node(1).read(key).await.unwrap().chunks.try_collect().await.unwrap();
         assert_eq!(streamed.concat(), piece.to_bytes().unwrap());
         cluster.rot(2, key);

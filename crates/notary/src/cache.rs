@@ -1,0 +1,53 @@
+//! A bounded cache whose entries belong to jobs. Those who miss the same entry together share one load.
+
+use std::{hash::Hash, time::Duration};
+
+use assay_dataflow::JobId;
+use moka::{future, policy::EvictionPolicy};
+
+use crate::error::Error;
+
+pub(crate) struct Cache<K, V>(future::Cache<(JobId, K), V>);
+
+impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Cache<K, V> {
+    pub fn new(bytes_max: u64, lifetime: Duration, bytes: fn(&V) -> usize) -> Self {
+        let builder = future::Cache::builder()
+            .max_capacity(bytes_max)
+            .weigher(move |_, value| bytes(value).try_into().unwrap_or(u32::MAX))
+            .eviction_policy(EvictionPolicy::lru())
+            .time_to_live(lifetime)
+            .support_invalidation_closures();
+        Self(builder.build())
+    }
+
+    /// Failures are not kept.
+    pub async fn get(
+        &self,
+        job: JobId,
+        key: K,
+        load: impl Future<Output = Result<V, Error>>,
+    ) -> Result<V, Error> {
+        Ok(self.0.try_get_with((job, key), Box::pin(load)).await?)
+    }
+
+    pub async fn insert(&self, job: JobId, key: K, value: V) {
+        self.0.insert((job, key), value).await;
+    }
+}
+
+/// What can be done to a cache without knowing what it holds.
+pub(crate) trait Evict: Sync {
+    fn evict(&self, job: JobId);
+    /// Frees what has expired or been evicted.
+    fn sweep(&self) -> futures::future::BoxFuture<'_, ()>;
+}
+
+impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Evict for Cache<K, V> {
+    fn evict(&self, job: JobId) {
+        self.0.invalidate_entries_if(move |key, _| key.0 == job).expect("the cache was built to allow it");
+    }
+
+    fn sweep(&self) -> futures::future::BoxFuture<'_, ()> {
+        Box::pin(self.0.run_pending_tasks())
+    }
+}

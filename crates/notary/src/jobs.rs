@@ -1,0 +1,109 @@
+//! What a notary knows of jobs. It decides nothing about them, and asks a coordinator.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_commit::{Hash, Piece, PieceRef, Root};
+use assay_dataflow::{JobId, Pipeline};
+use assay_kernel::Program;
+use assay_protocol::{Ask, AttemptId, JobState, Reply};
+use assay_store::{Kind, Needed, Needs};
+use futures::future::{BoxFuture, try_join_all};
+
+use crate::{cache::Cache, error::Error, notary::Notary};
+
+/// A job of 36,000 parts takes 3 MB.
+const JOBS_BYTES_MAX: u64 = 256 << 20;
+const PROGRAMS_MAX: u64 = 32;
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+pub(crate) type Jobs = Cache<(), Arc<Job>>;
+/// Keyed by the digest of the pipeline, since a program is bound to its widths and a draft's may change.
+pub(crate) type Programs = Cache<Hash, Arc<dyn Program>>;
+
+pub(crate) fn jobs() -> Jobs {
+    Cache::new(JOBS_BYTES_MAX, LIFETIME, |job| 4096 + 2 * size_of_val(&job.parts[..]))
+}
+
+pub(crate) fn programs() -> Programs {
+    Cache::new(PROGRAMS_MAX, LIFETIME, |_| 1)
+}
+
+/// A job that was running when we last asked. Nothing that the ledger says of it here can change.
+pub(crate) struct Job {
+    pub id: JobId,
+    pub pipeline: Arc<Pipeline>,
+    pub parts: Arc<Vec<PieceRef>>,
+    sorted_parts: Vec<PieceRef>,
+    /// The tables that each attempt has brought to this notary.
+    pub deposits: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
+}
+
+impl Job {
+    pub fn has_part(&self, name: PieceRef) -> bool {
+        self.sorted_parts.binary_search(&name).is_ok()
+    }
+}
+
+impl Notary {
+    async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
+        match self.asker.ask(&Ask::Job(job)).await? {
+            Reply::Job(state) => Ok(state),
+            _ => Err(Error::Local("a coordinator answered another question than was asked".into())),
+        }
+    }
+
+    /// Asked afresh each time, so that no slip is signed for an upload that was abandoned.
+    pub async fn draft(&self, job: JobId) -> Result<Arc<Pipeline>, Error> {
+        match self.job_state(job).await? {
+            JobState::Uploading { draft } => Ok(draft),
+            _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
+        }
+    }
+
+    pub async fn job(&self, id: JobId) -> Result<Arc<Job>, Error> {
+        let load = async {
+            let JobState::Running { pipeline, parts } = self.job_state(id).await? else {
+                return Err(Error::Phase { job: id, expected: "running" });
+            };
+            let mut sorted_parts = parts.to_vec();
+            sorted_parts.sort();
+            Ok(Arc::new(Job { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }))
+        };
+        self.jobs.get(id, (), load).await
+    }
+
+    pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
+        let load = async {
+            let stored = |name: &PieceRef| self.store.load(Kind::Input.key(job, name.hash));
+            let attachments = try_join_all(pipeline.program.attachments.iter().map(stored)).await?;
+            let (catalog, pipeline) = (self.catalog.clone(), pipeline.clone());
+            self.compute(move || {
+                let attachments: Vec<_> = attachments.into_iter().map(Piece::from_bytes).collect();
+                Ok(catalog.load(&pipeline, &attachments)?)
+            })
+            .await
+        };
+        self.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
+    }
+}
+
+impl Needs for Notary {
+    fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
+        Box::pin(async move {
+            let unanswered = |why: Error| assay_store::Error::Unavailable(why.to_string());
+            let needed = match self.job_state(job).await.map_err(unanswered)? {
+                JobState::Unknown | JobState::Uploading { .. } | JobState::Running { .. } => {
+                    return Ok(Needed::Everything);
+                }
+                JobState::Finalized { listing } => Needed::Result { listing },
+                JobState::Discarded => Needed::Nothing,
+            };
+            self.evict(job);
+            Ok(needed)
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! What a notary counts. Nothing here depends on a tally's value.
+
+use assay_api::notary::Traffic;
+use assay_net::Limiter;
+use assay_store::Store;
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        gauge::ConstGauge,
+    },
+    registry::Registry,
+};
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    /// These two pace the traffic with workers, as well as counting it.
+    pub to_workers: Limiter,
+    pub from_workers: Limiter,
+    pub input_bytes: Counter,
+    pub result_bytes: Counter,
+    pub parts_tallied: Counter,
+    pub tables_deposited: Counter,
+    pub seals_held: Counter,
+    pub seals_broken: Counter,
+    pub tasks_judged: Counter,
+}
+
+impl Metrics {
+    pub fn new(link_mbit: Option<f64>) -> Self {
+        let link = || Limiter::new(link_mbit.map(|mbit| (mbit * 1e6 / 8.0) as u64));
+        Self { to_workers: link(), from_workers: link(), ..Self::default() }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { to_workers_bytes: self.to_workers.bytes(), from_workers_bytes: self.from_workers.bytes() }
+    }
+
+    /// In Prometheus's text format.
+    pub fn render(&self, store: &Store) -> String {
+        let mut registry = Registry::with_prefix("assay_notary");
+        for (name, help, count) in [
+            ("to_workers_bytes", "Payload sent to workers", self.to_workers.bytes()),
+            ("from_workers_bytes", "Payload received from workers", self.from_workers.bytes()),
+            ("input_bytes", "Input taken in and saved", self.input_bytes.get()),
+            ("result_bytes", "Result files saved", self.result_bytes.get()),
+            ("parts_tallied", "Input parts tallied", self.parts_tallied.get()),
+            ("tables_deposited", "Piece tables saved", self.tables_deposited.get()),
+            ("seals_held", "Outputs whose seal held", self.seals_held.get()),
+            ("seals_broken", "Outputs whose seal broke", self.seals_broken.get()),
+            ("tasks_judged", "Tasks that this notary ran itself", self.tasks_judged.get()),
+        ] {
+            registry.register(name, help, ConstCounter::new(count));
+        }
+        let (answering, needed) = store.reach();
+        registry.register(
+            "volumes_answering",
+            "Store volumes within reach",
+            ConstGauge::new(answering as i64),
+        );
+        registry.register(
+            "volumes_needed",
+            "Store volumes that a save needs",
+            ConstGauge::new(needed as i64),
+        );
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+}

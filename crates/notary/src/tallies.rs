@@ -1,0 +1,151 @@
+//! What each sealed task's output must tally to.
+//!
+//! For the first sealed stage it is the sum of what the input parts imply. For a later one it is the sum of what
+//! its producers' outputs imply, and that is saved only once their own seals hold. So every expected tally goes
+//! back, seal by seal, to the input, and none rests on a worker's word.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commit::{Piece, PieceRef};
+use assay_dataflow::{Cover, Pipeline, TaskId};
+use assay_kernel::{Program, Seal, Tally};
+use assay_store::Kind;
+use futures::{StreamExt, TryStreamExt, future, stream};
+
+use crate::{
+    cache::Cache,
+    error::Error,
+    jobs::Job,
+    notary::Notary,
+    vault::{Subject, Vault},
+};
+
+/// What 2,000 tables imply for 400,000 graph tasks takes 7 MB.
+const CACHED_BYTES_MAX: u64 = 128 << 20;
+const LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const LOADS_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Implier {
+    WholeInput,
+    Task(TaskId),
+}
+
+/// By round and implier: a tally for each consumer.
+pub(crate) type Tallies = Cache<(u8, Implier), Arc<[Tally]>>;
+
+pub(crate) fn cache() -> Tallies {
+    Cache::new(CACHED_BYTES_MAX, LIFETIME, |tallies| 256 + size_of_val(&tallies[..]))
+}
+
+/// Whether `stage` is the one that is sealed directly against the input.
+pub(crate) fn is_first_sealed(pipeline: &Pipeline, stage: u8) -> bool {
+    stage == 1 && pipeline.stage(0).cover == Cover::NextSeal
+}
+
+pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
+    program.seal().ok_or(Error::Invalid("the pipeline asks for a seal, but its program has none".into()))
+}
+
+fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
+    Subject::Part { part: part.hash, program: pipeline.program.digest(), width: pipeline.stage(1).tasks }
+}
+
+impl Notary {
+    pub async fn expected(&self, job: &Job, vault: &Vault, task: TaskId) -> Result<Tally, Error> {
+        if is_first_sealed(&job.pipeline, task.stage) {
+            let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
+            let sums = self.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
+            return Ok(sums[task.index as usize]);
+        }
+        let piece = job.pipeline.reads(task).piece as usize;
+        stream::iter(job.pipeline.producers(task))
+            .map(|producer| self.implied_by_task(vault, producer))
+            .buffer_unordered(LOADS_AT_ONCE)
+            .try_fold(Tally::default(), |sum, implied| future::ok(sum + implied[piece]))
+            .await
+    }
+
+    /// What these parts together imply for each task of the first sealed stage.
+    pub async fn implied_by_parts(
+        &self,
+        job: &Job,
+        vault: &Vault,
+        parts: &[PieceRef],
+    ) -> Result<Vec<Tally>, Error> {
+        let zeros = vec![Tally::default(); job.pipeline.stage(1).tasks as usize];
+        stream::iter(0..parts.len())
+            .map(|at| self.implied_by_part(job, vault, parts[at]))
+            .buffer_unordered(LOADS_AT_ONCE)
+            .try_fold(zeros, |mut sums, implied| {
+                sums.iter_mut().zip(implied).for_each(|(sum, tally)| *sum = *sum + tally);
+                future::ok(sums)
+            })
+            .await
+    }
+
+    /// Made at intake, but made again from the part in a new round, or if they are lost.
+    async fn implied_by_part(&self, job: &Job, vault: &Vault, part: PieceRef) -> Result<Vec<Tally>, Error> {
+        let subject = subject_of(&job.pipeline, part);
+        let stored = self.store.find(Kind::Tally.key(job.id, vault.name(subject))).await;
+        match stored.and_then(|stored| vault.decrypt(subject, &stored)) {
+            Some(tallies) => Ok(tallies),
+            None => self.tally_part(&job.pipeline, vault, self.open_input(job.id, part).await?).await,
+        }
+    }
+
+    /// Tallies a part, and saves what it implies.
+    pub async fn tally_part(
+        &self,
+        pipeline: &Arc<Pipeline>,
+        vault: &Vault,
+        part: Piece,
+    ) -> Result<Vec<Tally>, Error> {
+        let (program, key) = (self.program(vault.job, pipeline).await?, vault.tally_key());
+        let subject = subject_of(pipeline, part.name());
+        let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
+        self.metrics.parts_tallied.inc();
+        self.save_tallies(vault, subject, &tallies, pipeline.stage(1).tasks as usize).await?;
+        Ok(tallies)
+    }
+
+    async fn implied_by_task(&self, vault: &Vault, task: TaskId) -> Result<Arc<[Tally]>, Error> {
+        let load = async {
+            let key = Kind::Tally.key(vault.job, vault.name(Subject::Implied(task)));
+            let tallies = vault.decrypt(Subject::Implied(task), &self.store.load(key).await?);
+            Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
+        };
+        self.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await
+    }
+
+    /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
+    pub async fn save_implied(
+        &self,
+        job: &Job,
+        vault: &Vault,
+        task: TaskId,
+        implied: &[Tally],
+    ) -> Result<(), Error> {
+        let next = job.pipeline.stages.get(usize::from(task.stage) + 1);
+        if next.is_none_or(|next| next.cover != Cover::Seal) {
+            return Ok(());
+        }
+        self.save_tallies(vault, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
+    }
+
+    async fn save_tallies(
+        &self,
+        vault: &Vault,
+        subject: Subject,
+        tallies: &[Tally],
+        due: usize,
+    ) -> Result<(), Error> {
+        if tallies.len() != due {
+            return Err(Error::Invalid(format!(
+                "the program gave {} tallies for {due} tasks",
+                tallies.len()
+            )));
+        }
+        Ok(self.store.save_tally(vault.job, vault.name(subject), &vault.encrypt(subject, tallies)).await?)
+    }
+}
