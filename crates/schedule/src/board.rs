@@ -70,6 +70,8 @@ pub(crate) struct Slot {
     /// Runners that have failed at this task, and how often workers have. Enough failures send it to a notary.
     pub avoid: Vec<NodeId>,
     pub failures: u8,
+    /// How many of those failures were attempts that ran late. Each doubles the patience with the next.
+    pub hedges: u8,
     pub stale_answers: u8,
     pub notary_failures: u8,
     /// No notary tries again before this time.

@@ -17,8 +17,8 @@ const MEMORY: Duration = Duration::from_secs(60);
 const ACCUSATIONS_MAX: u32 = 16;
 /// An attempt that complains this often, and is not seconded, is taken to be the one at fault.
 const LONE_COMPLAINTS_MAX: u8 = 2;
-/// The first penalty. It doubles with each offence, up to about three hours.
-const PENALTY: Duration = Duration::from_secs(20);
+/// How long a holder is shunned. It doubles with each offence, up to about three hours.
+const PENALTY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Accusations {
@@ -78,25 +78,13 @@ impl Scheduler {
 
     /// Stops counting on a runner's copies. They stay listed, in case it was only slow.
     fn shun(&mut self, id: NodeId) {
-        self.demote(id);
-        self.fleet.update(id, |runner| runner.shunned_until = runner.demoted_until);
-        self.touch_holdings(id);
-    }
-
-    pub(crate) fn demote(&mut self, id: NodeId) {
         let now = self.now;
         self.fleet.update(id, |runner| {
-            if runner.demoted_until.is_none() {
-                // A notary has only bad moments, and the others cannot do without it for long.
-                let penalty = if runner.account.is_some() {
-                    PENALTY * (1 << runner.offences.min(9))
-                } else {
-                    PENALTY / 4
-                };
-                runner.demoted_until = Some(now + penalty);
-                runner.offences += 1;
-            }
+            // A notary has only bad moments, so it is never given up on.
+            runner.offences += u32::from(runner.account.is_some());
+            runner.shunned_until = Some(now + PENALTY * (1 << runner.offences.min(10)));
         });
+        self.touch_holdings(id);
     }
 }
 

@@ -37,8 +37,8 @@ pub(crate) struct Runner {
     pub leaving: bool,
     /// It has no session, and counts as gone at this time.
     pub away_until: Option<Duration>,
-    /// It gave up or lagged, and comes last for new work until this time.
-    pub demoted_until: Option<Duration>,
+    /// It gave up or ran late, and comes last for new work until it has finished some.
+    pub is_doubtful: bool,
     /// It does not serve what it holds, so until this time its copies do not count.
     pub shunned_until: Option<Duration>,
     pub offences: u32,
@@ -59,7 +59,7 @@ impl Runner {
             cores: 0,
             leaving: false,
             away_until: None,
-            demoted_until: None,
+            is_doubtful: false,
             shunned_until: None,
             offences: 0,
             accuser: None,
@@ -72,6 +72,10 @@ impl Runner {
 
     pub fn takes_work(&self) -> bool {
         self.cores > 0 && !self.leaving && self.away_until.is_none()
+    }
+
+    pub fn comes_last(&self) -> bool {
+        self.is_doubtful || self.shunned_until.is_some()
     }
 
     pub fn serves(&self, pool: Pool) -> bool {
@@ -94,14 +98,14 @@ impl Runner {
     pub fn rank(&self, pool: Pool) -> Rank {
         let (load, turn) = (self.load[pool as usize], self.turn[pool as usize]);
         let fullness = load * 1024 / self.capacity().max(1);
-        Rank { demoted: self.demoted_until.is_some(), fullness, turn, id: self.peer.id }
+        Rank { is_last: self.comes_last(), fullness, turn, id: self.peer.id }
     }
 }
 
 /// The least gets the next attempt.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
-    demoted: bool,
+    is_last: bool,
     fullness: u32,
     turn: u64,
     id: NodeId,
@@ -129,6 +133,12 @@ impl Fleet {
     /// Those who take this kind of work, the most fitting first.
     pub fn ranked(&self, pool: Pool) -> impl Iterator<Item = &Runner> {
         self.ranking[pool as usize].iter().map(|rank| &self.runners[&rank.id])
+    }
+
+    /// Those of them who come last.
+    pub fn ranked_last(&self, pool: Pool) -> impl Iterator<Item = &Runner> {
+        let first = Rank { is_last: true, fullness: 0, turn: 0, id: NodeId::from_bytes([0; 32]) };
+        self.ranking[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
     }
 
     pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &Runner> {

@@ -54,7 +54,7 @@ impl Scheduler {
             if self.is_useful(job, &self.attempts[&attempt], needs) {
                 self.refresh_clock(job, attempt);
             } else {
-                self.dismiss(attempt);
+                self.end(attempt);
             }
         }
         self.set_wants_inputs(job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());

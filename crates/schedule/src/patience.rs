@@ -45,11 +45,11 @@ impl Scheduler {
         for runner in self.fleet.iter() {
             count += 1;
             gone.extend(has_passed(runner.away_until).then_some(runner.peer.id));
-            forgiven.extend(has_passed(runner.demoted_until).then_some(runner.peer.id));
+            forgiven.extend(has_passed(runner.shunned_until).then_some(runner.peer.id));
             released.extend(self.may_release(ledger, runner).then_some(runner.peer.id));
         }
         for id in forgiven {
-            self.fleet.update(id, |runner| (runner.demoted_until, runner.shunned_until) = (None, None));
+            self.fleet.update(id, |runner| runner.shunned_until = None);
             self.touch_holdings(id);
         }
         self.send(released, ToRunner::Released);
@@ -64,14 +64,6 @@ impl Scheduler {
         self.attempts.entry(id).and_modify(|attempt| attempt.unblocked = unblocked);
     }
 
-    /// Ends an attempt that is no longer needed. If it was overtaken by its own hedge, its runner is slow.
-    pub(crate) fn dismiss(&mut self, id: AttemptId) {
-        if self.attempts[&id].is_overdue {
-            self.demote(self.attempts[&id].runner);
-        }
-        self.end(id);
-    }
-
     fn is_late(&self, job: &Job, attempt: &Attempt) -> bool {
         let Some(unblocked) = attempt.unblocked.filter(|_| !attempt.is_overdue && !attempt.is_reported)
         else {
@@ -83,7 +75,7 @@ impl Scheduler {
         let tries = match attempt.duty {
             Duty::Audit => job.task(attempt.task).silences,
             _ if attempt.pool == Pool::Notary => slot.notary_failures,
-            _ => slot.failures,
+            _ => slot.hedges,
         };
         let back_off = 1 << tries.min(6);
         let mean = stage.time_taken.checked_div(stage.finished);
@@ -115,12 +107,14 @@ impl Scheduler {
         // When a whole stage is slow, the cause is not its runners, and doubling it would only make it slower.
         let stage = self.board(job.id).stage_mut(task.stage);
         if stage.hedged < 4.max(job.pipeline.stage(task.stage).tasks / 10)
-            || stage.slots[task.index as usize].failures > 0
+            || stage.slots[task.index as usize].hedges > 0
         {
             stage.hedged += 1;
+            stage.slots[task.index as usize].hedges += 1;
             stage.slots[task.index as usize].count_failure(runner);
             self.attempts.entry(id).and_modify(|attempt| attempt.is_overdue = true);
             self.dirty.insert((job.id, task));
+            self.fleet.update(runner, |runner| runner.is_doubtful = true);
         }
     }
 

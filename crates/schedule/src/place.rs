@@ -40,13 +40,19 @@ impl Scheduler {
         let Queued { task, duty, is_routine } = queued;
         if self.is_due(job, task, duty) {
             let stretch = if is_routine { 1 } else { STRETCH_FOR_REPAIR };
-            let near = self.nearest(job, task, duty, pool, stretch.max(STRETCH_FOR_LOCALITY));
-            match near.or_else(|| self.freest(job, task, duty, pool)) {
-                Some(runner) if near.is_some() || runner.has_room(pool, stretch) => {
-                    self.assign(job, task, duty, runner.peer.id);
+            let freest = self.first_able(job, task, duty, self.fleet.ranked(pool));
+            let has_room = |runner: &&Runner| runner.has_room(pool, stretch);
+            let chosen = self
+                .nearest(job, task, duty, pool, stretch.max(STRETCH_FOR_LOCALITY))
+                .or(freest.filter(has_room))
+                .or_else(|| self.first_able(job, task, duty, self.fleet.ranked_last(pool)).filter(has_room));
+            match chosen {
+                Some(runner) => self.assign(job, task, duty, runner.peer.id),
+                // Those who are here cannot take this one, but may take the next.
+                None if freest.is_none() && self.fleet.ranked(pool).next().is_some() => {
+                    _ = self.parked.insert((job.id, task))
                 }
-                None if self.fleet.ranked(pool).next().is_some() => _ = self.parked.insert((job.id, task)),
-                _ => return false,
+                None => return false,
             }
         }
         self.board(job.id).queues[pool as usize].remove(&queued)
@@ -65,16 +71,20 @@ impl Scheduler {
         let last =
             board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
         last.into_iter().chain(holders).find(|runner| {
-            let is_fit =
-                runner.serves(pool) && runner.has_room(pool, stretch) && runner.demoted_until.is_none();
+            let is_fit = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
             is_fit && self.may_take(job, task, duty, runner.peer.id) && !self.has_failed(job, task, runner)
         })
     }
 
-    /// The least loaded runner. One that has failed at the task is taken only if there is nobody else.
-    fn freest(&self, job: &Job, task: TaskId, duty: Duty, pool: Pool) -> Option<&Runner> {
-        let mut able =
-            self.fleet.ranked(pool).filter(|runner| self.may_take(job, task, duty, runner.peer.id));
+    /// A runner that has failed at the task is taken only if there is nobody else.
+    fn first_able<'a>(
+        &self,
+        job: &Job,
+        task: TaskId,
+        duty: Duty,
+        ranked: impl Iterator<Item = &'a Runner>,
+    ) -> Option<&'a Runner> {
+        let mut able = ranked.filter(|runner| self.may_take(job, task, duty, runner.peer.id));
         let first = able.next()?;
         std::iter::once(first).chain(able).find(|runner| !self.has_failed(job, task, runner)).or(Some(first))
     }

@@ -31,6 +31,7 @@ impl Scheduler {
                 }
                 self.add_holder(job, task, runner, said.root);
                 self.board(job).slot_mut(task).last_worker = Some(runner);
+                self.fleet.update(runner, |runner| runner.is_doubtful = false);
                 self.propose_outcome(said.attempt, Command::Answer { answer, duty });
             }
             Report::Finding { attempt, finding } => self.on_finding(runner, attempt, finding),
@@ -128,11 +129,11 @@ impl Scheduler {
         let Some(attempt) = self.open_attempt(runner, id) else { return };
         let (job, task, is_notary, now) = (attempt.job, attempt.task, attempt.pool == Pool::Notary, self.now);
         self.on_failure(ledger, id);
-        self.demote(runner);
         if !is_notary {
-            return;
+            return self.fleet.update(runner, |runner| runner.is_doubtful = true);
         }
         let slot = self.board(job).slot_mut(task);
+        slot.avoid = vec![runner];
         slot.retry_at =
             now + (NOTARY_BACK_OFF * (1 << slot.notary_failures.min(10))).min(NOTARY_BACK_OFF_MAX);
         slot.notary_failures = slot.notary_failures.saturating_add(1);

@@ -29,6 +29,12 @@ fn every_promise_holds_and_every_job_finalizes() {
     assert!(failed.is_empty(), "replay with ASSAY_SEED set to one of {failed:?}");
 }
 
+/// Three stallers took turns at one task, and each failure doubled the patience with the next.
+#[test]
+fn stallers_cannot_pass_a_task_among_themselves() {
+    run(31308);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));
