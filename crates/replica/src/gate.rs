@@ -14,7 +14,8 @@
 //!   [enough](is_enough) closed members twice, with unchanged nonces, knows that they were all closed at one
 //!   instant. Nothing could be committed then, and at least one of them remembers each earlier commit and
 //!   election. The newest log *convenes*: it stands for election above every reported term, and its term is the
-//!   barrier. A nonce answers one convener only, so a roll cannot be used again after a later loss.
+//!   barrier. Its *summons* to vote names the [`Ticket`] that each member pledged, so a roll cannot be used again
+//!   after a later loss.
 
 use std::cmp::Reverse;
 
@@ -45,8 +46,8 @@ pub enum Trust {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Phase {
-    Closed { nonce: Nonce, pledges: u64 },
+enum Phase {
+    Closed(Ticket),
     Convening(Roll),
     Following { barrier: Position },
     Open,
@@ -59,9 +60,12 @@ pub struct Gate {
     forced: bool,
 }
 
-/// Identifies a request for admission, so that an answer which has been overtaken is ignored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ticket(Nonce, u64);
+/// Lets a closed member in once, by an admission or by a summons. Each pledge replaces it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    nonce: Nonce,
+    pledges: u64,
+}
 
 /// What to do with a request for a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,19 +79,11 @@ pub enum Ballot {
 
 impl Gate {
     pub fn boot(nonce: Nonce, trust: Trust) -> Self {
-        Self { phase: Phase::Closed { nonce, pledges: 0 }, trust, forced: false }
-    }
-
-    pub fn phase(&self) -> &Phase {
-        &self.phase
+        Self { phase: Phase::Closed(Ticket { nonce, pledges: 0 }), trust, forced: false }
     }
 
     pub fn is_open(&self) -> bool {
         self.phase == Phase::Open
-    }
-
-    fn nonce(&self) -> Option<Nonce> {
-        self.ticket().map(|ticket| ticket.0)
     }
 
     /// What must be applied before the gate opens, once that is known.
@@ -95,7 +91,7 @@ impl Gate {
         match &self.phase {
             Phase::Convening(roll) => Some(Position { term: roll.term, index: 0 }),
             Phase::Following { barrier } => Some(*barrier),
-            Phase::Closed { .. } | Phase::Open => None,
+            Phase::Closed(_) | Phase::Open => None,
         }
     }
 
@@ -109,17 +105,17 @@ impl Gate {
         self.is_open() || matches!(&self.phase, Phase::Convening(roll) if roll.term == term)
     }
 
-    /// The nonce to send to `voter` with our request for its vote, if it is on our roll.
-    pub fn summons_for(&self, voter: Seat) -> Option<Nonce> {
+    /// The ticket to send to `voter` with our request for its vote, if it is on our roll.
+    pub fn summons_for(&self, voter: Seat) -> Option<Ticket> {
         let Phase::Convening(roll) = &self.phase else { return None };
-        roll.present.iter().find(|(seat, _)| *seat == voter).map(|&(_, nonce)| nonce)
+        roll.present.iter().find(|(seat, _)| *seat == voter).map(|&(_, ticket)| ticket)
     }
 
-    pub fn on_ballot(&mut self, term: u64, summons: Option<Nonce>) -> Ballot {
+    pub fn on_ballot(&mut self, term: u64, summons: Option<Ticket>) -> Ballot {
         if self.is_open() {
             return Ballot::Consider;
         }
-        if summons.is_none() || summons != self.nonce() {
+        if summons.is_none() || summons != self.ticket() {
             return Ballot::Ignore;
         }
         self.phase = Phase::Following { barrier: Position { term, index: 0 } };
@@ -128,8 +124,8 @@ impl Gate {
 
     /// Take this before asking a leader for admission. `None` unless the gate is closed.
     pub fn ticket(&self) -> Option<Ticket> {
-        let Phase::Closed { nonce, pledges } = self.phase else { return None };
-        Some(Ticket(nonce, pledges))
+        let Phase::Closed(ticket) = self.phase else { return None };
+        Some(ticket)
     }
 
     /// A leader has committed `barrier` at our request.
@@ -139,17 +135,18 @@ impl Gate {
         }
     }
 
-    /// We are being counted on a roll. An admission still on its way would let the old leader, whom the roll
-    /// may have missed, commit behind the convener's back: so void it.
+    /// We are being counted on a roll. An admission or an earlier summons may still be on its way, from a member
+    /// that this roll has missed and that holds a forgotten promise. It could then win or commit behind the
+    /// convener's back, so void it.
     pub fn pledge(&mut self) {
-        if let Phase::Closed { pledges, .. } = &mut self.phase {
-            *pledges += 1;
+        if let Phase::Closed(ticket) = &mut self.phase {
+            ticket.pledges += 1;
         }
     }
 
     /// Becomes the convener of a confirmed roll, unless we have moved on since it was taken.
     pub fn convene(&mut self, roll: Roll) -> bool {
-        let current = self.nonce().is_some_and(|nonce| roll.present.contains(&(roll.convener, nonce)));
+        let current = self.ticket().is_some_and(|ticket| roll.present.contains(&(roll.convener, ticket)));
         if current {
             self.phase = Phase::Convening(roll);
         }
@@ -167,7 +164,7 @@ impl Gate {
 
     /// Always safe: it is a reboot that forgets nothing.
     pub fn close(&mut self, nonce: Nonce) {
-        self.phase = Phase::Closed { nonce, pledges: 0 };
+        self.phase = Phase::Closed(Ticket { nonce, pledges: 0 });
     }
 
     /// The operator vouches that the members which are up have every acknowledged write. Holds until we open.
@@ -176,7 +173,7 @@ impl Gate {
     }
 
     pub fn report(&self, seat: Seat, term: u64, last: Option<Position>) -> Report {
-        let (closed, open) = (self.nonce(), self.is_open());
+        let (closed, open) = (self.ticket(), self.is_open());
         Report { seat, closed, open, trust: self.trust, forced: self.forced, term, last }
     }
 }
@@ -185,7 +182,7 @@ impl Gate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub seat: Seat,
-    pub closed: Option<Nonce>,
+    pub closed: Option<Ticket>,
     pub open: bool,
     pub trust: Trust,
     pub forced: bool,
@@ -226,7 +223,7 @@ pub fn needs_roll(members: usize, reports: &[Report]) -> bool {
 pub struct Roll {
     pub convener: Seat,
     pub term: u64,
-    pub present: Vec<(Seat, Nonce)>,
+    pub present: Vec<(Seat, Ticket)>,
 }
 
 impl Roll {
@@ -245,8 +242,10 @@ impl Roll {
 
     /// The roll as the pledges give it, counting only members that have stayed closed since it was called.
     pub fn confirm(&self, members: usize, pledges: &[Report]) -> Option<Self> {
-        let unmoved =
-            |report: &Report| report.closed.is_some_and(|n| self.present.contains(&(report.seat, n)));
+        let unmoved = |report: &Report| {
+            let now = report.closed.map(|ticket| (report.seat, ticket.nonce));
+            self.present.iter().any(|&(seat, then)| now == Some((seat, then.nonce)))
+        };
         let pledges: Vec<_> = pledges.iter().copied().filter(unmoved).collect();
         Self::call(members, &pledges).filter(|roll| roll.convener == self.convener)
     }

@@ -26,6 +26,8 @@ mod replica;
 mod requests;
 mod serve;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod transport;
 mod types;
 mod upkeep;

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Machine,
-    gate::{self, Gate, Report, Roll, Seat},
+    gate::{self, Report, Roll, Seat},
     link::CALL_TIMEOUT,
     node::{Node, SILENCE_MAX},
     wire::{Reply, Request},
@@ -88,7 +88,7 @@ impl<M: Machine> Node<M> {
 
     async fn close(&self) {
         tracing::info!("too few members are open to elect a leader; closing, to recover together");
-        self.with_gate(|gate: &mut Gate| gate.close(rand::random()));
+        self.with_gate(|gate| gate.close(rand::random()));
         self.resign().await;
     }
 

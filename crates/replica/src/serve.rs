@@ -12,7 +12,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::{
     Machine,
-    gate::{Ballot, Gate, Nonce},
+    gate::{Ballot, Gate, Ticket},
     node::Node,
     storage::{self, blocking},
     types::{Batch, Snapshot, Types, position},
@@ -37,11 +37,8 @@ impl<M: Machine> Node<M> {
             Request::Propose(_) => None,
             Request::ReadIndex => self.read_index().await,
             Request::Admit => self.admit().await,
-            Request::Report => self.report().await,
-            Request::Pledge => {
-                self.with_gate(Gate::pledge);
-                self.report().await
-            }
+            Request::Report => self.report(|_| {}).await,
+            Request::Pledge => self.report(Gate::pledge).await,
         };
         reply.unwrap_or(Reply::Refused)
     }
@@ -67,7 +64,7 @@ impl<M: Machine> Node<M> {
         self.raft.pre_vote(request).await.ok().map(Reply::Voted)
     }
 
-    async fn vote(&self, mut request: VoteRequest<Types>, summons: Option<Nonce>) -> Option<Reply> {
+    async fn vote(&self, mut request: VoteRequest<Types>, summons: Option<Ticket>) -> Option<Reply> {
         let term = request.vote.leader_id.term;
         match self.with_gate(|gate| gate.on_ballot(term, summons)) {
             Ballot::Ignore => return None,
@@ -148,8 +145,11 @@ impl<M: Machine> Node<M> {
     }
 
     /// The gate is read first, so the rest covers all that was promised before it closed.
-    async fn report(&self) -> Option<Reply> {
-        let gate = self.gate.borrow().clone();
+    async fn report(&self, first: fn(&mut Gate)) -> Option<Reply> {
+        let gate = self.with_gate(|gate| {
+            first(gate);
+            gate.clone()
+        });
         let state = self
             .raft
             .with_raft_state(|state| (state.vote_ref().leader_id.term, state.log_ids.last().copied()));

@@ -88,10 +88,12 @@ impl<M: Machine> Node<M> {
             }
             if std::mem::replace(&mut seen, applied) != applied {
                 seen_at = Instant::now();
+                // We are moving again, so a half-received snapshot is one whose sender gave up.
+                let _ = self.incoming.try_lock().map(|mut incoming| incoming.take());
             }
             let snapshot_bytes = self.snapshots.bytes();
             let idle = seen_at.elapsed() >= IDLE_MIN + Duration::from_secs(snapshot_bytes / IDLE_BYTES);
-            let grown = self.log.bytes_after(snapshot) >= log_bytes_min.max(snapshot_bytes);
+            let grown = purged >= snapshot && self.log.bytes() >= log_bytes_min.max(snapshot_bytes);
             if applied > snapshot && (idle || grown) {
                 let _ = self.raft.trigger().snapshot().await;
             }

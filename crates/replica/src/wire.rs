@@ -8,7 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    gate::{Nonce, Position, Report},
+    gate::{Position, Report, Ticket},
     types::{Batch, LogId, Types, Vote},
 };
 
@@ -26,7 +26,7 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     Vote {
         request: VoteRequest<Types>,
-        summons: Option<Nonce>,
+        summons: Option<Ticket>,
     },
     Snapshot(Chunk),
     Propose(Batch),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, path::Path};
 use redb::{CompactionMode, Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 
-use crate::types::{Entry, LogId, Vote, encode};
+use crate::types::{Entry, LogId, Vote, encode, entry_bytes};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
@@ -22,6 +22,8 @@ pub struct Contents {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// The size of `entries`.
+    pub bytes: u64,
     /// Whether this disk was formatted, or has caught up at some time.
     pub whole: bool,
 }
@@ -36,7 +38,16 @@ pub enum Write {
     Whole,
 }
 
+fn size<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
+    entries.into_iter().map(|entry| entry_bytes(entry) as u64).sum()
+}
+
 impl Contents {
+    fn insert(&mut self, entry: Entry) {
+        self.bytes += size([&entry]);
+        self.bytes -= size(&self.entries.insert(entry.log_id.index, entry));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.vote.is_none() && self.purged.is_none() && self.entries.is_empty()
     }
@@ -44,12 +55,11 @@ impl Contents {
     pub fn apply(&mut self, write: &Write) {
         match write {
             Write::Vote(vote) => self.vote = Some(*vote),
-            Write::Append(entries) => {
-                self.entries.extend(entries.iter().map(|e| (e.log_id.index, e.clone())))
-            }
-            Write::Truncate(from) => drop(self.entries.split_off(from)),
+            Write::Append(entries) => entries.iter().for_each(|entry| self.insert(entry.clone())),
+            Write::Truncate(from) => self.bytes -= size(self.entries.split_off(from).values()),
             Write::Purge(last) => {
-                self.entries = self.entries.split_off(&(last.index + 1));
+                let kept = self.entries.split_off(&(last.index + 1));
+                self.bytes -= size(std::mem::replace(&mut self.entries, kept).values());
                 self.purged = Some(*last);
             }
             Write::Whole => self.whole = true,
@@ -90,12 +100,11 @@ impl Disk {
         let mut contents = Contents {
             vote: facts.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
             purged: facts.get(PURGED)?.map(|purged| decode(purged.value())).transpose()?,
-            entries: BTreeMap::new(),
             whole: facts.get(WHOLE)?.is_some(),
+            ..Contents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
-            let (index, entry) = row?;
-            contents.entries.insert(index.value(), decode(entry.value())?);
+            contents.insert(decode(row?.1.value())?);
         }
         Ok(contents)
     }

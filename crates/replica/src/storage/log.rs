@@ -55,9 +55,8 @@ impl Log {
         let _ = self.write(Write::Whole, None);
     }
 
-    pub fn bytes_after(&self, last: Option<LogId>) -> u64 {
-        let contents = self.contents.lock().unwrap();
-        contents.entries.range(after(last)..).map(|(_, entry)| entry_bytes(entry) as u64).sum()
+    pub fn bytes(&self) -> u64 {
+        self.contents.lock().unwrap().bytes
     }
 
     /// Returns once the file is closed.
@@ -169,7 +168,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         self.write(Write::Purge(last), None)?;
-        if self.bytes_after(None) < SHRINK_BELOW_BYTES {
+        if self.bytes() < SHRINK_BELOW_BYTES {
             self.jobs.send(Job::Shrink).map_err(|_| closed())?;
         }
         Ok(())

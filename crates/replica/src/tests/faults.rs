@@ -1,0 +1,221 @@
+//! Random faults under load, and then every answer that a client got is checked against the final diary.
+//!
+//! A seed fixes the faults. Election timers and the disks' threads still vary from run to run.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use super::harness::{Cluster, values};
+use crate::{
+    Health, ProposeError,
+    gate::{Seat, majority},
+};
+
+const ROUNDS: usize = 30;
+
+#[derive(Default)]
+struct History {
+    next: u64,
+    /// Each acknowledged value, and the place that it was given.
+    acknowledged: BTreeMap<u64, usize>,
+    refused: BTreeSet<u64>,
+    /// The length and last value that each read saw.
+    reads: Vec<(usize, Option<u64>)>,
+    /// No later call may see a shorter diary.
+    known_length: usize,
+    leaders: BTreeMap<u64, Seat>,
+}
+
+impl History {
+    fn check(&self, diary: &[u64]) {
+        let distinct: BTreeSet<_> = diary.iter().copied().collect();
+        assert_eq!(distinct.len(), diary.len(), "a command was applied twice");
+        assert!(distinct.is_disjoint(&self.refused), "a refused command was applied");
+        for (value, &place) in &self.acknowledged {
+            assert_eq!(diary.get(place), Some(value), "an acknowledged command was lost");
+        }
+        for &(length, last) in &self.reads {
+            assert_eq!(diary[..length].last().copied(), last, "a read saw what was later undone");
+        }
+    }
+}
+
+async fn client(cluster: &Cluster, seat: Seat, history: &RefCell<History>, done: &Cell<bool>) {
+    while !done.get() {
+        sleep(Duration::from_millis(40)).await;
+        let Some(replica) = cluster.try_at(seat) else { continue };
+        if let Health::Ready(leader) = replica.health() {
+            let earlier = history.borrow_mut().leaders.insert(leader.term, leader.seat);
+            assert!(earlier.is_none_or(|seat| seat == leader.seat), "a term had two leaders");
+        }
+
+        history.borrow_mut().next += 1;
+        let (value, known) = (history.borrow().next, history.borrow().known_length);
+        let result = replica.propose(value).await;
+        match (result, &mut *history.borrow_mut()) {
+            (Ok(place), history) => {
+                assert!(place >= known, "a command was put before an earlier one");
+                history.acknowledged.insert(value, place);
+                history.known_length = history.known_length.max(place + 1);
+            }
+            (Err(ProposeError::Unknown), _) => {}
+            (Err(_), history) => drop(history.refused.insert(value)),
+        }
+
+        let known = history.borrow().known_length;
+        if let Ok(seen) = replica.read(|diary| (diary.0.len(), diary.0.last().copied())).await {
+            assert!(seen.0 >= known, "a read was stale");
+            let mut history = history.borrow_mut();
+            history.reads.push(seen);
+            history.known_length = history.known_length.max(seen.0);
+        }
+    }
+}
+
+/// Keeps the members that are unreachable, or whose disks have lost something, to a minority. Anybody may restart.
+struct Nemesis<'a> {
+    cluster: &'a Cluster,
+    rng: StdRng,
+    unreachable: BTreeSet<Seat>,
+    forgetful: BTreeSet<Seat>,
+    backups: Vec<Vec<TempDir>>,
+}
+
+impl Nemesis<'_> {
+    async fn round(&mut self) {
+        let cluster = self.cluster;
+        self.forgetful
+            .retain(|&seat| !cluster.try_at(seat).is_some_and(|replica| replica.health().is_ready()));
+        let seat = self.victim();
+        match self.rng.random_range(0..12) {
+            0..=2 => self.heal().await,
+            3 => self.restart_many().await,
+            _ if !self.may_fail(seat) => self.heal().await,
+            4..=7 => self.roll_back(seat).await,
+            fault => {
+                self.unreachable.insert(seat);
+                match fault {
+                    8 => cluster.stop([seat]).await,
+                    9 => cluster.deafen(seat),
+                    10 => cluster.mute(seat),
+                    _ => drop(cluster.world.lock().unwrap().frozen.insert(seat)),
+                }
+            }
+        }
+        let pause_ms_max = *[50, 1000, 6000].choose(&mut self.rng).unwrap();
+        sleep(Duration::from_millis(self.rng.random_range(0..pause_ms_max))).await;
+    }
+
+    /// The leader, half of the time.
+    fn victim(&mut self) -> Seat {
+        let seat = self.rng.random_range(0..self.cluster.members);
+        let leader = self.cluster.try_at(seat).and_then(|replica| *replica.leader().borrow());
+        let aim = self.rng.random_bool(0.5);
+        leader.filter(|_| aim).map_or(seat, |leader| leader.seat)
+    }
+
+    fn may_fail(&self, seat: Seat) -> bool {
+        let failed: BTreeSet<_> = self.unreachable.iter().chain(&self.forgetful).chain([&seat]).collect();
+        failed.len() < majority(self.cluster.members)
+    }
+
+    async fn roll_back(&mut self, seat: Seat) {
+        self.forgetful.insert(seat);
+        self.cluster.stop([seat]).await;
+        let now = self.cluster.back_up(seat);
+        let wipe = self.rng.random_bool(0.3);
+        match self.backups[seat].choose(&mut self.rng).filter(|_| !wipe) {
+            Some(backup) => self.cluster.restore(seat, backup),
+            None => self.cluster.wipe(seat),
+        }
+        self.backups[seat].push(now);
+        self.cluster.start([seat]).await;
+    }
+
+    async fn restart_many(&mut self) {
+        let count = self.rng.random_range(1..=self.cluster.members);
+        let seats = (0..self.cluster.members).sample(&mut self.rng, count);
+        self.cluster.stop(seats.clone()).await;
+        seats.iter().for_each(|&seat| self.backups[seat].push(self.cluster.back_up(seat)));
+        self.cluster.start(seats).await;
+    }
+
+    async fn heal(&mut self) {
+        self.cluster.heal();
+        self.unreachable.clear();
+        self.cluster
+            .start((0..self.cluster.members).filter(|&seat| self.cluster.try_at(seat).is_none()))
+            .await;
+    }
+}
+
+/// Returns how many commands were acknowledged, and how many snapshots sent.
+async fn torment(members: usize, seed: u64) -> (usize, usize) {
+    let cluster: Cluster = Cluster::formatted(members, seed);
+    let mut rng = StdRng::seed_from_u64(seed);
+    cluster.world.lock().unwrap().loss = *[0.0, 0.01].choose(&mut rng).unwrap();
+    cluster.world.lock().unwrap().delay_max = Duration::from_millis(*[2, 40].choose(&mut rng).unwrap());
+    cluster.start(0..members).await;
+
+    let (history, done) = (RefCell::default(), Cell::new(false));
+    let backups = (0..members).map(|_| Vec::new()).collect();
+    let mut nemesis =
+        Nemesis { cluster: &cluster, rng, unreachable: [].into(), forgetful: [].into(), backups };
+    let faults = async {
+        for _ in 0..ROUNDS {
+            nemesis.round().await;
+            for replica in (0..members).filter_map(|seat| cluster.try_at(seat)) {
+                assert!(!matches!(replica.health(), Health::Stopped(_)), "{}", replica.health());
+            }
+        }
+        nemesis.heal().await;
+        cluster.world.lock().unwrap().loss = 0.0;
+        cluster.settle(0..members).await;
+        done.set(true);
+    };
+    tokio::join!(faults, join_all((0..members).map(|seat| client(&cluster, seat, &history, &done))));
+
+    let history = history.into_inner();
+    for seat in 0..members {
+        history.check(&cluster.at(seat).read(values).await.unwrap());
+    }
+    cluster.stop(0..members).await;
+    (history.acknowledged.len(), cluster.world.lock().unwrap().snapshots_sent)
+}
+
+/// Set `REPLICA_SEEDS` to `FIRST..END` for other seeds than the usual few.
+fn run(members: usize) {
+    let seeds = std::env::var("REPLICA_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let (mut acknowledged, mut snapshots) = (0, 0);
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("{members} members, seed {seed}");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        let counts = runtime.unwrap().block_on(torment(members, seed));
+        (acknowledged, snapshots) = (acknowledged + counts.0, snapshots + counts.1);
+    }
+    println!("{members} members: {acknowledged} commands acknowledged, {snapshots} snapshots sent");
+    assert!(acknowledged > 0 && snapshots > 0, "the faults left nothing to check");
+}
+
+#[test]
+fn three_members_keep_every_promise() {
+    run(3);
+}
+
+#[test]
+fn five_members_keep_every_promise() {
+    run(5);
+}

@@ -1,0 +1,8 @@
+//! Whole members with real disks. All but `quic` run in virtual time, over a network that fails on demand.
+
+mod faults;
+mod harness;
+mod quic;
+mod rejoin;
+mod replication;
+mod storage;

@@ -1,0 +1,155 @@
+//! Members that come back with empty or old disks.
+
+use super::harness::{Cluster, eventually, values, wait};
+use crate::{Health, Unavailable, gate::Seat};
+
+#[derive(Clone, Copy)]
+enum Loss {
+    Wiped,
+    Restored,
+}
+
+/// Of three members, one misses the write of 7, one forgets it, and the leader dies. Returns the leader's seat and
+/// the forgetful one's.
+async fn leave_the_write_on_the_dead_leader_alone(
+    gated: bool,
+    loss: Loss,
+    downtime: u64,
+) -> (Cluster, Seat, Seat) {
+    let mut cluster: Cluster = Cluster::formatted(3, 0);
+    cluster.gated = gated;
+    cluster.start(0..3).await;
+    let [leader, forgetful, lagging] = cluster.roles().await;
+    cluster.stop([forgetful]).await;
+    let backup = cluster.back_up(forgetful);
+    cluster.start([forgetful]).await;
+    assert_eq!(cluster.settle(0..3).await, leader);
+
+    cluster.isolate(lagging);
+    cluster.at(leader).propose(7).await.unwrap();
+    cluster.stop([leader, forgetful]).await;
+    match loss {
+        Loss::Wiped => cluster.wipe(forgetful),
+        Loss::Restored => cluster.restore(forgetful, &backup),
+    }
+    wait(downtime).await;
+    cluster.start([forgetful]).await;
+    cluster.heal();
+    wait(30).await;
+    (cluster, leader, forgetful)
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_gate_an_acknowledged_write_is_lost() {
+    for loss in [Loss::Wiped, Loss::Restored] {
+        // With no downtime the dead leader's last heartbeat may arrive, and openraft then panics over the loss.
+        let (cluster, _, forgetful) = leave_the_write_on_the_dead_leader_alone(false, loss, 1).await;
+        assert_eq!(cluster.at(forgetful).read(values).await, Ok(vec![]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_the_gate_the_cluster_waits_and_keeps_it() {
+    for (loss, downtime) in [(Loss::Wiped, 0), (Loss::Wiped, 1), (Loss::Restored, 0), (Loss::Restored, 1)] {
+        let (cluster, dead, forgetful) = leave_the_write_on_the_dead_leader_alone(true, loss, downtime).await;
+        assert_eq!(cluster.at(forgetful).read(values).await, Err(Unavailable::NoMajority));
+        assert_eq!(
+            cluster.at(forgetful).health(),
+            Health::Waiting { members: 3, absent: vec![dead], needed: 3 }
+        );
+        cluster.start([dead]).await;
+        cluster.settle(0..3).await;
+        assert_eq!(cluster.at(forgetful).read(values).await, Ok(vec![7]));
+    }
+}
+
+async fn stopped_after_a_write(members: usize) -> Cluster {
+    let cluster: Cluster = Cluster::ready(members).await;
+    cluster.at(0).propose(7).await.unwrap();
+    cluster.stop(0..members).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_recover_with_four_but_not_with_three() {
+    let cluster = stopped_after_a_write(5).await;
+    cluster.start(0..3).await;
+    wait(30).await;
+    assert_eq!(cluster.at(0).health(), Health::Waiting { members: 5, absent: vec![3, 4], needed: 4 });
+    cluster.wipe(3);
+    cluster.start([3]).await;
+    cluster.settle(0..4).await;
+    assert_eq!(cluster.at(3).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_wiped_of_five_need_everybody() {
+    let cluster = stopped_after_a_write(5).await;
+    cluster.wipe(0);
+    cluster.wipe(1);
+    cluster.start(0..4).await;
+    wait(30).await;
+    assert_eq!(cluster.at(0).health(), Health::Waiting { members: 5, absent: vec![4], needed: 5 });
+    cluster.start([4]).await;
+    cluster.settle(0..5).await;
+    assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_followers_all_restart_recovers_with_them() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    let [leader, a, b] = cluster.roles().await;
+    cluster.at(leader).propose(7).await.unwrap();
+    cluster.stop([a, b]).await;
+    cluster.wipe(a);
+    cluster.start([a, b]).await;
+    cluster.settle(0..3).await;
+    assert_eq!(cluster.at(a).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_operator_can_force_a_bare_majority_from_either_member() {
+    for asked in [0, 1] {
+        let cluster = stopped_after_a_write(3).await;
+        cluster.start([0, 1]).await;
+        wait(30).await;
+        assert!(cluster.at(asked).health().to_string().contains("force recovery"));
+        cluster.at(asked).force_recovery();
+        cluster.settle([0, 1]).await;
+        assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_with_most_disks_empty_never_starts_by_itself() {
+    let cluster = stopped_after_a_write(3).await;
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.start(0..3).await;
+    wait(30).await;
+    assert_eq!(cluster.at(0).health(), Health::Unformatted);
+
+    cluster.stop([0]).await;
+    cluster.wipe(0);
+    cluster.start([0]).await;
+    cluster.at(0).force_recovery();
+    wait(30).await;
+    assert_eq!(cluster.at(0).health(), Health::Unformatted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_admitted_but_behind_does_not_answer() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    let [leader, follower] = cluster.roles().await;
+    cluster.at(leader).propose(7).await.unwrap();
+    cluster.stop([follower]).await;
+    cluster.wipe(follower);
+    cluster.world.lock().unwrap().delay_max *= 100;
+    cluster.start([follower]).await;
+    eventually("admission", || matches!(cluster.at(follower).health(), Health::CatchingUp { .. })).await;
+    cluster.isolate(follower);
+    assert!(cluster.at(follower).read(values).await.is_err());
+    cluster.heal();
+    cluster.settle(0..3).await;
+    assert_eq!(cluster.at(follower).peek(values), [7]);
+}
