@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -26,6 +27,8 @@ pub struct Pool {
 }
 
 struct Slot {
+    /// A peer at new addresses has probably restarted, and would ignore the old connection.
+    addresses: Vec<SocketAddr>,
     connection: Arc<OnceCell<Connection>>,
     used: Instant,
 }
@@ -61,7 +64,7 @@ impl Pool {
 
     /// The kept connection, or a new one. Callers that arrive together share one dial.
     pub async fn connection(&self, peer: &Peer) -> Result<Connection, Error> {
-        let cell = self.slot(peer.id);
+        let cell = self.slot(peer);
         cell.get_or_try_init(|| Box::pin(self.endpoint.connect(peer, self.alpn))).await.cloned()
     }
 
@@ -78,9 +81,12 @@ impl Pool {
         self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle);
     }
 
-    fn slot(&self, peer: NodeId) -> Arc<OnceCell<Connection>> {
+    fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
         let mut slots = self.slots.lock().unwrap();
-        let kept = slots.remove(&peer).map(|slot| slot.connection);
+        let kept = slots
+            .remove(&peer.id)
+            .filter(|slot| slot.addresses == peer.addresses)
+            .map(|slot| slot.connection);
         let connection =
             kept.filter(|cell| !cell.get().is_some_and(Connection::is_closed)).unwrap_or_default();
         if slots.len() >= POOLED_MAX
@@ -88,7 +94,10 @@ impl Pool {
         {
             slots.remove(&oldest);
         }
-        slots.insert(peer, Slot { connection: connection.clone(), used: Instant::now() });
+        slots.insert(
+            peer.id,
+            Slot { addresses: peer.addresses.clone(), connection: connection.clone(), used: Instant::now() },
+        );
         connection
     }
 }

@@ -54,6 +54,8 @@ impl Run {
         let ran = self.program.run(task, &self.inputs, &mut draft, room);
         // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
         match draft.fault().map_or(ran, Err) {
+            // By now the shelf may hold a newer output of the task, which this one must not displace.
+            Ok(()) if self.stopped.is_cancelled() => Err(io::Error::other("the attempt was ended")),
             Ok(()) => {
                 let output = draft.shelve(&self.rack, task, self.identity())?;
                 #[cfg(feature = "lab")]

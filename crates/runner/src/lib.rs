@@ -20,6 +20,8 @@ mod runner;
 mod session;
 mod setup;
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 pub use agenda::Activity;
 pub use async_trait::async_trait;

@@ -92,22 +92,21 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         self.missing.is_empty()
     }
 
-    /// Says what a place needs now, and who holds it. A holder that is new to it starts with a clean record.
+    /// Says what a place needs now, and who holds it. A holder that is new, or has moved, starts afresh.
     pub fn need(&mut self, place: usize, want: Want, lead: Lead) {
         let before = self.needs[place].take();
         if before.is_none() {
             self.missing.push(place);
         }
         let before = before.filter(|before| before.want == want);
+        let mut asked = Vec::new();
         for holder in &lead.holders {
-            if !before.as_ref().is_some_and(|before| before.lists(holder.id)) {
-                self.failures.remove(&holder.id);
+            match before.as_ref().filter(|before| before.lead.holders.contains(holder)) {
+                Some(before) => asked.extend(before.asked.iter().filter(|&&id| id == holder.id)),
+                None => _ = self.failures.remove(&holder.id),
             }
         }
-        let mut need = Need { want, lead, asked: Vec::new() };
-        need.asked =
-            before.into_iter().flat_map(|before| before.asked).filter(|&id| need.lists(id)).collect();
-        self.needs[place] = Some(need);
+        self.needs[place] = Some(Need { want, lead, asked });
     }
 
     /// The place has its piece, or does not know which it needs.
@@ -280,3 +279,6 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         Order { holder, wants, progress }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -35,14 +35,14 @@ const QUERY_BYTES_MAX: usize = 64 << 10;
 /// The longest piece table is 2.7 MB.
 const TABLE_BYTES_MAX: usize = 3 << 20;
 
-const PIECE_MISSING: u8 = 0;
-const PIECE_FOLLOWS: u8 = 1;
+pub const PIECE_MISSING: u8 = 0;
+pub const PIECE_FOLLOWS: u8 = 1;
 
 /// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
 const DOUBT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Query {
+pub enum Query {
     Pieces(Vec<Want>),
     /// One row of each of these deposited tables. A reducer needs 2,000 names, and not 4 million.
     Column {

@@ -1,0 +1,107 @@
+use std::collections::HashSet;
+
+use assay_commit::{PieceRef, Root};
+use assay_protocol::Source;
+
+use super::*;
+use crate::{Input, peer::Place};
+
+const NOTARY: u8 = 255;
+const PATIENCE: Duration = Duration::from_secs(7);
+
+type TestPlan = Plan<fn(NodeId) -> Rank>;
+
+fn id(holder: u8) -> NodeId {
+    NodeId::from_bytes([holder; 32])
+}
+
+fn list(plan: &mut TestPlan, place: usize, bytes: u64, holders: &[u8]) {
+    let holders = holders.iter().map(|&holder| Peer { id: id(holder), addresses: Vec::new() }).collect();
+    let name = PieceRef { bytes, ..PieceRef::of(&place.to_le_bytes()) };
+    let lead = Source { index: 0, root: Root::REJECTED, table: None, holders }.into();
+    plan.need(place, Want { place: Place::Input(Input::Part), name }, lead);
+}
+
+/// A plan for one piece of this size from each list of holders.
+fn plan(bytes: u64, pieces: &[&[u8]]) -> TestPlan {
+    let mut plan: TestPlan =
+        Plan::new(pieces.len(), |who| if who == id(NOTARY) { Rank::Notary } else { Rank::Worker });
+    pieces.iter().enumerate().for_each(|(place, holders)| list(&mut plan, place, bytes, holders));
+    plan
+}
+
+fn orders(plan: &mut TestPlan, now: Instant) -> Vec<(NodeId, usize)> {
+    let mut orders: Vec<_> =
+        std::iter::from_fn(|| plan.order(now)).map(|order| (order.holder.id, order.wants.len())).collect();
+    orders.sort();
+    orders
+}
+
+#[test]
+fn pieces_are_batched_by_holder_and_notaries_are_asked_last() {
+    let mut plan = plan(1000, &[&[NOTARY, 1], &[1], &[2, NOTARY], &[NOTARY], &[]]);
+    assert_eq!(orders(&mut plan, Instant::now()), [(id(1), 2), (id(2), 1), (id(NOTARY), 1)]);
+}
+
+#[test]
+fn a_large_output_is_shared_among_its_workers_and_the_rest_waits_for_them() {
+    let mut plan = plan(BATCH_BYTES, &[&[1, 2, NOTARY][..]; 5]);
+    assert_eq!(orders(&mut plan, Instant::now()), [(id(1), 1), (id(2), 1)]);
+}
+
+#[test]
+fn attempts_start_at_different_holders() {
+    let first = |_| plan(1000, &[&[1], &[2], &[3, 4]]).order(Instant::now()).unwrap().holder.id;
+    assert_eq!((0..500).map(first).collect::<HashSet<_>>().len(), 4);
+}
+
+#[test]
+fn a_holder_that_is_no_longer_listed_is_abandoned_at_once() {
+    let (mut plan, now) = (plan(1000, &[&[1]]), Instant::now());
+    plan.order(now);
+    list(&mut plan, 0, 1000, &[1, 2]);
+    assert!(plan.needless().is_empty() && !plan.has_order(now));
+    list(&mut plan, 0, 1000, &[2]);
+    assert_eq!((plan.needless(), orders(&mut plan, now)), (vec![id(1)], vec![(id(2), 1)]));
+}
+
+#[test]
+fn a_complaint_waits_until_every_holder_has_failed_for_long_and_is_rare() {
+    let (mut plan, start) = (plan(1000, &[&[1, NOTARY], &[]]), Instant::now());
+    let (mut complaints, mut requests) = (Vec::new(), 0);
+    for now in (0..200).map(|tenths| start + Duration::from_millis(100 * tenths)) {
+        if let Some(order) = plan.order(now) {
+            requests += 1;
+            plan.end(order.holder.id, now);
+        }
+        complaints.extend(plan.complaint(now, PATIENCE).map(|holders| ((now - start).as_secs(), holders)));
+    }
+    assert_eq!(complaints, [7, 14].map(|second| (second, vec![id(1), id(NOTARY)])));
+    assert!(requests <= 20, "{requests} requests in 20 s");
+}
+
+#[test]
+fn a_slow_sole_holder_is_left_in_peace_but_not_for_ever() {
+    let (mut plan, start) = (plan(10_000_000, &[&[1]]), Instant::now());
+    let order = plan.order(start).unwrap();
+    let complained = (1..).map(|second| start + Duration::from_secs(second)).find(|&now| {
+        order.progress.add(500, now);
+        plan.complaint(now, PATIENCE).is_some()
+    });
+    assert_eq!(complained, Some(start + CRAWL_MAX));
+}
+
+#[test]
+fn only_a_lagging_transfer_is_hedged_and_the_loser_is_dropped() {
+    let (mut plan, start) = (plan(10_000_000, &[&[1, NOTARY]]), Instant::now());
+    let (order, later) = (plan.order(start).unwrap(), start + HEDGE_AFTER);
+    order.progress.add(750_000, later);
+    assert!(plan.hedge(later).is_none());
+
+    let silent = later + HEDGE_AFTER;
+    assert_eq!(plan.hedge(silent).unwrap().holder.id, id(NOTARY));
+    assert!(plan.hedge(silent + HEDGE_AFTER).is_none());
+    plan.release(0);
+    plan.end(id(NOTARY), silent);
+    assert_eq!(plan.needless(), [id(1)]);
+}

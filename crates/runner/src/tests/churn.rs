@@ -1,0 +1,136 @@
+//! Holders, roots and coordinators that change under a running attempt.
+
+use assay_protocol::{Duty, Finding, Holding, Report, ToRunner, manifest};
+
+use super::{
+    grid::{JOB, bind, eventually, new_key},
+    *,
+};
+use crate::{Refusal, peer::ALPN};
+
+const PIECE_BYTES: u64 = (PART_BYTES / toy::REDUCERS as usize) as u64;
+
+#[tokio::test]
+async fn a_reducer_starts_early_and_signs_the_roots_that_it_last_heard_of() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let mut sources = map_all(&grid, &mut mapper).await;
+    grid.assign(&reducer, REDUCER, Duty::Produce, &sources[..2]);
+    eventually(|| reducer.runner.status().received_bytes > 2 * PIECE_BYTES).await;
+
+    sources[0] = grid.map(&mut mapper, 0, &part(9)).await;
+    reducer.tell_sources(&sources[..1]);
+    reducer.tell_sources(&sources[2..]);
+    let answer = reducer.expect_output(&collected([9, 1, 2])).await;
+    assert_eq!(answer.commitment.body.manifest, manifest(sources.iter().map(|source| source.root)));
+}
+
+#[tokio::test]
+async fn a_redone_task_fetches_only_what_changed_and_runs_only_if_something_did() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let mut sources = map_all(&grid, &mut mapper).await;
+    let mut redo = async |sources: &[Source], expected| {
+        let before = reducer.runner.status().received_bytes;
+        grid.assign(&reducer, REDUCER, Duty::Produce, sources);
+        reducer.expect_output(&collected(expected)).await;
+        ((reducer.runner.status().received_bytes - before) / PIECE_BYTES, reducer.runs())
+    };
+    assert_eq!(redo(&sources, [0, 1, 2]).await, (3, 1));
+
+    let mut changed_for_another_reducer = part(1);
+    changed_for_another_reducer[0] ^= 1;
+    sources[1] = grid.map(&mut mapper, 1, &changed_for_another_reducer).await;
+    assert_eq!(redo(&sources, [0, 1, 2]).await, (0, 1));
+
+    sources[1] = grid.map(&mut mapper, 1, &part(9)).await;
+    assert_eq!(redo(&sources, [0, 9, 2]).await, (1, 2));
+}
+
+#[tokio::test]
+async fn a_silent_holder_is_got_around() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let mut mapper = grid.worker().await;
+    let mut source = grid.map(&mut mapper, 0, &part(0)).await;
+    let silent = bind(&new_key()).await;
+    let mut callers = silent.listen(ALPN, 8);
+    source.holders = vec![silent.peer()];
+    let attempt = grid.assign(&notary, MAPPER, Duty::Keep, std::slice::from_ref(&source));
+
+    let _held_open = callers.accept().await;
+    source.holders.push(mapper.peer());
+    notary.tell_sources(std::slice::from_ref(&source));
+    assert_eq!(
+        notary.outcome().await,
+        Report::Finding { attempt, finding: Finding::Kept { root: source.root } }
+    );
+}
+
+#[tokio::test]
+async fn attempts_and_unacknowledged_reports_survive_a_change_of_coordinator() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    let sources = map_all(&grid, &mut worker).await;
+    let waiting = grid.assign(&worker, REDUCER, Duty::Produce, &sources[..1]);
+    let answered = grid.assign(&worker, TaskId::new(1, 0), Duty::Produce, &sources);
+    let answer = worker.answer().await;
+
+    let lost = worker.coordinator;
+    grid.fail_over(&mut worker).await;
+    assert_ne!(worker.coordinator, lost);
+    let running: Vec<_> = worker.inventory.running.iter().map(|ticket| ticket.body.attempt).collect();
+    assert_eq!((running, worker.inventory.holding.len()), (vec![waiting, answered], 4));
+    assert_eq!(worker.answer().await, answer);
+    worker.tell_sources(&sources);
+    worker.expect_output(&collected([0, 1, 2])).await;
+}
+
+#[tokio::test]
+async fn a_restarted_worker_offers_and_serves_what_it_held_until_the_job_is_over() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let parts = [part(0), b"a small part, which goes in the log".to_vec(), noise(2, 90_000)];
+    let mut sources = Vec::new();
+    grid.map(&mut mapper, 0, &part(9)).await;
+    for (index, part) in (0..).zip(&parts) {
+        sources.push(grid.map(&mut mapper, index, part).await);
+    }
+    let mut mapper = grid.restart(mapper).await;
+    mapper.inventory.holding.sort_by_key(|holding| holding.task);
+    let held = |source: &Source| Holding { job: JOB, task: TaskId::new(0, source.index), root: source.root };
+    assert_eq!(mapper.inventory.holding, sources.iter().map(held).collect::<Vec<_>>());
+
+    sources.iter_mut().for_each(|source| source.holders = vec![mapper.peer()]);
+    grid.assign(&reducer, TaskId::new(1, 0), Duty::Produce, &sources);
+    reducer.expect_output(&parts.map(|part| toy::hand(&part, 0)).concat()).await;
+
+    mapper.tell(ToRunner::Forget(JOB));
+    eventually(|| mapper.files("shelf").is_empty() && mapper.runner.status().disk_bytes == 0).await;
+}
+
+#[tokio::test]
+async fn a_leaving_worker_serves_until_it_is_released() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut leaver, mut heir) = (grid.worker().await, grid.worker().await);
+    let source = grid.map(&mut leaver, 0, &part(0)).await;
+    assert!(futures::poll!(Box::pin(leaver.runner.leave())).is_pending());
+    assert_eq!(leaver.report().await, Report::Leaving);
+    grid.fail_over(&mut leaver).await;
+    assert_eq!(leaver.report().await, Report::Leaving);
+
+    let attempt = grid.assign(&heir, MAPPER, Duty::Copy, std::slice::from_ref(&source));
+    assert_eq!(heir.outcome().await, Report::Copied { attempt, root: source.root });
+    leaver.tell(ToRunner::Released);
+    leaver.runner.leave().await;
+}
+
+#[tokio::test]
+async fn a_coordinator_of_another_grid_is_refused() {
+    let (mut grid, _notary) = Grid::start().await;
+    let worker = grid.worker().await;
+    let roster = assay_protocol::Roster { grid_key: new_key().id(), ..grid.roster.clone() };
+    let expected = Refusal::WrongGrid { expected: grid.key.id(), found: roster.grid_key };
+    worker
+        .tell(ToRunner::Welcome(assay_protocol::Welcome { roster, beat: std::time::Duration::from_secs(1) }));
+    assert_eq!(worker.runner.stopped().await, expected);
+}

@@ -1,0 +1,198 @@
+//! The four rules of commitment, each under attack.
+
+use assay_commit::{Encoder, Piece, PieceRef, PieceTable, SecretKey, Signed};
+use assay_net::{Error, encode_frame, read_frame};
+use assay_protocol::{Commitment, Duty, Peer, Report, Table, Ticket, manifest};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    grid::{JOB, bind, cramped, new_key},
+    *,
+};
+use crate::{
+    Input,
+    peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, Place, Query, Want},
+};
+
+fn table_of(part: &[u8]) -> PieceTable {
+    PieceTable((0..toy::REDUCERS).map(|reducer| PieceRef::of(&toy::hand(part, reducer))).collect())
+}
+
+#[tokio::test]
+async fn an_answer_binds_its_job_task_attempt_program_and_inputs_to_a_root() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let sources = map_all(&grid, &mut mapper).await;
+    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+
+    let expected = Commitment {
+        job: JOB,
+        task: REDUCER,
+        attempt,
+        program: toy::pipeline().program.digest(),
+        manifest: manifest([0, 1, 2].map(|index| table_of(&part(index)).root())),
+        root: PieceTable(vec![PieceRef::of(&collected([0, 1, 2]))]).root(),
+    };
+    assert_eq!(reducer.answer().await.commitment.verify(reducer.key.id()).unwrap(), &expected);
+}
+
+#[tokio::test]
+async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
+    let (mut grid, notary) = Grid::start().await;
+    let (mut mapper, table) = (grid.worker().await, table_of(&part(0)));
+    grid.assign(&mapper, MAPPER, Duty::Produce, &[grid.upload(0, &part(0))]);
+
+    let Table::Deposited(slip) = mapper.answer().await.table else { panic!("the table was not deposited") };
+    assert_eq!(slip.verify(notary.key.id()).unwrap().root, table.root());
+    assert_eq!(*grid.drawer.tables.lock().unwrap()[&table.root()], table);
+}
+
+/// A holder that sends well-formed pieces of the right size, with other bytes in them.
+async fn forger() -> (Peer, AbortOnDropHandle<()>) {
+    let endpoint = bind(&new_key()).await;
+    let (peer, listener) = (endpoint.peer(), endpoint.listen(ALPN, 8));
+    let serve = listener.serve(|connection| async move {
+        while let Ok((mut send, mut receive)) = connection.accept().await {
+            let _: Signed<Ticket> = read_frame(&mut receive, 1000).await.unwrap();
+            let Ok(Query::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
+            for want in wants {
+                let (mut wire, forged) =
+                    (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
+                Encoder::new(forged).fill(&mut wire, usize::MAX).unwrap();
+                let _ = send.write_all(&wire).await;
+            }
+        }
+    });
+    let task = tokio::spawn(async move {
+        let _endpoint = endpoint;
+        serve.await;
+    });
+    (peer, AbortOnDropHandle::new(task))
+}
+
+#[tokio::test]
+async fn no_kernel_sees_bytes_that_differ_from_their_commitment() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer, (forger, _serving)) =
+        (grid.worker().await, grid.worker().await, forger().await);
+    let honest = map_all(&grid, &mut mapper).await;
+    let mut sources = honest.clone();
+    sources[1].holders = vec![forger.clone()];
+    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+
+    assert_eq!(reducer.report().await, Report::Complaint { attempt, holders: vec![forger.id] });
+    assert_eq!(reducer.runs(), 0);
+    reducer.tell_sources(&honest[1..2]);
+    reducer.expect_output(&collected([0, 1, 2])).await;
+}
+
+#[tokio::test]
+async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker_with(cramped()).await);
+    let sources = map_all(&grid, &mut mapper).await;
+    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    reducer.expect_output(&collected([0, 1, 2])).await;
+
+    // The toy kernel mistakes the read error for malformed input, which signed would convict its worker.
+    reducer.rot("scratch");
+    let sources = [sources[0].clone(), sources[1].clone(), grid.map(&mut mapper, 2, &part(9)).await];
+    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    assert!(matches!(reducer.outcome().await, Report::GaveUp { .. }));
+
+    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    reducer.expect_output(&collected([0, 1, 9])).await;
+}
+
+#[tokio::test]
+async fn an_output_that_rots_is_dropped_and_not_served() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, reducer) = (grid.worker_with(cramped()).await, grid.worker().await);
+    let source = grid.map(&mut mapper, 0, &part(0)).await;
+    mapper.rot("shelf");
+    grid.assign(&reducer, REDUCER, Duty::Produce, &[source]);
+
+    assert_eq!(mapper.report().await, Report::Dropped { job: JOB, task: MAPPER });
+    assert_eq!(mapper.runner.status().outputs, 0);
+}
+
+/// Everything that a holder sends back for one query.
+async fn query(
+    from: &SecretKey,
+    holder: &Node,
+    ticket: &Signed<Ticket>,
+    query: &Query,
+) -> Result<Vec<u8>, Error> {
+    let endpoint = bind(from).await;
+    let (mut send, mut receive) = endpoint.connect(&holder.peer(), ALPN).await?.open().await?;
+    let request = [encode_frame(ticket), encode_frame(query), encode_frame(&PieceTable::default())].concat();
+    send.write_all(&request).await.map_err(std::io::Error::from)?;
+    Ok(receive.read_to_end(usize::MAX).await.map_err(std::io::Error::other)?)
+}
+
+#[tokio::test]
+async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, me) = (grid.worker().await, new_key());
+    grid.map(&mut mapper, 0, &part(0)).await;
+    let name = table_of(&part(0)).0[REDUCER.index as usize];
+    let piece =
+        Query::Pieces(vec![Want { place: Place::Output { task: MAPPER, piece: REDUCER.index }, name }]);
+    let ask = async |ticket: Signed<Ticket>| query(&me, &mapper, &ticket, &piece).await;
+
+    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
+    assert!(ask(genuine.clone()).await.unwrap().len() as u64 > name.bytes);
+
+    let self_made = me.sign(genuine.body.clone());
+    let stolen = grid.ticket(&new_key(), REDUCER, Duty::Produce);
+    let altered = Signed { body: genuine.body.clone(), ..stolen.clone() };
+    for ticket in [self_made, stolen, altered] {
+        assert!(ask(ticket).await.is_err());
+    }
+
+    let other_reducer = grid.ticket(&me, TaskId::new(1, 4), Duty::Produce);
+    let its_auditor = grid.ticket(&me, MAPPER, Duty::Audit);
+    let other_copier = grid.ticket(&me, TaskId::new(0, 1), Duty::Copy);
+    let other_job = grid.key.sign(Ticket { job: assay_dataflow::JobId(8), ..genuine.body });
+    for ticket in [other_reducer, its_auditor, other_copier, other_job] {
+        assert_eq!(ask(ticket).await.unwrap(), [PIECE_MISSING]);
+    }
+}
+
+#[tokio::test]
+async fn a_notary_answers_only_what_the_ticket_allows() {
+    let (mut grid, notary) = Grid::start().await;
+    let (mut mapper, me) = (grid.worker().await, new_key());
+    let root = grid.map(&mut mapper, 0, &part(0)).await.root;
+    let ask = async |task, duty, asked: &Query| {
+        query(&me, &notary, &grid.ticket(&me, task, duty), asked).await.unwrap()
+    };
+    let is_granted =
+        |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();
+
+    let input = Query::Pieces(vec![Want { place: Place::Input(Input::Part), name: PieceRef::of(&part(0)) }]);
+    assert!(ask(MAPPER, Duty::Audit, &input).await.len() > PART_BYTES);
+    assert_eq!(ask(REDUCER, Duty::Produce, &input).await, [PIECE_MISSING]);
+
+    let column = Query::Column { piece: REDUCER.index, roots: vec![root] };
+    assert!(is_granted(ask(REDUCER, Duty::Audit, &column).await));
+    assert!(!is_granted(ask(TaskId::new(1, 4), Duty::Audit, &column).await));
+
+    assert!(is_granted(ask(MAPPER, Duty::Copy, &Query::Table(root)).await));
+    assert!(!is_granted(ask(MAPPER, Duty::Audit, &Query::Table(root)).await));
+
+    assert!(is_granted(ask(MAPPER, Duty::Produce, &Query::Deposit { replaces: None }).await));
+    assert!(!is_granted(ask(MAPPER, Duty::Audit, &Query::Deposit { replaces: None }).await));
+}
+
+#[tokio::test]
+async fn an_auditor_computes_for_itself_even_if_it_holds_a_copy() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut auditor) = (grid.worker().await, grid.worker().await);
+    let other = grid.map(&mut mapper, 0, &part(9)).await;
+    let attempt = grid.assign(&auditor, MAPPER, Duty::Copy, std::slice::from_ref(&other));
+    assert_eq!(auditor.outcome().await, Report::Copied { attempt, root: other.root });
+
+    grid.assign(&auditor, MAPPER, Duty::Audit, &[grid.upload(0, &part(0))]);
+    assert_eq!(auditor.answer().await.commitment.body.root, table_of(&part(0)).root());
+}
