@@ -57,7 +57,8 @@ struct Document;
 pub(crate) fn router(shared: Arc<Shared>) -> Router {
     let (router, document) = routes();
     let router = router.route("/v1/openapi.json", get(Json(document)));
-    router.layer(map_response(as_problem)).with_state(shared)
+    let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
+    router.fallback(unknown).layer(map_response(as_problem)).with_state(shared)
 }
 
 /// Routes and their documentation come from the same declarations, so neither can go stale.
@@ -104,7 +105,7 @@ fn document_what_all_share(document: &mut openapi::OpenApi) {
     }
 }
 
-/// axum refuses unknown routes and malformed bodies in plain text. Clients get one kind of error.
+/// axum refuses wrong methods and malformed bodies in plain text. Clients get one kind of error.
 async fn as_problem(response: Response) -> Response {
     let status = response.status();
     let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
