@@ -12,6 +12,7 @@
 //! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
+//! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
 //! | `GET` [`TRAFFIC_PATH`] | none | [`Traffic`] |
 //! | `GET /metrics`, `GET /healthz` | none | |
 

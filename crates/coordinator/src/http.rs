@@ -5,6 +5,7 @@
 
 mod admin;
 mod auth;
+mod dashboard;
 mod explain;
 mod grid;
 mod intake;
@@ -56,7 +57,7 @@ struct Document;
 
 pub(crate) fn router(shared: Arc<Shared>) -> Router {
     let (router, document) = routes();
-    let router = router.route("/v1/openapi.json", get(Json(document)));
+    let router = router.route("/v1/openapi.json", get(Json(document))).merge(assay_dashboard::page());
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
     router.fallback(unknown).layer(map_response(as_problem)).with_state(shared)
 }
@@ -87,6 +88,8 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(admin::revoke_token))
         .routes(routes!(admin::pardon))
         .routes(routes!(admin::recover))
+        .routes(routes!(dashboard::overview))
+        .routes(routes!(dashboard::view))
         .split_for_parts();
     document_what_all_share(&mut document);
     (router, document)

@@ -27,6 +27,7 @@ use axum::{
 use object_store::ObjectStore;
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
+use tower_http::cors::{Any, CorsLayer};
 
 use crate::notary::Notary;
 
@@ -44,12 +45,15 @@ pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) -> Router {
     let upload_kib = Semaphore::new(upload::HELD_KIB_MAX);
     let imports = Arc::new(Semaphore::new(import::AT_ONCE_MAX));
+    // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
+    let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
     Router::new()
         .route("/v1/jobs/{job}/parts/{hash}/{bytes}", get(upload::is_saved).put(upload::part))
         .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
         .route("/v1/jobs/{job}/import", post(import::start))
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
         .route("/v1/jobs/{job}/files", post(download::many))
+        .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
         .route(TRAFFIC_PATH, get(traffic))
         .route("/metrics", get(metrics))
         .route("/healthz", get(health))

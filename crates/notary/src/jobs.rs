@@ -7,7 +7,7 @@ use std::{
 };
 
 use assay_commit::{Hash, Piece, PieceRef, Root};
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::{JobId, Listing, Pipeline};
 use assay_kernel::Program;
 use assay_protocol::{Ask, AttemptId, JobState, Reply};
 use assay_store::{Kind, Needed, Needs};
@@ -17,12 +17,15 @@ use crate::{cache::Cache, error::Error, notary::Notary};
 
 /// A job of 36,000 parts takes 3 MB.
 const JOBS_BYTES_MAX: u64 = 256 << 20;
+/// A listing of 400,000 files takes 40 MB.
+const LISTINGS_BYTES_MAX: u64 = 128 << 20;
 const PROGRAMS_MAX: u64 = 32;
 const LIFETIME: Duration = Duration::from_secs(3600);
 
 pub(crate) type Jobs = Cache<(), Arc<Job>>;
 /// Keyed by the digest of the pipeline, since a program is bound to its widths and a draft's may change.
 pub(crate) type Programs = Cache<Hash, Arc<dyn Program>>;
+pub(crate) type Listings = Cache<(), Arc<Listing>>;
 
 pub(crate) fn jobs() -> Jobs {
     Cache::new(JOBS_BYTES_MAX, LIFETIME, |job| 4096 + 2 * size_of_val(&job.parts[..]))
@@ -30,6 +33,10 @@ pub(crate) fn jobs() -> Jobs {
 
 pub(crate) fn programs() -> Programs {
     Cache::new(PROGRAMS_MAX, LIFETIME, |_| 1)
+}
+
+pub(crate) fn listings() -> Listings {
+    Cache::new(LISTINGS_BYTES_MAX, LIFETIME, |listing| 4096 + 100 * listing.files().len())
 }
 
 /// A job that was running when we last asked. Nothing that the ledger says of it here can change.
@@ -74,6 +81,19 @@ impl Notary {
             Ok(Arc::new(Job { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }))
         };
         self.jobs.get(id, (), load).await
+    }
+
+    pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
+        let load = async {
+            let JobState::Finalized { listing } = self.job_state(job).await? else {
+                return Err(Error::Phase { job, expected: "finalized" });
+            };
+            let bytes = self.store.load(Kind::Result.key(job, listing.hash)).await?;
+            let garbled =
+                || Error::Local("the result's listing is in a form that this build cannot read".into());
+            self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
+        };
+        self.listings.get(job, (), load).await
     }
 
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {

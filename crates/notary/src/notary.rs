@@ -26,6 +26,7 @@ pub(crate) struct Notary {
     pub metrics: Metrics,
     pub jobs: jobs::Jobs,
     pub programs: jobs::Programs,
+    pub listings: jobs::Listings,
     pub inputs: inputs::Inputs,
     pub tables: tables::Tables,
     pub tallies: tallies::Tallies,
@@ -44,6 +45,7 @@ impl Notary {
             metrics: Metrics::new(config.link_mbit),
             jobs: jobs::jobs(),
             programs: jobs::programs(),
+            listings: jobs::listings(),
             inputs: inputs::cache(),
             tables: tables::cache(),
             tallies: tallies::cache(),
@@ -78,8 +80,8 @@ impl Notary {
         }
     }
 
-    fn caches(&self) -> [&dyn Evict; 5] {
-        [&self.jobs, &self.programs, &self.inputs, &self.tables, &self.tallies]
+    fn caches(&self) -> [&dyn Evict; 6] {
+        [&self.jobs, &self.programs, &self.listings, &self.inputs, &self.tables, &self.tallies]
     }
 }
 

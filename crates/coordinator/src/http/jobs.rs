@@ -116,7 +116,7 @@ pub async fn download(
     Ok(Json(admission(&shared, job.id, Access::Download)))
 }
 
-fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {
+pub fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {
     let unknown =
         || Cause::NotFound.because(format!("there is no job {id}; `assay job list` shows those there are"));
     id.parse().ok().and_then(|id| ledger.job(id)).ok_or_else(unknown)

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use assay_api::{Problem, notary::BATCH_FILES_MAX};
+use assay_api::{Cause, Problem, notary::BATCH_FILES_MAX};
 use assay_commit::PieceRef;
 use assay_dataflow::JobId;
 use assay_store::{Kind, Object, Store};
 use axum::{
     Json,
     body::Body,
-    extract::{State, rejection::JsonRejection},
+    extract::{Path, State, rejection::JsonRejection},
     http::header,
     response::{IntoResponse, Response},
 };
@@ -44,6 +44,17 @@ pub async fn many(
         return Err(invalid(format!("ask for at most {BATCH_FILES_MAX} files at once")));
     }
     send(&api, job, names).await
+}
+
+pub async fn by_path(
+    State(api): State<Arc<Api>>,
+    Downloading(job): Downloading,
+    Path((_, path)): Path<(String, String)>,
+) -> Result<Response, Problem> {
+    let listing = api.notary.listing(job).await?;
+    let found = listing.files().binary_search_by(|file| file.path.cmp(&path));
+    let at = found.map_err(|_| Cause::NotFound.because("the result has no such file"))?;
+    send(&api, job, vec![listing.files()[at].piece]).await
 }
 
 async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
