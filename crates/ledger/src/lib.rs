@@ -152,7 +152,7 @@ impl Ledger {
         let outcome = act(&mut Work { job, changes });
         if job.ending.is_some() {
             if job.phase == Phase::Finalized {
-                job.proven_runs().for_each(|(account, bytes)| self.members.credit(account, bytes));
+                self.members.credit(job.proven_runs());
             }
             job.shed_tasks();
             self.running.remove(&id);

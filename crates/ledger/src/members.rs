@@ -192,9 +192,13 @@ impl Members {
         self.accounts[id.0 as usize].suspended = true;
     }
 
-    pub(crate) fn credit(&mut self, id: AccountId, bytes: u64) {
-        let account = &mut self.accounts[id.0 as usize];
-        account.proven_tasks += 1;
-        account.proven_bytes = account.proven_bytes.saturating_add(bytes);
+    /// Credits each run, of so many bytes, to its account.
+    pub(crate) fn credit(&mut self, runs: impl Iterator<Item = (AccountId, u64)>) {
+        let mut accounts = self.accounts.focus_mut();
+        for (id, bytes) in runs {
+            let account = accounts.index_mut(id.0 as usize);
+            account.proven_tasks += 1;
+            account.proven_bytes = account.proven_bytes.saturating_add(bytes);
+        }
     }
 }

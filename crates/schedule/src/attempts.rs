@@ -7,7 +7,10 @@ use assay_dataflow::{Edge, JobId, TaskId};
 use assay_ledger::{AccountId, Job, SealState};
 use assay_protocol::{Assignment, AttemptId, Duty, ToRunner};
 
-use crate::{Effect, Scheduler, fleet::Pool};
+use crate::{
+    Effect, Scheduler,
+    fleet::{Pool, Runner},
+};
 
 pub(crate) struct Attempt {
     pub id: AttemptId,
@@ -100,6 +103,17 @@ impl Scheduler {
         stage.hedged -= u32::from(attempt.is_overdue);
         self.dirty.insert((attempt.job, attempt.task));
         self.send(vec![attempt.runner], ToRunner::End(id));
+    }
+
+    pub(crate) fn count_failure(&mut self, job: JobId, task: TaskId, runner: NodeId) {
+        let party = self.fleet.get(runner).map(Runner::party);
+        let slot = self.board(job).slot_mut(task);
+        slot.failures = slot.failures.saturating_add(1);
+        slot.avoid.extend(party.filter(|party| !slot.avoid.contains(party)));
+    }
+
+    pub(crate) fn has_failed(&self, job: &Job, task: TaskId, runner: &Runner) -> bool {
+        self.boards[&job.id].slot(task).avoid.contains(&runner.party())
     }
 
     pub(crate) fn attempts_at(&self, job: JobId, task: TaskId) -> impl Iterator<Item = &Attempt> {

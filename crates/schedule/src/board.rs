@@ -7,7 +7,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptId, Duty, Source};
 
-use crate::fleet::POOLS;
+use crate::fleet::{POOLS, Party};
 
 pub(crate) struct Board {
     pub stages: Vec<StageBoard>,
@@ -67,8 +67,8 @@ pub(crate) struct Slot {
     pub holders: Vec<(NodeId, Root)>,
     pub attempts: Vec<AttemptId>,
     pub was_tried: bool,
-    /// Runners that have failed at this task, and how often workers have. Enough failures send it to a notary.
-    pub avoid: Vec<NodeId>,
+    /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
+    pub avoid: Vec<Party>,
     pub failures: u8,
     /// How many of those failures were attempts that ran late. Each doubles the patience with the next.
     pub hedges: u8,
@@ -113,14 +113,5 @@ impl Board {
 
     pub fn slot_mut(&mut self, task: TaskId) -> &mut Slot {
         &mut self.stage_mut(task.stage).slots[task.index as usize]
-    }
-}
-
-impl Slot {
-    pub fn count_failure(&mut self, runner: NodeId) {
-        self.failures = self.failures.saturating_add(1);
-        if !self.avoid.contains(&runner) {
-            self.avoid.push(runner);
-        }
     }
 }

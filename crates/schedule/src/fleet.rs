@@ -29,6 +29,13 @@ pub(crate) enum Pool {
 
 pub(crate) const POOLS: [Pool; 3] = [Pool::Narrow, Pool::Gather, Pool::Notary];
 
+/// Who answers for a runner. A failure counts against the account, or its next identity would get the retry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Party {
+    Account(AccountId),
+    Notary(NodeId),
+}
+
 pub(crate) struct Runner {
     pub peer: Peer,
     /// `None` for a notary.
@@ -68,6 +75,10 @@ impl Runner {
             load: Default::default(),
             turn: Default::default(),
         }
+    }
+
+    pub fn party(&self) -> Party {
+        self.account.map_or(Party::Notary(self.peer.id), Party::Account)
     }
 
     pub fn takes_work(&self) -> bool {

@@ -111,7 +111,7 @@ impl Scheduler {
         {
             stage.hedged += 1;
             stage.slots[task.index as usize].hedges += 1;
-            stage.slots[task.index as usize].count_failure(runner);
+            self.count_failure(job.id, task, runner);
             self.attempts.entry(id).and_modify(|attempt| attempt.is_overdue = true);
             self.dirty.insert((job.id, task));
             self.fleet.update(runner, |runner| runner.is_doubtful = true);
@@ -128,7 +128,7 @@ impl Scheduler {
         for source in sources {
             for holder in self.holders(job, source).map(|holder| holder.peer.id).collect::<Vec<_>>() {
                 self.remove_holder(job.id, source, holder);
-                self.board(job.id).slot_mut(source).count_failure(holder);
+                self.count_failure(job.id, source, holder);
             }
         }
         let slot = self.board(job.id).slot_mut(task);

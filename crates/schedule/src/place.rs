@@ -89,10 +89,6 @@ impl Scheduler {
         std::iter::once(first).chain(able).find(|runner| !self.has_failed(job, task, runner)).or(Some(first))
     }
 
-    fn has_failed(&self, job: &Job, task: TaskId, runner: &Runner) -> bool {
-        self.boards[&job.id].slot(task).avoid.contains(&runner.peer.id)
-    }
-
     fn may_take(&self, job: &Job, task: TaskId, duty: Duty, runner: NodeId) -> bool {
         let is_at_it =
             self.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (runner, duty));

@@ -105,7 +105,7 @@ impl Scheduler {
             };
             if !forgotten.remove(&attempt) && !self.attempts.contains_key(&attempt) {
                 // A ticket is good for one try. Showing an old one does not make a failed runner trusted again.
-                if self.boards[&job.id].slot(task).avoid.contains(&runner) {
+                if self.fleet.get(runner).is_some_and(|runner| self.has_failed(job, task, runner)) {
                     self.send(vec![runner], ToRunner::End(attempt));
                     continue;
                 }

@@ -6,7 +6,10 @@ use assay_commit::NodeId;
 use assay_ledger::{Command, Ledger, Outcome};
 use assay_protocol::{AttemptId, Duty, Finding, Report, ToRunner};
 
-use crate::{Effect, Proposal, Scheduler, fleet::Pool};
+use crate::{
+    Effect, Proposal, Scheduler,
+    fleet::{Party, Pool},
+};
 
 /// Answers overtaken by a change of inputs are nobody's fault, but a worker could also send them on purpose.
 const STALE_ANSWERS_FORGIVEN: u8 = 3;
@@ -41,7 +44,7 @@ impl Scheduler {
                 };
                 let (job, task) = (attempt.job, attempt.task);
                 self.add_holder(job, task, runner, root);
-                self.board(job).slot_mut(task).count_failure(runner);
+                self.count_failure(job, task, runner);
                 self.end(id);
             }
             Report::GaveUp { attempt, why } => self.on_gave_up(ledger, runner, attempt, why),
@@ -49,7 +52,7 @@ impl Scheduler {
             Report::Dropped { job, task } => {
                 if self.fleet.get(runner).is_some_and(|runner| runner.holdings.contains(&(job, task))) {
                     self.remove_holder(job, task, runner);
-                    self.board(job).slot_mut(task).count_failure(runner);
+                    self.count_failure(job, task, runner);
                 }
             }
             Report::Cores(cores) => {
@@ -112,7 +115,7 @@ impl Scheduler {
                         stage.time_unblocked += unblocked;
                     }
                     // An output that is lost again and again ends up on a notary.
-                    (Some(Outcome::Done), Duty::Restore) => slot.count_failure(runner),
+                    (Some(Outcome::Done), Duty::Restore) => self.count_failure(job, task, runner),
                     (Some(Outcome::Done) | None, _) => {}
                     (Some(_), _) if slot.stale_answers < STALE_ANSWERS_FORGIVEN => slot.stale_answers += 1,
                     (Some(_), _) if is_notary => {
@@ -133,7 +136,7 @@ impl Scheduler {
             return self.fleet.update(runner, |runner| runner.is_doubtful = true);
         }
         let slot = self.board(job).slot_mut(task);
-        slot.avoid = vec![runner];
+        slot.avoid = vec![Party::Notary(runner)];
         slot.retry_at =
             now + (NOTARY_BACK_OFF * (1 << slot.notary_failures.min(10))).min(NOTARY_BACK_OFF_MAX);
         slot.notary_failures = slot.notary_failures.saturating_add(1);
@@ -157,7 +160,7 @@ impl Scheduler {
         let (task, runner, is_counted) = (attempt.task, attempt.runner, attempt.is_overdue);
         match (ledger.running_job(attempt.job), attempt.account, attempt.duty) {
             (Some(job), Some(account), Duty::Audit) => self.end_audit(job, task, account),
-            (Some(job), Some(_), _) if !is_counted => self.board(job.id).slot_mut(task).count_failure(runner),
+            (Some(job), Some(_), _) if !is_counted => self.count_failure(job.id, task, runner),
             _ => {}
         }
         self.end(id);

@@ -136,7 +136,7 @@ fn draw_shares(grid: &mut Sim) -> BTreeMap<String, f64> {
     grid.step();
     let job = grid.submit(tidewater_job(1e8, 6000, 1, 1).with_audit_rate(1.0));
     let mut first_draws = BTreeMap::new();
-    while first_draws.len() < 6000 {
+    while first_draws.len() < 6000 && grid.job(job).ending.is_none() && grid.now() < Duration::from_secs(60) {
         grid.step();
         for (id, task) in grid.job(job).tasks().take(6000).filter(|(_, task)| !task.auditors.is_empty()) {
             first_draws.entry(id).or_insert((task.signers[0].account, task.auditors[0]));
@@ -220,6 +220,14 @@ fn a_slow_honest_stage_is_neither_timed_out_nor_left_to_the_notaries() {
     let mut grid = grid(8, 40);
     let job = run(&mut grid, model.with_audit_rate(0.0));
     assert!(grid.is_right(job) && grid.job(job).counts(0).judged <= 4, "{:?}", grid.job(job).stages);
+}
+
+#[test]
+fn an_account_of_stalling_identities_gets_one_try_at_a_task() {
+    let mut grid = grid(12, 2);
+    (0..500).for_each(|_| _ = grid.add_identity("sybil", Machine::HOME, Conduct::Stalls));
+    let job = run(&mut grid, job().with_audit_rate(0.0));
+    assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
 }
 
 #[test]

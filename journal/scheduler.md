@@ -1,0 +1,48 @@
+# A level-triggered scheduler
+
+## The problem
+Commitments, audits, convictions, losses, hedges and failovers all change what should run, in any order and all at
+once. With a handler for each event, each pair of events is a race to get right, and a new leader needs a second
+body of code to work out where things stand.
+
+## The choice
+Events only record facts and mark tasks dirty. One function, `needs`, says what a task needs given the ledger and the
+soft state; attempts that serve no need are ended, and needs with no attempt are queued. A new leader marks every task
+dirty. The handler-for-each-event design was not built.
+
+The risk of this design is waking too much. A change to one of 2,000 mappers must not wake 2,000 reducers, so readers
+across a shuffle watch five booleans about their producers' stage (`Outlook`), and wake only when one flips.
+
+## What the simulator found
+The first version passed 2,999 of 3,000 random seeds, and the second 39,999 of 40,000. Both failures were stalls, and
+both were in how patience grows.
+
+1. **Seed 498.** Patience with an auditor was based on its stage's mean time, which included time spent waiting for
+   producers, and doubled with the *producers'* failures. A stalling auditor held a job for over four hours. Patience now
+   counts only time after the inputs could be fetched, and an audit's back-off is its own.
+2. **Seed 31308.** A late worker was demoted for a fixed time. Three stallers came back in turn, each just as the last
+   ran out its doubled patience. A late worker now stays last in line until it has finished something, and only lateness
+   doubles patience: a lost machine says nothing of how long a task takes.
+
+Reading the fix showed a third: failures were remembered by identity, so an account with 500 stalling identities got
+every retry, and pushed whole stages onto the notaries. They are remembered by account now.
+
+## Does the simulator notice?
+Each of these was planted in turn, and the tests of `assay-ledger` and `assay-sim` were run.
+
+| Planted | Failing tests |
+|---|---|
+| A table counts as proven without its seal | the random seeds, and 6 others |
+| A notary's run counts on unproven inputs | the random seeds, and 2 others |
+| Finalize before the result is stored | 1 of the ledger's |
+| Finalize with an audit or dispute open | 2 of the ledger's |
+| Accept a listing of outputs since replaced | 1 of the ledger's |
+| A seal's verdict need not name the commitment | 1 of the ledger's |
+| Keep signers when their inputs change | the random seeds (an honest worker is convicted), and 1 other |
+| Ignore the manifest | the random seeds, and at least 3 others |
+| Any agreeing worker vouches, drawn or not | 1 of the ledger's |
+| A convict's word stands | 3 |
+| Taint every reader of a replaced output | the late-conviction story |
+
+The random seeds miss the rules that the scheduler never tries to break. That is why the ledger has tests of its own,
+with commands that no scheduler would send.
