@@ -4,6 +4,7 @@
 
 mod catalog;
 mod logging;
+mod self_test;
 
 use std::{io, process::ExitCode, sync::Arc};
 
@@ -48,7 +49,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
     let catalog: Arc<dyn Catalog> = Arc::new(catalog::Programs::default());
     match command {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
-        Command::Worker(command) => assay_worker::cli::run(command, catalog, || Ok(Vec::new())).await,
+        Command::Worker(command) => assay_worker::cli::run(command, catalog, self_test::known_answers).await,
         Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
         Command::Setup(command) => assay_setup::cli::run(command),
         Command::Notary(command) => assay_notary::cli::run(command, catalog).await,

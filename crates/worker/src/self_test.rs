@@ -5,19 +5,18 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use assay_commit::{Hash, Piece};
-use assay_dataflow::{Extra, Listing, Pipeline, ResultFile};
+use assay_commit::Piece;
+use assay_dataflow::{Extra, Pipeline, ResultFile};
 use assay_kernel::{Catalog, Fault, Room};
 
 const MEMORY_BYTES: usize = 64 << 20;
 
-/// A job that takes milliseconds, and its result's root.
+/// A job that takes milliseconds, and files that its result must contain.
 #[derive(Clone)]
 pub struct KnownAnswer {
     pub pipeline: Pipeline,
-    pub attachments: Vec<Piece>,
     pub parts: Vec<Piece>,
-    pub root: Hash,
+    pub files: Vec<ResultFile>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -33,24 +32,26 @@ pub struct SelfTestError {
 
 impl KnownAnswer {
     pub async fn check(self, catalog: Arc<dyn Catalog>, scratch: PathBuf) -> Result<(), SelfTestError> {
-        let (program, expected) = (self.pipeline.program.name.clone(), self.root);
+        let (program, expected) = (self.pipeline.program.name.clone(), self.files.clone());
         let room = Room { memory_bytes: MEMORY_BYTES, scratch };
         let cause = match tokio::task::spawn_blocking(move || self.compute(&*catalog, &room)).await {
-            Ok(Ok(root)) if root == expected => return Ok(()),
-            Ok(Ok(root)) => format!("it computed {root}, where the answer is {expected}"),
+            Ok(Ok(files)) => match expected.iter().find(|file| !files.contains(file)) {
+                Some(wrong) => format!("it computed a wrong {}", wrong.path),
+                None => return Ok(()),
+            },
             Ok(Err(fault)) => fault.to_string(),
             Err(crash) => crash.to_string(),
         };
         Err(SelfTestError { program, cause })
     }
 
-    fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Hash, Fault> {
+    fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Vec<ResultFile>, Fault> {
         let pipeline = &self.pipeline;
-        let program = catalog.load(pipeline, &self.attachments)?;
+        let program = catalog.load(pipeline, &[])?;
         // The outputs of each stage, after those of an imaginary stage that wrote the input.
         let mut outputs = vec![Vec::new(); pipeline.stages.len() + 1];
         outputs[0] = self.parts.iter().map(|part| vec![part.clone()]).collect();
-        let (mut files, mut root) = (Vec::new(), None);
+        let mut files = Vec::new();
         for task in pipeline.tasks() {
             let (reads, stage) = (pipeline.reads(task), usize::from(task.stage));
             let read = |producer: u32| outputs[stage][producer as usize][reads.piece as usize].clone();
@@ -60,15 +61,12 @@ impl KnownAnswer {
 
             let pieces: Vec<_> = written.into_iter().map(Piece::from_bytes).collect();
             for (at, extra) in pipeline.extras(task) {
-                let piece = &pieces[at as usize];
-                match extra {
-                    Extra::File(path) => files.push(ResultFile::new(path, task.index, piece.name())),
-                    Extra::Root => root = piece.to_bytes()?.first_chunk().copied().map(Hash),
-                    Extra::Witness => {}
+                if let Extra::File(path) = extra {
+                    files.push(ResultFile::new(path, task.index, pieces[at as usize].name()));
                 }
             }
             outputs[stage + 1].push(pieces);
         }
-        Ok(root.unwrap_or_else(|| Listing::new(files).hash()))
+        Ok(files)
     }
 }
