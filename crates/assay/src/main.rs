@@ -21,6 +21,10 @@ struct Cli {
     /// How to write logs. ASSAY_LOG says which, as in `debug` or `assay_notary=trace`
     #[arg(long, global = true, env = "ASSAY_LOG_FORMAT", default_value = "text", hide_short_help = true)]
     log_format: logging::Format,
+    /// Where a lab's process leaves its pid, so that `lab down` finds it whoever started it
+    #[cfg(feature = "lab")]
+    #[arg(long, global = true, hide = true)]
+    lab_pids: Option<std::path::PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -41,12 +45,18 @@ enum Command {
     /// Run the relay that joins up nodes behind NAT
     #[command(subcommand)]
     Relay(assay_relay::cli::Command),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(Box<assay_lab::cli::Command>),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
-    let catalog: Arc<dyn Catalog> = Arc::new(catalog::Programs::default());
+    let catalog = catalog::Programs::default();
+    #[cfg(feature = "lab")]
+    let catalog = assay_lab::WithEmpty(catalog);
+    let catalog: Arc<dyn Catalog> = Arc::new(catalog);
     match command {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
         Command::Worker(command) => assay_worker::cli::run(command, catalog, self_test::known_answers).await,
@@ -54,6 +64,8 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Setup(command) => assay_setup::cli::run(command),
         Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => assay_lab::cli::run(*command, catalog).await,
         Command::Completions { shell } => print_completions(shell),
     }
 }
@@ -68,12 +80,18 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 fn runtime_for(command: &Command) -> io::Result<tokio::runtime::Runtime> {
     match command {
         Command::Worker(assay_worker::cli::Command::Run(worker)) => worker.runtime(),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) if let Some(worker) = command.worker() => worker.runtime(),
         _ => tokio::runtime::Runtime::new(),
     }
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
+    #[cfg(feature = "lab")]
+    if let Some(Err(error)) = cli.lab_pids.as_deref().map(assay_lab::register) {
+        return report(error.into());
+    }
     logging::start(cli.log_format);
     choose_tls_provider();
     let runtime = runtime_for(&cli.command).expect("the system lets us start threads");

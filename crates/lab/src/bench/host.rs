@@ -1,0 +1,129 @@
+//! Many real workers to a process, each with its own key, account, socket, session and folder.
+//!
+//! A [`Swarm`] starts `lab host` processes, and tells each on its standard input whom to start and whom to drop.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, PipeWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use assay_commit::SecretKey;
+use assay_kernel::Catalog;
+use assay_worker::{Config, Worker};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::{
+    Cluster, Liar, Role,
+    cluster::census::Census,
+    liar::{Cabal, Conduct},
+    traffic::Meter,
+    waiting::block_on,
+    worker::Hooks,
+};
+
+/// A worker keeps two descriptors, and opens files besides. A thousand stay well under a limit of 20,000.
+const WORKERS_PER_HOST: usize = 1_000;
+/// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
+const THREADS_PER_HOST: &str = "4";
+/// On 25,000 PCs a reducer may keep hundreds of connections. Here all of them share one machine's memory, at
+/// 100 kB an end: 2,000 reducers with 8 transfers each and a second's lingering come to a few GB.
+const TRANSFERS: usize = 8;
+const LINGER: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Start {
+        number: usize,
+        invitation: String,
+        liar: Option<Liar>,
+    },
+    /// As in a crash, disk and all.
+    Drop {
+        number: usize,
+    },
+}
+
+pub(super) struct Swarm {
+    hosts: Vec<PipeWriter>,
+    honest: Vec<usize>,
+    started: usize,
+    random: StdRng,
+}
+
+impl Swarm {
+    /// Returns when all have joined.
+    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>]) -> Result<Self> {
+        let mut host = |number: usize| -> Result<_> {
+            let (orders, sender) = io::pipe()?;
+            let mut command = cluster.assay().command(["lab", "host"]);
+            command.arg(cluster.dir()).args(Census::of(cluster.dir()).flag());
+            command.env("TOKIO_WORKER_THREADS", THREADS_PER_HOST).stdin(orders);
+            cluster.spawn(&format!("host-{number}"), Role::Worker, &mut command)?;
+            Ok(sender)
+        };
+        let hosts = (0..liars.len().div_ceil(WORKERS_PER_HOST)).map(&mut host).collect::<Result<_>>()?;
+        let random = StdRng::seed_from_u64(cluster.spec().seed);
+        let mut swarm = Self { hosts, honest: Vec::new(), started: 0, random };
+        swarm.add(cluster, liars)?;
+        cluster.await_workers(liars.len())?;
+        Ok(swarm)
+    }
+
+    pub fn add(&mut self, cluster: &Cluster, liars: &[Option<Liar>]) -> Result<()> {
+        let numbers = self.started..self.started + liars.len();
+        let accounts = numbers.clone().map(|number| format!("worker-{number}"));
+        let invitations = block_on(cluster.client().invite(accounts, None))?;
+        self.started = numbers.end;
+        for ((number, liar), issued) in numbers.zip(liars).zip(invitations) {
+            self.honest.extend(liar.is_none().then_some(number));
+            self.send(number, &Order::Start { number, invitation: issued.invitation, liar: liar.clone() })?;
+        }
+        Ok(())
+    }
+
+    /// Drops so many honest workers, at random.
+    pub fn drop_some(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count.min(self.honest.len()) {
+            let number = self.honest.swap_remove(self.random.random_range(0..self.honest.len()));
+            self.send(number, &Order::Drop { number })?;
+        }
+        Ok(())
+    }
+
+    fn send(&self, number: usize, order: &Order) -> Result<()> {
+        let mut host = &self.hosts[number % self.hosts.len()];
+        Ok(host.write_all((serde_json::to_string(order)? + "\n").as_bytes())?)
+    }
+}
+
+/// A host's whole life, which ends with its input.
+pub async fn run(lab: &Path, catalog: Arc<dyn Catalog>) -> Result<()> {
+    let (meter, mut workers) = (Meter::start(lab)?, BTreeMap::new());
+    let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
+    let mut orders = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(order) = orders.next_line().await? {
+        match serde_json::from_str(&order)? {
+            Order::Start { number, invitation, liar } => {
+                let key = SecretKey::from_bytes(rand::random());
+                let conduct =
+                    liar.map(|liar| Arc::new(Conduct::new(liar, key.id(), number as u64, Cabal::of(lab))));
+                let mut config = Config::new(invitation.parse()?, disk(number));
+                config.mischief =
+                    Some(Arc::new(Hooks { conduct, meter: Some(meter.clone()), audit_hold: None }));
+                (config.key, config.limits.transfers, config.limits.linger) = (Some(key), TRANSFERS, LINGER);
+                workers.insert(number, Worker::start(config, catalog.clone()).await?);
+            }
+            Order::Drop { number } => {
+                workers.remove(&number);
+                tokio::spawn(tokio::fs::remove_dir_all(disk(number)));
+            }
+        }
+    }
+    Ok(())
+}

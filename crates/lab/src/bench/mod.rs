@@ -1,0 +1,82 @@
+//! `lab bench`: each profile prints one JSON object, and tells its story on stderr.
+//!
+//! Every run makes new reads from its seed, and holds every root against the reference's. CPU figures count
+//! every process, the killed ones and the client too, from the start of `job submit` until the job is final.
+
+mod dispatch;
+pub mod empty;
+mod home;
+pub(crate) mod host;
+mod local;
+mod swarm;
+mod timed;
+
+use anyhow::{Result, ensure};
+use nix::{
+    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+    unistd::Pid,
+};
+use serde_json::Value;
+
+use crate::Assay;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    profile: Profile,
+    /// Decides the reads, the lies and who leaves
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// Print the figures on one line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Profile {
+    /// The whole checked grid on 8 cores, against KMC on the same 8
+    Local(local::Options),
+    /// The price of trust: 200 workers on slow links, with liars and churn, against no checks at all
+    Home(home::Options),
+    /// How many empty tasks a second are assigned, signed and replicated, on 8 cores
+    Dispatch(dispatch::Options),
+    /// 25,000 real workers, 400,000 tasks and 4 million pieces
+    Swarm(swarm::Options),
+}
+
+pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
+    let mut figures = match profile {
+        Profile::Local(options) => local::run(assay, seed, &options),
+        Profile::Home(options) => home::run(assay, seed, &options),
+        Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
+        Profile::Swarm(options) => swarm::run(assay, seed, &options),
+    }?;
+    figures["seed"] = seed.into();
+    round(&mut figures);
+    println!("{}", if json { figures.to_string() } else { format!("{figures:#}") });
+    ensure!(figures["correct"] == true, "a root differs from the reference's, so the figures are void");
+    Ok(())
+}
+
+/// No figure here is good to more than three decimals.
+fn round(figures: &mut Value) {
+    match figures {
+        Value::Object(figures) => figures.values_mut().for_each(round),
+        Value::Array(figures) => figures.iter_mut().for_each(round),
+        _ if figures.is_f64() => *figures = figures.as_f64().map(|it| (it * 1e3).round() / 1e3).into(),
+        _ => {}
+    }
+}
+
+/// Confines this thread, and all that it starts from now on, to the first so many of its cores. Returns how many
+/// it has. Run under `taskset` to choose which.
+fn confine(cores: usize) -> Result<usize> {
+    let this_thread = Pid::from_raw(0);
+    let allowed = sched_getaffinity(this_thread)?;
+    let chosen: Vec<_> =
+        (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).take(cores).collect();
+    let mut set = CpuSet::new();
+    chosen.iter().try_for_each(|&core| set.set(core))?;
+    sched_setaffinity(this_thread, &set)?;
+    Ok(chosen.len())
+}

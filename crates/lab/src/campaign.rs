@@ -1,0 +1,170 @@
+//! `lab liars`: many real jobs, each with a lie really told, across every kind of liar and every stage.
+//!
+//! A conviction suspends an account for good, so each trial gets a cluster of its own. A job in which the liars
+//! never got their chance is checked like the others, but does not count.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use assay_api::JobStatus;
+use clap::ValueEnum;
+use serde::Serialize;
+
+use crate::{Assay, Cluster, Kind, Liar, Lie, Spec, waiting::pause};
+
+const STAGES: [&str; 4] = ["count", "shuffle", "graph", "summarize"];
+const WORKERS: usize = 8;
+const BASES: &str = "1M";
+/// Twice as wide as the fleet, so that every worker gets a task of each stage but the last.
+const WIDTHS: [&str; 3] = ["--mappers=16", "--reducers=16", "--graph-tasks=32"];
+/// The last stage has one task, which goes to a liar in about three jobs of eight.
+const JOBS_PER_TRIAL_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many jobs must have had a lie told in them
+    #[arg(long, default_value_t = 300)]
+    jobs: usize,
+    /// How many clusters run at once. By default, one for every four cores
+    #[arg(long)]
+    parallel: Option<usize>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Print the tally on one line
+    #[arg(long)]
+    json: bool,
+}
+
+/// One job with liars in it, which finalized with the reference's root and convicted no honest worker.
+pub struct Trial {
+    pub status: JobStatus,
+    /// None, if the liars never got their chance.
+    pub lies: Vec<Lie>,
+    pub jobs_run: usize,
+}
+
+impl Trial {
+    /// Runs jobs on a new cluster until a lie is told in one. A broken promise is an error.
+    pub fn run(assay: &Assay, spec: &Spec) -> Result<Self> {
+        let cluster = Cluster::start(assay, spec)?;
+        let reads = cluster.dir().join("reads.fq");
+        assay.reads(BASES, "genome", spec.seed, &reads)?;
+        let reference = assay.reference([&reads])?;
+        let mut jobs_run = 0;
+        loop {
+            let job = cluster.submit(WIDTHS.iter().map(AsRef::as_ref).chain([reads.as_os_str()]))?;
+            let status = cluster.wait(job)?;
+            jobs_run += 1;
+            ensure!(status.failure.is_none(), "job {job} failed: {}", status.failure.unwrap_or_default());
+            ensure!(status.root == Some(reference), "job {job} finalized with a wrong root");
+            let framed = cluster.wrongly_convicted()?;
+            ensure!(framed.is_empty(), "honest workers were convicted: {framed:?}");
+            ensure!(cluster.panicked().is_empty(), "these nodes panicked: {:?}", cluster.panicked());
+
+            let lies: Vec<_> = cluster.lies()?.into_iter().filter(|lie| lie.job == job).collect();
+            if !lies.is_empty() || jobs_run == JOBS_PER_TRIAL_MAX {
+                return Ok(Self { status, lies, jobs_run });
+            }
+        }
+    }
+
+    /// Sets liars of one kind on a job, with whatever company they need.
+    pub fn of(assay: &Assay, liar: &Liar, seed: u64) -> Result<Self> {
+        let stage = liar.stage.as_deref().unwrap_or_default();
+        let count = if stage == "summarize" { 3 } else { 1 + seed as usize % 2 };
+        let company = match liar.kind {
+            Kind::Voucher => format!("--liars {liar}=3,always@{stage}=2 --audit-rate 1"),
+            Kind::Lazy | Kind::Accuser => format!("--liars {liar}={count} --audit-rate 1"),
+            _ if seed.is_multiple_of(3) => format!("--liars {liar}={count} --audit-rate 0"),
+            _ => format!("--liars {liar}={count}"),
+        };
+        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {company}").parse()?)
+    }
+}
+
+#[derive(Default, Serialize)]
+struct Tally {
+    /// Those in which a lie was told.
+    jobs: usize,
+    jobs_without_a_lie: usize,
+    lies: usize,
+    convictions: usize,
+    jobs_by_liar: BTreeMap<String, usize>,
+    /// Liars that never got their chance, and were not tried again.
+    never_lied: BTreeSet<String>,
+    violations: Vec<String>,
+}
+
+pub fn run(assay: &Assay, args: &Args) -> Result<()> {
+    let in_stage = |stage: &str| {
+        let stage = Some(stage.to_owned());
+        Kind::value_variants().iter().map(move |&kind| Liar { kind, stage: stage.clone() })
+    };
+    let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).collect();
+    let (tally, trials) = (Mutex::new(Tally::default()), AtomicU64::new(0));
+    let keep_trying = || {
+        while pause(Duration::ZERO).is_ok() && !tally.lock().unwrap().is_enough(args.jobs, liars.len()) {
+            let number = trials.fetch_add(1, Relaxed);
+            let (liar, seed) = (&liars[number as usize % liars.len()], args.seed.wrapping_add(number));
+            // The seed's small factors vary a trial, and must not march in step with the list of liars.
+            let seed = seed.wrapping_add(number / liars.len() as u64 * 1_000_003);
+            if !tally.lock().unwrap().never_lied.contains(&liar.to_string()) {
+                let trial = Trial::of(assay, liar, seed);
+                tally.lock().unwrap().add(liar, seed, trial);
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        (0..args.parallel.unwrap_or(cores / 4).max(1)).for_each(|_| drop(scope.spawn(keep_trying)))
+    });
+
+    let tally = tally.into_inner().unwrap();
+    println!(
+        "{}",
+        if args.json { serde_json::to_string(&tally) } else { serde_json::to_string_pretty(&tally) }?
+    );
+    ensure!(tally.violations.is_empty(), "{} trials broke a promise", tally.violations.len());
+    ensure!(tally.jobs >= args.jobs, "only {} jobs had a lie told in them", tally.jobs);
+    Ok(())
+}
+
+impl Tally {
+    fn is_enough(&self, jobs: usize, liars: usize) -> bool {
+        self.jobs + self.violations.len() >= jobs || self.never_lied.len() == liars
+    }
+
+    fn add(&mut self, liar: &Liar, seed: u64, trial: Result<Trial>) {
+        match trial {
+            Err(error) => {
+                eprintln!("VIOLATION {liar}, seed {seed}: {error:#}");
+                self.violations.push(format!("{liar}, seed {seed}: {error:#}"));
+            }
+            Ok(Trial { lies, jobs_run, .. }) if lies.is_empty() => {
+                self.jobs_without_a_lie += jobs_run;
+                self.never_lied.insert(liar.to_string());
+            }
+            Ok(Trial { status, lies, jobs_run }) => {
+                self.jobs += 1;
+                self.jobs_without_a_lie += jobs_run - 1;
+                self.lies += lies.len();
+                self.convictions += status.convicted.len();
+                *self.jobs_by_liar.entry(liar.to_string()).or_default() += 1;
+                eprintln!(
+                    "{:4} {liar}: {} lies, {} convicted",
+                    self.jobs,
+                    lies.len(),
+                    status.convicted.len()
+                );
+            }
+        }
+    }
+}

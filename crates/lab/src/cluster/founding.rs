@@ -1,0 +1,87 @@
+//! The operator's part: keys and configuration for the trusted nodes, and the one-time format.
+
+use std::{
+    ffi::OsString,
+    fs,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, anyhow};
+use assay_coordinator::Weakening;
+use assay_protocol::Roster;
+use assay_setup::Grid;
+use serde::Serialize;
+
+use super::{Census, Manifest, Node, Ports, Role, Spec};
+use crate::{Assay, liar::Cabal};
+
+/// Returns a manifest of nodes that are yet to be started.
+pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<(Roster, Manifest)> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
+    fs::write(Cabal::of(lab).log(), "")?;
+    let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
+        let mut host =
+            |name: String| Ok(assay_setup::Node::new(name.clone(), ports.take()?, disk(lab, &name)));
+        (0..count).map(|number| host(format!("{}-{number}", role.name()))).collect()
+    };
+    let grid = Grid::new(
+        hosts(Role::Coordinator, spec.coordinators)?,
+        hosts(Role::Notary, spec.notaries)?,
+        hosts(Role::Relay, spec.relay_only.into())?.pop(),
+    );
+
+    let mut nodes = Vec::new();
+    for host in &grid.coordinators {
+        let mut config = grid.coordinator_config(host);
+        config.lab = Weakening { assurance: spec.assurance, audit_rate: spec.audit_rate };
+        assay_coordinator::format(&config)?;
+        nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
+    }
+    for host in &grid.notaries {
+        let mut config = grid.notary_config(host);
+        config.link_mbit = spec.notary_link.map(|all| all / f64::from(spec.notaries));
+        nodes.push(install(assay, lab, Role::Notary, host, &config)?);
+    }
+    if let Some(host) = &grid.relay {
+        nodes.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
+    }
+    let api = grid.coordinators.iter().map(assay_setup::Node::url).collect();
+    Ok((grid.roster(), Manifest { api, token: grid.root_token, nodes }))
+}
+
+fn install(
+    assay: &Assay,
+    lab: &Path,
+    role: Role,
+    host: &assay_setup::Node,
+    config: &impl Serialize,
+) -> Result<Node> {
+    let file = lab.join("config").join(format!("{}.toml", host.name));
+    fs::write(&file, toml::to_string(config)?)?;
+    fs::create_dir_all(&host.dir)?;
+    let argv = argv(assay, lab, [role.name().into(), "run".into(), "--config".into(), file.into()])?;
+    Ok(Node {
+        name: host.name.clone(),
+        role,
+        id: host.key.id(),
+        pid: 0,
+        dir: host.dir.clone(),
+        argv,
+        liar: None,
+    })
+}
+
+pub(super) fn disk(lab: &Path, name: &str) -> PathBuf {
+    lab.join("nodes").join(name)
+}
+
+/// A command line that works from any folder, and enters its process in the lab's census.
+pub(super) fn argv(
+    assay: &Assay,
+    lab: &Path,
+    args: impl IntoIterator<Item = OsString>,
+) -> Result<Vec<String>> {
+    let words = [assay.path().into()].into_iter().chain(args).chain(Census::of(lab).flag());
+    words.map(|word| word.into_string().map_err(|word| anyhow!("{word:?} is not UTF-8"))).collect()
+}

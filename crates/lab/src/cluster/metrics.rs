@@ -1,0 +1,25 @@
+//! Reading a trusted node's `/metrics`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result};
+
+use crate::waiting::block_on;
+
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Metrics(BTreeMap<String, f64>);
+
+impl Metrics {
+    pub fn scrape(url: &str) -> Result<Self> {
+        let http =
+            reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
+        let text = block_on(async { http.get(format!("{url}/metrics")).send().await?.text().await })?;
+        let samples = text.lines().filter_map(|line| line.split_once(' '));
+        Ok(Self(samples.filter_map(|(name, value)| Some((name.into(), value.parse().ok()?))).collect()))
+    }
+
+    pub fn get(&self, name: &str) -> Result<f64> {
+        self.0.get(name).copied().with_context(|| format!("the node has no metric {name}"))
+    }
+}

@@ -1,0 +1,103 @@
+//! What a cluster is made of. Tests write it as `lab up` takes it: `"--workers 4 --liars once=1".parse()`.
+
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use assay_coordinator::Assurance;
+use clap::Parser;
+
+use super::ChurnRate;
+use crate::{Liar, Liars};
+
+#[derive(Clone, Debug, Parser)]
+#[command(no_binary_name = true, about = None, long_about = None)]
+pub struct Spec {
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
+    pub coordinators: u8,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=20))]
+    pub notaries: u8,
+    /// Each has an account of its own
+    #[arg(long, default_value_t = 16)]
+    pub workers: usize,
+    /// How many tasks each worker runs at once
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub cores: u32,
+    /// Decides the lies, and who leaves. Keys and audit draws are always fresh
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Some of the workers lie, and all of those collude. `assay lab worker --help` lists the kinds
+    #[arg(long, value_name = "KIND[@STAGE]=N,...", value_delimiter = ',')]
+    pub liars: Vec<Liars>,
+    /// Kill this share of the workers in this time, disks and all, and start new ones. Liars stay
+    #[arg(long, value_name = "PERCENT/SECONDS")]
+    pub churn: Option<ChurnRate>,
+    /// Each worker's link, in Mbit/s
+    #[arg(long, value_name = "DOWN/UP")]
+    pub link: Option<Link>,
+    /// The link of all notaries together, in Mbit/s each way
+    #[arg(long, value_name = "MBIT", value_parser = |text: &str| positive(text).ok_or("expected Mbit/s"))]
+    pub notary_link: Option<f64>,
+    /// Audit every task at this rate, from 0 to 1
+    #[arg(long, value_name = "R", value_parser = fraction)]
+    pub audit_rate: Option<f64>,
+    /// sealed, audited:D, sampled or none. Only the first keeps every lie out of a result
+    #[arg(long, default_value = "sealed")]
+    pub assurance: Assurance,
+    /// Workers open no UDP socket, and send everything through the grid's relay
+    #[arg(long)]
+    pub relay_only: bool,
+    /// Honest workers carry the lab's hooks too: they write down their traffic, and their audits can be held.
+    #[arg(skip)]
+    pub hooked: bool,
+}
+
+impl Spec {
+    /// For each worker, how it lies.
+    pub fn roles(&self) -> Result<Vec<Option<Liar>>> {
+        let liars = self.liars.iter().fold(0, |sum: usize, alike| sum.saturating_add(alike.count));
+        ensure!(liars <= self.workers, "{liars} liars do not fit among {} workers", self.workers);
+        let mut roles = vec![None; self.workers - liars];
+        roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));
+        Ok(roles)
+    }
+}
+
+impl FromStr for Spec {
+    type Err = clap::Error;
+
+    fn from_str(flags: &str) -> Result<Self, clap::Error> {
+        Self::try_parse_from(flags.split_whitespace())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    pub down_mbit: f64,
+    pub up_mbit: f64,
+}
+
+impl FromStr for Link {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (down_mbit, up_mbit) = positive_pair(text).ok_or("expected DOWN/UP in Mbit/s, such as 10/2")?;
+        Ok(Self { down_mbit, up_mbit })
+    }
+}
+
+pub fn bytes_per_second(mbit: f64) -> f64 {
+    mbit * 1e6 / 8.0
+}
+
+pub(super) fn positive_pair(text: &str) -> Option<(f64, f64)> {
+    let (first, second) = text.split_once('/')?;
+    positive(first).zip(positive(second))
+}
+
+fn positive(text: &str) -> Option<f64> {
+    text.parse().ok().filter(|&number: &f64| number > 0.0 && number.is_finite())
+}
+
+fn fraction(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate| (0.0..=1.0).contains(rate)).ok_or("expected a number from 0 to 1")
+}

@@ -1,0 +1,96 @@
+//! Workers coming and going. Each has an account of its own, and the honest ones run the shipped command.
+
+use std::{ffi::OsString, fs};
+
+use anyhow::Result;
+use assay_commit::{Hash, SecretKey};
+use rand::seq::SliceRandom;
+
+use super::{Census, Cluster, Node, Role, founding};
+use crate::{Liar, waiting::block_on};
+
+impl Cluster {
+    /// Starts a worker for each entry, honest or not. It does not wait for them to join.
+    pub fn add_workers(&mut self, liars: &[Option<Liar>]) -> Result<()> {
+        let first = self.workers_started;
+        let name = |number: usize| format!("worker-{number}");
+        let invitations = block_on(self.client.invite((first..first + liars.len()).map(name), None))?;
+        self.workers_started += liars.len();
+        for ((number, liar), issued) in (first..).zip(liars).zip(invitations) {
+            let node = self.worker(name(number), number as u64, liar.clone(), &issued.invitation)?;
+            self.manifest.nodes.push(node);
+            self.launch(self.manifest.nodes.len() - 1)?;
+        }
+        self.manifest.write(&self.dir)
+    }
+
+    fn worker(&self, name: String, number: u64, liar: Option<Liar>, invitation: &str) -> Result<Node> {
+        let (dir, secret) = (founding::disk(&self.dir, &name), Hash(rand::random()));
+        let key_file = self.dir.join("config").join(format!("{name}.key"));
+        fs::write(&key_file, format!("{secret}\n"))?;
+        fs::create_dir_all(&dir)?;
+
+        let mut args: Vec<OsString> = if liar.is_some() || self.spec.hooked {
+            let seed = Hash::of_value("assay lab liar", &(self.spec.seed, number)).0;
+            let seed = u32::from_le_bytes([seed[0], seed[1], seed[2], seed[3]]).to_string();
+            vec![
+                "lab".into(),
+                "worker".into(),
+                "--lab".into(),
+                (&self.dir).into(),
+                "--seed".into(),
+                seed.into(),
+            ]
+        } else {
+            vec!["worker".into(), "run".into()]
+        };
+        args.extend(["--dir".into(), (&dir).into(), "--key-file".into(), key_file.into()]);
+        args.extend(["--invitation", invitation].map(OsString::from));
+        args.extend(self.worker_flags(liar.as_ref()).split_whitespace().map(OsString::from));
+        let (argv, id) =
+            (founding::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
+        Ok(Node { name, role: Role::Worker, id, pid: 0, dir, argv, liar })
+    }
+
+    fn worker_flags(&self, liar: Option<&Liar>) -> String {
+        let spec = &self.spec;
+        let rate = |mbit: Option<f64>| mbit.map_or("unlimited".into(), |mbit| mbit.to_string());
+        let (down, up) =
+            (rate(spec.link.map(|link| link.down_mbit)), rate(spec.link.map(|link| link.up_mbit)));
+        let flags = [
+            Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
+            liar.map(|liar| format!("--liar {liar}")),
+            spec.relay_only.then(|| "--relay-only".into()),
+            spec.hooked.then(|| "--metered".into()),
+        ];
+        flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    /// So many of the honest workers that are running, drawn by the cluster's seed. Liars have a reason to stay.
+    pub fn draw_workers(&mut self, count: usize) -> Vec<String> {
+        let honest = self.nodes(Role::Worker).filter(|node| node.liar.is_none());
+        let mut names: Vec<_> = honest.map(|node| node.name.clone()).collect();
+        names.retain(|name| self.is_running(name));
+        names.shuffle(&mut self.random);
+        names.truncate(count);
+        names
+    }
+
+    /// Kills these workers all at once, disks and all, and strikes them from the manifest.
+    pub fn remove_workers(&mut self, names: &[String]) -> Result<()> {
+        names.iter().try_for_each(|name| self.signal(name, nix::sys::signal::Signal::SIGKILL))?;
+        for name in names {
+            self.destroy(name)?;
+            let node = self.manifest.nodes.remove(self.place_of(name)?);
+            Census::of(&self.dir).strike(node.pid);
+        }
+        self.manifest.write(&self.dir)
+    }
+
+    /// The newcomers are invited first, so that the fleet keeps its size when no coordinator answers.
+    pub fn replace_workers(&mut self, count: usize) -> Result<()> {
+        let leaving = self.draw_workers(count);
+        self.add_workers(&vec![None; leaving.len()])?;
+        self.remove_workers(&leaving)
+    }
+}

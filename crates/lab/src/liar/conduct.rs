@@ -1,0 +1,204 @@
+//! How each kind of liar behaves. In all else it is the honest worker.
+//!
+//! A lie is logged as it leaves the worker, and not when it is made up, because an attempt can be ended between
+//! the two. So the log holds every lie that was told, and no other.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use assay_commit::{Hash, NodeId, Piece, Root};
+use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_protocol::{Answer, Assignment, COMPLAINT_HOLDERS_MAX, Duty, INLINE_PIECES_MAX, Report, Table};
+use assay_runner::{Attempt, Inputs, Mischief, Outcome, Output, Serving, async_trait};
+use tokio::sync::Notify;
+
+use super::{Cabal, Kind, Liar, Lie, cabal::Subject, forgery::Forgery};
+
+/// The honest runs with which a sleeper earns its good name.
+const SLEEPER_RUNS: usize = 12;
+
+pub struct Conduct {
+    liar: Liar,
+    id: NodeId,
+    seed: u64,
+    cabal: Cabal,
+    pipelines: Mutex<BTreeMap<JobId, Arc<Pipeline>>>,
+    runs: AtomicUsize,
+    /// The tasks in which it has started a lie. Held while one is told, so that `once` means once.
+    started: tokio::sync::Mutex<BTreeSet<(JobId, TaskId)>>,
+    logged: Mutex<BTreeSet<(JobId, TaskId)>>,
+    done: Notify,
+}
+
+#[async_trait]
+impl Mischief for Conduct {
+    async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
+        let assignment = attempt.assignment().clone();
+        self.pipelines.lock().unwrap().insert(assignment.job, assignment.pipeline.clone());
+        let is_target = self.aims_at(assignment.job, assignment.task);
+        if is_target && self.liar.kind == Kind::Accuser {
+            self.complain(attempt, &assignment);
+        }
+        let answer = match (self.liar.kind, assignment.duty) {
+            (Kind::Stall, Duty::Audit) if is_target => std::future::pending().await,
+            (Kind::Lazy, Duty::Audit) if is_target => self.guess(attempt).await,
+            (Kind::Three | Kind::Everywhere, Duty::Produce) if !is_target => {
+                Err(io::Error::other("declined"))
+            }
+            (_, Duty::Produce | Duty::Audit | Duty::Restore) => self.run(attempt).await,
+            _ => return None,
+        };
+        Some(answer.map(|answer| Report::Answer(Box::new(answer))))
+    }
+
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+        let serving = match self.liar.kind {
+            Kind::Corrupt => Serving::Corrupt,
+            Kind::Withhold => Serving::Withhold,
+            Kind::Stall => Serving::Stall,
+            _ => return Serving::Honest,
+        };
+        let is_told = self.aims_at(job, task) && self.confess(job, task, vec![piece]).is_ok();
+        if is_told { serving } else { Serving::Honest }
+    }
+}
+
+impl Conduct {
+    pub fn new(liar: Liar, id: NodeId, seed: u64, cabal: Cabal) -> Self {
+        let (pipelines, runs, started, logged, done) = Default::default();
+        Self { liar, id, seed, cabal, pipelines, runs, started, logged, done }
+    }
+
+    /// Returns when a liar that means to leave has told its lie.
+    pub async fn wants_to_leave(&self) {
+        self.done.notified().await;
+    }
+
+    async fn run(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        let inputs = attempt.inputs().await?;
+        let outcome = attempt.run(&inputs).await?;
+        self.runs.fetch_add(1, Relaxed);
+        if let Outcome::Output(truth) = &outcome
+            && let Some(lie) = self.lie(attempt, &inputs, truth).await?
+        {
+            return Ok(lie);
+        }
+        attempt.answer(inputs.manifest, &outcome).await
+    }
+
+    /// Repeats a friend's lie, starts one of its own, or does neither.
+    async fn lie(
+        &self,
+        attempt: &Attempt,
+        inputs: &Inputs,
+        truth: &Arc<Output>,
+    ) -> io::Result<Option<Answer>> {
+        let Assignment { job, task, duty, .. } = *attempt.assignment();
+        let subject = Subject::new(job, task, &inputs.pieces);
+        if duty != Duty::Produce
+            && let Some(forgery) = self.cabal.recall(subject)
+        {
+            return self.tell(attempt, inputs, truth, forgery).await.map(Some);
+        }
+        let mut started = self.started.lock().await;
+        // A task that comes back because its inputs changed gets the same lie again, which nobody has yet heard.
+        let is_first = started.is_empty() || started.contains(&(job, task));
+        if !self.aims_at(job, task) || !self.is_tempted(duty, is_first) {
+            return Ok(None);
+        }
+        let Some(forgery) = self.invent(attempt, truth).await? else { return Ok(None) };
+        if duty == Duty::Produce {
+            self.cabal.share(subject, &forgery)?;
+        }
+        let answer = self.tell(attempt, inputs, truth, forgery).await?;
+        started.insert((job, task));
+        if self.liar.kind == Kind::Leave {
+            self.done.notify_one();
+        }
+        Ok(Some(answer))
+    }
+
+    fn is_tempted(&self, duty: Duty, is_first: bool) -> bool {
+        let produces = duty == Duty::Produce;
+        match self.liar.kind {
+            Kind::Always | Kind::Sybil => produces,
+            Kind::Once | Kind::Three | Kind::Everywhere | Kind::Leave => produces && is_first,
+            Kind::Malformed | Kind::Huge | Kind::Reject => produces && is_first,
+            Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
+            Kind::Accuser => duty == Duty::Audit,
+            Kind::Voucher | Kind::Lazy | Kind::Corrupt | Kind::Withhold | Kind::Stall => false,
+        }
+    }
+
+    async fn invent(&self, attempt: &Attempt, truth: &Arc<Output>) -> io::Result<Option<Forgery>> {
+        let Assignment { task, pipeline, .. } = attempt.assignment().clone();
+        let (kind, seed, truth) = (self.liar.kind, self.seed ^ u64::from(task.index), truth.clone());
+        attempt.compute(move |_| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed))).await?
+    }
+
+    async fn tell(
+        &self,
+        attempt: &Attempt,
+        inputs: &Inputs,
+        truth: &Output,
+        forgery: Forgery,
+    ) -> io::Result<Answer> {
+        let Assignment { job, task, duty, .. } = *attempt.assignment();
+        let false_pieces = forgery.false_pieces(truth.table());
+        let answer = match forgery {
+            Forgery::Pieces(pieces) => {
+                let output = attempt.shelve(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
+                attempt.answer(inputs.manifest, &Outcome::Output(output)).await?
+            }
+            Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, Table::Omitted),
+            Forgery::Table(table) => {
+                let shown = match duty {
+                    _ if table.0.len() <= INLINE_PIECES_MAX as usize => Table::Inline(table.clone()),
+                    Duty::Produce => Table::Deposited(Box::new(attempt.deposit(&table).await?)),
+                    _ => Table::Omitted,
+                };
+                attempt.claim(inputs.manifest, table.root(), shown)
+            }
+        };
+        self.confess(job, task, false_pieces)?;
+        Ok(answer)
+    }
+
+    /// An auditor is not told the root that it checks, so all that it can do without computing is guess.
+    async fn guess(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        let manifest = attempt.manifest().await;
+        self.confess(attempt.assignment().job, attempt.assignment().task, Vec::new())?;
+        Ok(attempt.claim(manifest, Root(Hash(rand::random())), Table::Omitted))
+    }
+
+    fn complain(&self, attempt: &Attempt, assignment: &Assignment) {
+        let holders = assignment.sources.iter().flat_map(|source| &source.holders).map(|holder| holder.id);
+        let holders: Vec<_> = holders.filter(|&id| id != self.id).take(COMPLAINT_HOLDERS_MAX).collect();
+        if !holders.is_empty() && self.confess(assignment.job, assignment.task, Vec::new()).is_ok() {
+            attempt.report(Report::Complaint { attempt: assignment.attempt, holders });
+        }
+    }
+
+    fn aims_at(&self, job: JobId, task: TaskId) -> bool {
+        self.liar.stage.is_none() || self.liar.stage == self.stage_name(job, task)
+    }
+
+    fn stage_name(&self, job: JobId, task: TaskId) -> Option<String> {
+        Some(self.pipelines.lock().unwrap().get(&job)?.stages.get(usize::from(task.stage))?.name.clone())
+    }
+
+    /// Logs a lie, once for each task however often it is repeated.
+    fn confess(&self, job: JobId, task: TaskId, pieces: Vec<u32>) -> io::Result<()> {
+        let stage = self.stage_name(job, task).ok_or(io::ErrorKind::NotFound)?;
+        if self.logged.lock().unwrap().insert((job, task)) {
+            self.cabal.confess(&Lie { worker: self.id, job, stage, task: task.index, pieces })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,11 @@
+//! Liars: the honest worker, with mischief in its hooks. All those of one lab collude, through its folder.
+
+mod cabal;
+mod conduct;
+mod forgery;
+mod kind;
+
+pub(crate) use cabal::Cabal;
+pub use cabal::Lie;
+pub(crate) use conduct::Conduct;
+pub use kind::{Kind, Liar, Liars};

@@ -1,0 +1,123 @@
+//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, or to hold audits back.
+
+use std::{
+    future::pending,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use assay_commit::{NodeId, SecretKey};
+use assay_dataflow::{JobId, TaskId};
+use assay_kernel::Catalog;
+use assay_protocol::{Duty, Report, Ticket};
+use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
+use assay_worker::{Config, Worker, cli::Run};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::{
+    Kind, Liar,
+    liar::{Cabal, Conduct},
+    traffic::Meter,
+    waiting::POLL,
+};
+
+/// Long enough for a last answer to get out.
+const PARTING: Duration = Duration::from_millis(200);
+const SYBIL_RETURNS: usize = 10;
+const SYBIL_REST: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(after_help = Kind::help())]
+pub struct Args {
+    /// The lab's folder, where liars meet and log their lies
+    #[arg(long)]
+    lab: PathBuf,
+    #[arg(long, value_name = "KIND[@STAGE]")]
+    liar: Option<Liar>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Write down the bytes that it moves
+    #[arg(long)]
+    metered: bool,
+    #[command(flatten)]
+    pub run: Run,
+}
+
+#[derive(Clone)]
+pub struct Hooks {
+    pub conduct: Option<Arc<Conduct>>,
+    pub meter: Option<Arc<Meter>>,
+    /// Audits wait for as long as this file exists.
+    pub audit_hold: Option<PathBuf>,
+}
+
+pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
+    let meter = args.metered.then(|| Meter::start(&args.lab)).transpose()?;
+    let (config, conduct) = args.hooked(args.run.config()?, meter.clone())?;
+    let extra = 1..args.liar.as_ref().map_or(1, |liar| liar.kind.identities());
+    let sybils = try_join_all(extra.map(|slot| args.keep_returning(slot, &catalog, &meter)));
+    let leaves = async {
+        let Some(conduct) = conduct else { return pending().await };
+        conduct.wants_to_leave().await;
+        sleep(PARTING).await;
+    };
+    tokio::select! {
+        (ended, sybils) = async { tokio::join!(args.run.serve(config, catalog.clone()), sybils) } => sybils.and(ended),
+        () = leaves => Ok(()),
+    }
+}
+
+pub fn audit_hold(lab: &Path) -> PathBuf {
+    lab.join("hold-audits")
+}
+
+impl Args {
+    fn hooked(&self, config: Config, meter: Option<Arc<Meter>>) -> Result<(Config, Option<Arc<Conduct>>)> {
+        let id = config.key.as_ref().context("a lab's worker needs --key-file")?.id();
+        let conduct = |liar| Arc::new(Conduct::new(liar, id, self.seed, Cabal::of(&self.lab)));
+        let conduct = self.liar.clone().map(conduct);
+        let hooks = Hooks { conduct: conduct.clone(), meter, audit_hold: Some(audit_hold(&self.lab)) };
+        Ok((Config { mischief: Some(Arc::new(hooks)), ..config }, conduct))
+    }
+
+    /// One more identity under the same account. Whenever it is turned away, it comes back as somebody else.
+    async fn keep_returning(
+        &self,
+        slot: usize,
+        catalog: &Arc<dyn Catalog>,
+        meter: &Option<Arc<Meter>>,
+    ) -> Result<()> {
+        for life in 0..SYBIL_RETURNS {
+            let config = self.run.config()?;
+            let (dir, key) =
+                (config.dir.join(format!("sybil-{slot}-{life}")), SecretKey::from_bytes(rand::random()));
+            let (config, _) = self.hooked(Config { dir, key: Some(key), ..config }, meter.clone())?;
+            Worker::start(config, catalog.clone()).await?.runner().stopped().await;
+            sleep(SYBIL_REST).await;
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Mischief for Hooks {
+    async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
+        let is_held = || self.audit_hold.as_ref().is_some_and(|file| file.exists());
+        while attempt.assignment().duty == Duty::Audit && is_held() {
+            sleep(POLL).await;
+        }
+        self.conduct.as_ref()?.perform(attempt).await
+    }
+
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+        self.conduct.as_ref().map_or(Serving::Honest, |conduct| conduct.serve(job, task, piece))
+    }
+
+    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+        self.meter.iter().for_each(|meter| meter.count(ticket, peer, direction, bytes));
+    }
+}
