@@ -92,10 +92,9 @@ impl Store {
         let mut holders = self.ranked(key.name);
         holders.iter().take(COPIES).filter(|owner| owner.is_silent()).for_each(Holder::missed_a_write);
         holders.sort_by_key(Holder::is_silent);
-        // Silent notaries are tried only if the save cannot do without them.
+        // Silent notaries are tried only once the others are slow or fail: what we know of both may be stale.
         let (answering, quorum) = self.reach();
-        holders.truncate(if answering < quorum { holders.len() } else { answering });
-        let mut copies = Canvass::start(holders, COPIES, |holder| {
+        let mut copies = Canvass::start(holders, answering.clamp(quorum, COPIES), |holder| {
             let (copy, object) = (UnfinishedCopy(Some(holder.clone())), Object::from_piece(piece));
             async move { holder.put(key, object).await.map(|()| copy.finish()) }.boxed()
         });

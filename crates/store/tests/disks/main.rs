@@ -85,6 +85,17 @@ async fn a_frozen_notary_is_passed_over_and_catches_up_when_it_thaws() {
 }
 
 #[tokio::test]
+async fn a_notary_that_is_back_unnoticed_stands_in_for_one_that_died_unnoticed() {
+    let mut cluster = Cluster::of(3);
+    cluster.stop(1);
+    cluster.maintain(0);
+    until(|| cluster.node(0).reach() == (2, 2)).await;
+    cluster.start(1);
+    cluster.stop(2);
+    cluster.node(0).save(JOB, Kind::Input, &piece(1, 100)).await.unwrap();
+}
+
+#[tokio::test]
 async fn stand_ins_are_tried_beside_owners_that_froze_unnoticed() {
     let cluster = Cluster::of(5);
     (1..4).for_each(|at| cluster.freeze(at));

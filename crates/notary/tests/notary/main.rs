@@ -1,0 +1,8 @@
+//! Notaries as clients, workers and coordinators see them.
+
+mod bucket;
+mod coordinator;
+mod grid;
+mod intake;
+mod seals;
+mod toy;
