@@ -6,6 +6,7 @@
 
 mod notaries;
 mod pull;
+mod queue;
 mod serve;
 
 use std::{
@@ -75,6 +76,7 @@ pub struct Peers {
     pool: Pool,
     metered: Link,
     unmetered: Link,
+    part_queue: queue::Queue,
     doubted: Mutex<HashMap<NodeId, Instant>>,
 }
 
@@ -87,7 +89,13 @@ struct Link {
 impl Peers {
     pub fn new(endpoint: Endpoint, up: Limiter, down: Limiter) -> Self {
         let pool = Pool::new(endpoint, ALPN);
-        Self { pool, metered: Link { up, down }, unmetered: Link::default(), doubted: Mutex::default() }
+        Self {
+            pool,
+            metered: Link { up, down },
+            unmetered: Link::default(),
+            part_queue: queue::Queue::new(),
+            doubted: Mutex::default(),
+        }
     }
 
     /// Bytes sent and received.

@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     io,
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_commit::{Encoder, NodeId, Piece, PieceRef, PieceTable, Root, Signed};
@@ -25,7 +25,7 @@ use super::{
     BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want, notaries,
     refusal,
 };
-use crate::{Input, Office, Output, runner::Node};
+use crate::{Input, Office, Output, gate::Turn, runner::Node};
 
 const TICKET_BYTES_MAX: usize = 256;
 /// Keys cost nothing, so a caller that shows no ticket is soon shown out.
@@ -160,6 +160,12 @@ impl Request {
         self.node.link_with(self.caller).up.write_all(&mut self.send, bytes).await
     }
 
+    async fn write_in(&mut self, turn: Option<Turn>, bytes: &[u8]) -> io::Result<()> {
+        let Some(turn) = turn else { return self.write(bytes).await };
+        let link = &self.node.link_with(self.caller).up;
+        self.node.peers.part_queue.write_all(link, turn, &mut self.send, bytes).await
+    }
+
     async fn reply(&mut self, answer: io::Result<impl Serialize>) -> Result<(), Error> {
         let frame = encode_frame(&answer.map_err(|error| error.to_string()));
         Ok(self.write(&frame).await?)
@@ -201,6 +207,9 @@ impl Request {
                 continue;
             };
             buffer.push(PIECE_FOLLOWS);
+            // A place in the queue is for one part, so that no request can keep the link by asking for many.
+            let turn =
+                (want.place == Place::Input(Input::Part)).then(|| Turn::of(self.ticket.duty, Instant::now()));
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
                 let fill = move |mut buffer| (encoder.fill(&mut buffer, WRITE_BYTES), encoder, buffer);
@@ -213,7 +222,7 @@ impl Request {
                 if matches!(ended, Ok(true)) {
                     break;
                 }
-                self.write(&buffer).await.and(ended)?;
+                self.write_in(turn, &buffer).await.and(ended)?;
                 buffer.clear();
             }
         }

@@ -1,0 +1,78 @@
+//! The order in which a notary's capped link serves input parts.
+//!
+//! Shared evenly, the link would finish every mapper's download at the same late moment, and all their uplinks
+//! would idle until then. So the most urgent part gets the link. It has it for one quantum at a time, and never
+//! while waiting for its reader: a slow reader takes only what it can use, and the rest goes down the queue.
+
+use std::{io, time::Duration};
+
+use assay_net::Limiter;
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
+
+use crate::gate::{Gate, Turn};
+
+/// Those that wait get a trickle, or they would take the notary for dead. For 2,000 mappers it is 8 Mbit/s.
+const TRICKLE_EVERY: Duration = Duration::from_secs(1);
+const TRICKLE_BYTES: usize = 512;
+
+pub struct Queue(Gate);
+
+impl Queue {
+    pub fn new() -> Self {
+        Self(Gate::new(1))
+    }
+
+    pub async fn write_all(
+        &self,
+        link: &Limiter,
+        turn: Turn,
+        to: &mut (impl AsyncWrite + Unpin),
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        if link.bytes_per_second().is_none() {
+            return link.write_all(to, bytes).await;
+        }
+        for mut quantum in bytes.chunks(link.quantum()) {
+            while !quantum.is_empty() {
+                let permit = timeout(TRICKLE_EVERY, self.0.enter(turn)).await.ok();
+                let share = if permit.is_some() { quantum.len() } else { quantum.len().min(TRICKLE_BYTES) };
+                link.take(share).await;
+                drop(permit);
+                to.write_all(&quantum[..share]).await?;
+                quantum = &quantum[share..];
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_protocol::Duty;
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn early_mappers_finish_early_and_a_stalled_reader_holds_up_nobody() {
+        let (queue, link, part) = (Queue::new(), Limiter::new(Some(1_000_000)), vec![0; 1_000_000]);
+        let start = Instant::now();
+        let turn = |duty, millis| Turn::of(duty, start.into_std() + Duration::from_millis(millis));
+        let serve = async |turn| {
+            queue.write_all(&link, turn, &mut tokio::io::sink(), &part).await.unwrap();
+            start.elapsed().as_secs_f64().round() as u32
+        };
+        let (mut stalled, _unread) = tokio::io::duplex(1000);
+        let turns = [turn(Duty::Audit, 0); 2].into_iter().chain((1..5).map(|at| turn(Duty::Produce, at)));
+        tokio::select! {
+            biased;
+            _ = queue.write_all(&link, turn(Duty::Produce, 0), &mut stalled, &part) => unreachable!(),
+            // The first two in the queue take turns, since each lets go of the link while it writes.
+            seconds = join_all(turns.map(serve)) => assert_eq!(seconds, [6, 6, 2, 2, 4, 4]),
+        }
+    }
+}
