@@ -13,6 +13,8 @@ use aes::{
 
 /// Enough to keep the widest AES instructions busy, and 16 KiB, so that a batch stays in the fastest cache.
 const BATCH_ITEMS: usize = 1024;
+/// The cipher takes this many blocks at once, and any left over singly.
+const CIPHER_LANES: usize = 64;
 
 /// One job's secret.
 pub struct TallyKey([u8; 16]);
@@ -57,10 +59,15 @@ impl Sum for Tally {
     }
 }
 
+/// What is counted: any 128 bits, the low word first.
+pub type Item = [u64; 2];
+
 /// Keeps several tallies at once, called accounts. It encrypts items in batches, whichever accounts they are for.
 pub struct Tallier {
     cipher: Aes128Enc,
+    /// Of this fixed buffer, the first `filled` are in use.
     items: Vec<Block>,
+    filled: usize,
     groups: Vec<Group>,
     accounts: Vec<Tally>,
 }
@@ -75,16 +82,50 @@ struct Group {
 impl Tallier {
     pub fn new(key: &TallyKey, accounts: usize) -> Self {
         let cipher = Aes128Enc::new(&key.0.into());
-        Self { cipher, items: Vec::new(), groups: Vec::new(), accounts: vec![Tally::default(); accounts] }
+        Self {
+            cipher,
+            items: vec![Block::default(); BATCH_ITEMS],
+            filled: 0,
+            groups: Vec::new(),
+            accounts: vec![Tally::default(); accounts],
+        }
     }
 
-    /// Adds a few items to an account, each `weight` times.
-    #[inline]
-    pub fn add(&mut self, account: u32, weight: u64, items: impl IntoIterator<Item = u128>) {
-        self.items.extend(items.into_iter().map(|item| Block::from(item.to_le_bytes())));
-        self.groups.push(Group { account, end: self.items.len() as u32, weight });
-        if self.items.len().max(self.groups.len()) >= BATCH_ITEMS {
+    /// Adds an item to an account, `weight` times.
+    pub fn add(&mut self, account: u32, weight: u64, item: Item) {
+        self.add_first(account, weight, [item], 1);
+    }
+
+    /// Adds the first `count` of `items`, each `weight` times. A fixed size lets the copy do without a loop.
+    #[inline(always)]
+    pub fn add_first<const N: usize>(&mut self, account: u32, weight: u64, items: [Item; N], count: usize) {
+        if self.filled + N > BATCH_ITEMS || self.groups.len() == BATCH_ITEMS {
             self.settle();
+        }
+        write(&mut self.items[self.filled..][..N], items);
+        self.filled += count.min(N);
+        self.groups.push(Group { account, end: self.filled as u32, weight });
+    }
+
+    /// Adds many items, each with its own weight.
+    #[inline(always)]
+    pub fn add_each<T: Copy>(
+        &mut self,
+        account: u32,
+        things: &[T],
+        weights: &[u64],
+        item: impl Fn(T) -> Item,
+    ) {
+        assert_eq!(things.len(), weights.len());
+        self.settle();
+        for (things, weights) in things.chunks(BATCH_ITEMS).zip(weights.chunks(BATCH_ITEMS)) {
+            write(&mut self.items, things.iter().map(|&thing| item(thing)));
+            self.encrypt(things.len());
+            let mut sum = self.accounts[account as usize];
+            for (value, &weight) in self.items.iter().zip(weights) {
+                sum = sum + Tally(u128::from_le_bytes(value.0).wrapping_mul(weight.into()));
+            }
+            self.accounts[account as usize] = sum;
         }
     }
 
@@ -93,11 +134,15 @@ impl Tallier {
         self.accounts
     }
 
+    fn encrypt(&mut self, items: usize) {
+        self.cipher.encrypt_blocks(&mut self.items[..items.next_multiple_of(CIPHER_LANES)]);
+    }
+
     fn settle(&mut self) {
-        self.cipher.encrypt_blocks(&mut self.items);
+        self.encrypt(self.filled);
         // With running totals, a group's sum is one subtraction, and needs no loop of unpredictable length.
         let mut total = 0u128;
-        for item in &mut self.items {
+        for item in &mut self.items[..self.filled] {
             total = total.wrapping_add(u128::from_le_bytes(item.0));
             item.0 = total.to_le_bytes();
         }
@@ -109,7 +154,15 @@ impl Tallier {
             *account = *account + Tally(after.wrapping_sub(before).wrapping_mul(group.weight.into()));
             before = after;
         }
-        self.items.clear();
+        self.filled = 0;
+    }
+}
+
+#[inline(always)]
+fn write(blocks: &mut [Block], items: impl IntoIterator<Item = Item>) {
+    for (block, [low, high]) in blocks.iter_mut().zip(items) {
+        block[..8].copy_from_slice(&low.to_le_bytes());
+        block[8..].copy_from_slice(&high.to_le_bytes());
     }
 }
 
@@ -117,9 +170,9 @@ impl Tallier {
 mod tests {
     use super::*;
 
-    fn tally(secret: u8, entries: &[(u128, u64)]) -> Tally {
+    fn tally(secret: u8, entries: &[(u64, u64)]) -> Tally {
         let mut tallier = Tallier::new(&TallyKey::new([secret; 16]), 1);
-        entries.iter().for_each(|&(item, weight)| tallier.add(0, weight, [item]));
+        entries.iter().for_each(|&(item, weight)| tallier.add(0, weight, [item, 0]));
         tallier.finish()[0]
     }
 
@@ -127,7 +180,7 @@ mod tests {
     fn one_item_tallies_to_its_aes_encryption() {
         // FIPS 197, appendix C.1.
         let mut tallier = Tallier::new(&TallyKey::new(std::array::from_fn(|i| i as u8)), 1);
-        tallier.add(0, 1, [u128::from_le_bytes(std::array::from_fn(|i| i as u8 * 0x11))]);
+        tallier.add(0, 1, [0x7766_5544_3322_1100, 0xffee_ddcc_bbaa_9988]);
         assert_eq!(
             tallier.finish()[0].to_secret_bytes(),
             0x69c4e0d86a7b0430d8cdb78070b4c55a_u128.to_be_bytes()
@@ -138,11 +191,10 @@ mod tests {
     fn grouping_batching_and_order_do_not_matter() {
         let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 2);
         for start in (0..1000).rev().map(|group| 7 * group) {
-            tallier.add(1, 2, start..start + 7);
-            tallier.add(0, 9, [start]);
-            tallier.add(0, 9, []);
-            tallier.add(1, 1, start..start + 7);
+            tallier.add_first(1, 2, std::array::from_fn::<_, 9, _>(|at| [start + at as u64, 0]), 7);
+            tallier.add(0, 9, [start, 0]);
         }
+        tallier.add_each(1, &Vec::from_iter(0..7000), &[1; 7000], |item| [item, 0]);
         let singly: Vec<_> = (0..7000).map(|item| (item, 3)).collect();
         assert!(tallier.finish()[1] == tally(1, &singly));
     }

@@ -10,6 +10,7 @@
 //! and `seal` the proof that a table or a shard is right. The result depends on the reads and the [`Params`]
 //! alone: not on the [`plan`], the processor or the memory at hand.
 
+mod cpu;
 mod format;
 mod job;
 mod kmer;

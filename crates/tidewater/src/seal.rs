@@ -13,18 +13,19 @@ use std::io::BufRead;
 
 use assay_commit::{Piece, PieceReader};
 use assay_dataflow::TaskId;
-use assay_kernel::{Fault, Room, Seal, Sink, Tallied, Tallier, Tally, TallyKey};
+use assay_kernel::{Fault, Item, Room, Seal, Sink, Tallied, Tallier, Tally, TallyKey};
 
 use crate::{
+    cpu,
     format::{
-        block::{BlockReader, Class, Paths},
+        block::{BlockReader, Class, Counted},
         frame::at_end,
         malformed, require, segments,
         shard::Header,
         spectrum::Spectrum,
     },
     job::Job,
-    kmer::{Kmer, Segment},
+    kmer::{Kmer, SPREAD, Segment},
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
@@ -38,10 +39,15 @@ pub const NOT_CANONICAL: &str = "it is not in canonical form";
 impl Seal for Job {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         let mut tallier = Tallier::new(key, self.reducers() as usize);
-        count::scan(part, self.geometry, |segment, weight| {
-            self.tally_segment(&mut tallier, self.reducer_of(segment.bucket), segment, weight);
-            Ok(())
-        })?;
+        count::scan(
+            part,
+            self.geometry,
+            #[inline(always)]
+            |segment, weight| {
+                self.tally_segment(&mut tallier, self.reducer_of(segment.bucket), segment, weight);
+                Ok(())
+            },
+        )?;
         Ok(tallier.finish())
     }
 
@@ -91,14 +97,14 @@ impl Job {
             BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, Class::Weak)?;
         for ((account, piece), buckets) in (0..).zip(pieces).zip(self.table_pieces(reducer)) {
             let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, Class::Solid)?;
-            let bucket = |blocks: &BlockReader<_>| blocks.current().map_or(buckets.end, |(bucket, _)| bucket);
+            let bucket = |blocks: &BlockReader<_>| blocks.bucket().unwrap_or(buckets.end);
             loop {
                 let is_weak = bucket(&weak) < bucket(&solid);
                 let (blocks, account) =
                     if is_weak { (&mut weak, weak_account) } else { (&mut solid, account) };
-                let Some((bucket, paths)) = blocks.current() else { break };
-                self.tally_paths(&mut tallier, account, bucket, paths);
-                table.add_paths(bucket, paths)?;
+                let Some(bucket) = blocks.bucket() else { break };
+                tally_block(&mut tallier, account, bucket, blocks.kmers());
+                table.add_block(bucket, blocks.kmers())?;
                 blocks.advance()?;
             }
             tally_spectrum(&mut tallier, weak_account + 1 + account, solid.rest())?;
@@ -123,9 +129,9 @@ impl Job {
         let mut source = output[SHARD_PIECE as usize].reader();
         Header::read(&mut source)?;
         let mut blocks = BlockReader::new(source, self.graph_buckets(index), self.params, Class::Solid)?;
-        while let Some((bucket, paths)) = blocks.current() {
-            self.tally_paths(&mut tallier, 0, bucket, paths);
-            shard.add_paths(bucket, paths)?;
+        while let Some(bucket) = blocks.bucket() {
+            tally_block(&mut tallier, 0, bucket, blocks.kmers());
+            shard.add_block(bucket, blocks.kmers())?;
             blocks.advance()?;
         }
         let spectrum = tally_spectrum(&mut tallier, 0, output[DIGEST_PIECE as usize].reader())?;
@@ -135,30 +141,31 @@ impl Job {
 
     #[inline(always)]
     fn tally_segment(&self, tallier: &mut Tallier, account: u32, segment: Segment, weight: u64) {
-        tallier.add(
-            account,
-            weight,
-            segment.kmers(self.geometry).map(|kmer| kmer_item(segment.bucket, kmer)),
-        );
+        let mut items = [[0; 2]; SPREAD];
+        for (item, kmer) in items.iter_mut().zip(segment.spread(self.geometry)) {
+            *item = kmer_item(segment.bucket, kmer);
+        }
+        tallier.add_first(account, weight, items, segment.len() as usize);
     }
+}
 
-    fn tally_paths(&self, tallier: &mut Tallier, account: u32, bucket: u32, paths: &Paths) {
-        paths
-            .kmers(self.geometry)
-            .for_each(|(kmer, count)| tallier.add(account, count, [kmer_item(bucket, kmer)]));
-    }
+fn tally_block(tallier: &mut Tallier, account: u32, bucket: u32, block: &Counted) {
+    cpu::fastest(
+        #[inline(always)]
+        || tallier.add_each(account, &block.kmers, &block.counts, |kmer| kmer_item(bucket, kmer)),
+    );
 }
 
 #[inline(always)]
-fn kmer_item(bucket: u32, kmer: Kmer) -> u128 {
-    u128::from(bucket) << 64 | u128::from(kmer.0)
+fn kmer_item(bucket: u32, kmer: Kmer) -> Item {
+    [kmer.0, bucket.into()]
 }
 
-/// The top bit keeps these items apart from k-mers.
+/// Their second word, which no bucket has, keeps these items apart from k-mers.
 fn tally_spectrum(tallier: &mut Tallier, account: u32, mut source: impl BufRead) -> Result<Spectrum, Fault> {
     let mut spectrum = Spectrum::default();
     spectrum.absorb(&mut source)?;
-    spectrum.lines().for_each(|(count, halves)| tallier.add(account, halves, [1 << 127 | u128::from(count)]));
+    spectrum.lines().for_each(|(count, halves)| tallier.add(account, halves, [count, u64::MAX]));
     Ok(spectrum)
 }
 

@@ -17,8 +17,8 @@ use super::{
     require, shape,
 };
 use crate::{
-    Params,
-    kmer::{Geometry, Kmer, Segment, dna::mask},
+    Params, cpu,
+    kmer::{Geometry, Kmer, SPREAD, Segment, dna::mask},
 };
 
 /// A bucket with more k-mers takes several blocks, so that none needs more than a few megabytes of memory.
@@ -51,9 +51,24 @@ impl Counted {
         self.counts.push(count);
     }
 
+    #[inline(always)]
+    pub fn push_segment(&mut self, segment: Segment, weight: u64, geometry: Geometry) {
+        append(&mut self.kmers, segment.spread(geometry), segment.len());
+        append(&mut self.counts, [weight; SPREAD], segment.len());
+    }
+
+    #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
         self.kmers.iter().copied().zip(self.counts.iter().copied())
     }
+}
+
+/// Appends the first few of `items`. Copying them all and taking some back needs no loop.
+#[inline(always)]
+fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
+    let length = to.len() + wanted as usize;
+    to.extend_from_slice(&items);
+    to.truncate(length);
 }
 
 /// Paths, and the counts of their k-mers, path after path.
@@ -64,15 +79,12 @@ pub struct Paths {
 }
 
 impl Paths {
+    #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = (Segment, &[u64])> {
         let mut counts = &self.counts[..];
         self.paths
             .iter()
             .map(move |&path| (path, counts.split_off(..path.len() as usize).expect("a count each")))
-    }
-
-    pub fn kmers(&self, geometry: Geometry) -> impl Iterator<Item = (Kmer, u64)> {
-        self.paths.iter().flat_map(move |path| path.kmers(geometry)).zip(self.counts.iter().copied())
     }
 }
 
@@ -100,6 +112,7 @@ impl BlockCode {
     }
 
     /// There is at least one path, and they are in order.
+    #[inline(always)]
     pub fn encode<'a>(&self, block: &Paths, buffer: &'a mut Buffer) -> &'a [u8] {
         let mut bits = std::mem::take(&mut buffer.0);
         let (flank, low_bits) = (self.geometry.flank, self.gap_low_bits(block.paths.len()));
@@ -118,6 +131,7 @@ impl BlockCode {
         buffer.0.take()
     }
 
+    #[inline(always)]
     fn decode(&self, bucket: u32, payload: &[u8], block: &mut Paths) -> Result<(), Fault> {
         block.paths.clear();
         block.counts.clear();
@@ -132,7 +146,7 @@ impl BlockCode {
             let mut path = shape::get(&mut bits, bucket, self.geometry)?;
             path.bases = u128::from(window) | u128::from(bits.get(2 * (path.len() - 1))) << (2 * flank);
             block.paths.push(path);
-            self.get_counts(&mut bits, path.len() as usize, &mut block.counts)?;
+            self.get_counts(&mut bits, path.len(), &mut block.counts)?;
             require(!bits.has_overrun(), "a block ends too soon")?;
             require(block.counts.len() <= BLOCK_KMERS_MAX, "a block is too large")?;
         }
@@ -154,19 +168,21 @@ impl BlockCode {
         bits.put(varies.into(), 1);
         if varies {
             let order = step_order(counts[0]);
-            counts.windows(2).for_each(|pair| bits.put_number(zigzag(pair[1].wrapping_sub(pair[0])), order));
+            for [before, count] in counts.array_windows() {
+                bits.put_number(zigzag(count.wrapping_sub(*before)), order);
+            }
         }
     }
 
     #[inline(always)]
-    fn get_counts(&self, bits: &mut BitReader, kmers: usize, counts: &mut Vec<u64>) -> Result<(), Fault> {
+    fn get_counts(&self, bits: &mut BitReader, kmers: u32, counts: &mut Vec<u64>) -> Result<(), Fault> {
         let (start, mut count) = (counts.len(), *self.counts.start());
         if self.counts.start() == self.counts.end() {
-            counts.resize(start + kmers, count);
+            append(counts, [count; _], kmers);
             return Ok(());
         }
         count = count.wrapping_add(bits.get_number(0));
-        counts.resize(start + kmers, count);
+        append(counts, [count; _], kmers);
         let mut fits = self.counts.contains(&count);
         if bits.get(1) == 1 {
             let order = step_order(count);
@@ -186,25 +202,47 @@ pub struct BlockReader<R> {
     code: BlockCode,
     bucket: Option<u32>,
     paths: Paths,
+    kmers: Counted,
 }
 
 impl<R: BufRead> BlockReader<R> {
     pub fn new(source: R, buckets: Range<u32>, params: Params, class: Class) -> Result<Self, Fault> {
         let (frames, code) = (FrameReader::new(source, buckets), BlockCode::new(params, class));
-        let mut reader = Self { frames, code, bucket: None, paths: Paths::default() };
+        let mut reader =
+            Self { frames, code, bucket: None, paths: Paths::default(), kmers: Counted::default() };
         reader.advance()?;
         Ok(reader)
     }
 
-    /// The block in hand, and its bucket.
-    pub fn current(&self) -> Option<(u32, &Paths)> {
-        Some((self.bucket?, &self.paths))
+    /// The bucket of the block in hand.
+    pub fn bucket(&self) -> Option<u32> {
+        self.bucket
+    }
+
+    pub fn paths(&self) -> &Paths {
+        &self.paths
+    }
+
+    pub fn kmers(&self) -> &Counted {
+        &self.kmers
     }
 
     pub fn advance(&mut self) -> Result<(), Fault> {
         let frame = self.frames.next()?;
         self.bucket = frame.map(|(bucket, _)| bucket);
-        frame.map_or(Ok(()), |(bucket, payload)| self.code.decode(bucket, payload, &mut self.paths))
+        let Some((bucket, payload)) = frame else { return Ok(()) };
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                self.code.decode(bucket, payload, &mut self.paths)?;
+                self.kmers.clear();
+                for path in &self.paths.paths {
+                    append(&mut self.kmers.kmers, path.spread(self.code.geometry), path.len());
+                }
+                self.kmers.counts.extend(&self.paths.counts);
+                Ok(())
+            },
+        )
     }
 
     /// What follows the list.

@@ -13,7 +13,10 @@ use super::{
     frame::{FrameReader, FrameWriter, at_end},
     require, shape,
 };
-use crate::kmer::{Geometry, Segment, dna::mask};
+use crate::{
+    cpu,
+    kmer::{Geometry, Segment, dna::mask},
+};
 
 const FRAME_SEGMENTS_MAX: usize = 1024;
 const ORDER_BITS: u32 = 5;
@@ -39,6 +42,14 @@ impl SegmentWriter {
     }
 
     pub fn flush(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
+        cpu::fastest(
+            #[inline(always)]
+            || self.write_frame(sink),
+        )
+    }
+
+    #[inline(always)]
+    fn write_frame(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
         let (Some(first), Some(last)) = (self.pending.first(), self.pending.last()) else { return Ok(()) };
         let [first, last] = [first, last].map(|&(key, _)| Segment::from_key(key).bucket);
         let order = ((last - first) / self.pending.len() as u32).max(1).ilog2();

@@ -16,11 +16,10 @@
 //! with the side that is *foreign* to it. So one shuffle brings every junction all of its k-mers.
 
 mod anchor;
-mod cpu;
 pub mod dna;
 mod scan;
 mod segment;
 
 pub use anchor::{BUCKETS, Geometry};
 pub use scan::Scanner;
-pub use segment::{Kmer, Segment, Side};
+pub use segment::{Kmer, SPREAD, Segment, Side};

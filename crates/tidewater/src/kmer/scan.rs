@@ -3,15 +3,17 @@
 //! Anchors are found for a whole chunk at once, by flat loops that the compiler turns into vector code. They
 //! cannot settle a tie, so the rare read that has one (a tandem repeat, a palindrome) goes by the definition.
 
-use std::{array, ops::Range};
+use std::ops::Range;
 
 use super::{
     Geometry, Segment,
-    anchor::Anchor,
-    cpu::Cpu,
+    anchor::{Anchor, UNFAVOURED, trimer_score},
     dna::{mask, reverse_complement},
 };
-use crate::format::part::{CHUNK_BASES, Chunk};
+use crate::{
+    cpu,
+    format::part::{CHUNK_BASES, Chunk},
+};
 
 /// Blank bases on both sides of a chunk, so that a flank can be loaded without asking where the read ends.
 const MARGIN: usize = 128;
@@ -22,7 +24,6 @@ const TIED: u8 = 0x80;
 
 pub struct Scanner {
     geometry: Geometry,
-    cpu: Cpu,
     work: Box<Work>,
     segments: Vec<(Segment, u64)>,
 }
@@ -31,7 +32,8 @@ pub struct Scanner {
 struct Work {
     forward: [u8; PADDED_BASES / 4],
     backward: [u8; PADDED_BASES / 4],
-    /// The rank of each m-mer, above its position.
+    trimers: [u8; PADDED_BASES],
+    /// The priority of each m-mer, above its position.
     ranks: [u32; PADDED_BASES],
     /// The least of four ranks in a row; of equals, the first and the last.
     leftmost: [u32; PADDED_BASES],
@@ -46,20 +48,21 @@ impl Scanner {
         let work = Box::new(Work {
             forward: [0; _],
             backward: [0; _],
+            trimers: [0; _],
             ranks: [0; _],
             leftmost: [0; _],
             rightmost: [0; _],
             anchors: [0; _],
             cuts: [0; _],
         });
-        Self { geometry, cpu: Cpu::best(), work, segments: Vec::new() }
+        Self { geometry, work, segments: Vec::new() }
     }
 
     /// The chunk's segments, each with the number of times that it stands there.
     pub fn scan(&mut self, chunk: &Chunk) -> &[(Segment, u64)] {
-        let Self { geometry, cpu, work, segments } = self;
+        let Self { geometry, work, segments } = self;
         segments.clear();
-        cpu.run(
+        cpu::fastest(
             #[inline(always)]
             || match geometry.k {
                 // The usual k gets a copy of the code in which every shift and mask is a constant.
@@ -77,6 +80,7 @@ impl Work {
         let bases = (chunk.packed.len() * 4).next_multiple_of(64);
         self.load(&chunk.packed);
         self.rank(geometry, bases);
+        self.favour(geometry, bases);
         self.slide(geometry, bases);
         self.mark_cuts(bases);
         let any_tie = has_tie(&self.anchors[..bases]);
@@ -105,35 +109,49 @@ impl Work {
     #[inline(always)]
     fn rank(&mut self, geometry: Geometry, bases: usize) {
         let mmer_mask = mask(geometry.m) as u32;
-        for (group, ranks) in self.ranks[..bases].as_chunks_mut::<16>().0.iter_mut().enumerate() {
-            let forward = bases_at(&self.forward, MARGIN + 16 * group) as u64;
+        let groups =
+            self.ranks[..bases].as_chunks_mut::<16>().0.iter_mut().zip(self.trimers.as_chunks_mut::<16>().0);
+        for (group, (ranks, trimers)) in groups.enumerate() {
+            let forward = u64::from_le_bytes(array_at(&self.forward, MARGIN / 4 + 4 * group));
             let backward = bases_at(&self.backward, mirrored(16 * group, 15 + geometry.m)) as u64;
-            *ranks = array::from_fn(|lane| {
-                let forward = (forward >> (2 * lane)) as u32 & mmer_mask;
-                let backward = (backward >> (30 - 2 * lane)) as u32 & mmer_mask;
+            for lane in 0..16 {
+                let forward = half_at(forward, 2 * lane as u32) & mmer_mask;
+                let backward = half_at(backward, 30 - 2 * lane as u32) & mmer_mask;
                 let upright = if geometry.is_upright(forward) { forward } else { backward };
-                geometry.rank(upright) << 8 | (16 * group + lane) as u32 & u32::from(POSITION)
-            });
+                ranks[lane] = geometry.rank(upright) << 8 | (16 * group + lane) as u32 & u32::from(POSITION);
+                trimers[lane] = trimer_score(forward & 63, backward >> (2 * geometry.m - 6)) as u8;
+            }
         }
     }
 
-    /// Finds the least rank of each junction, as the least of five spans of four.
+    #[inline(always)]
+    fn favour(&mut self, geometry: Geometry, bases: usize) {
+        let middle = geometry.m as usize / 2 - 1;
+        let before = |by: usize| &self.trimers[middle - by.min(middle)..][..bases];
+        let after = |by: usize| &self.trimers[middle + by.min(middle)..][..bases];
+        let others = [before(1), before(2), before(3), before(4), after(1), after(2), after(3), after(4)];
+        for (at, (rank, &score)) in self.ranks[..bases].iter_mut().zip(after(0)).enumerate() {
+            *rank |= if score < least(others, at, |score| score) { 0 } else { UNFAVOURED << 8 };
+        }
+    }
+
+    /// Finds the least priority of each junction, as the least of five spans of four.
     #[inline(always)]
     fn slide(&mut self, geometry: Geometry, bases: usize) {
         let flip = u32::from(POSITION);
         let width = geometry.flank as usize;
         let span = width.min(4);
-        let ranks: [_; 4] = array::from_fn(|i| &self.ranks[i.min(span - 1)..][..bases]);
-        for at in 0..bases {
-            let [a, b, c, d] = ranks.map(|ranks| ranks[at]);
-            self.leftmost[..bases][at] = a.min(b).min(c.min(d));
-            self.rightmost[..bases][at] = (a ^ flip).min(b ^ flip).min((c ^ flip).min(d ^ flip));
+        let from = |at: usize| &self.ranks[at.min(span - 1)..][..bases];
+        let ranks = [from(0), from(1), from(2), from(3)];
+        for (at, (first, last)) in self.leftmost[..bases].iter_mut().zip(&mut self.rightmost).enumerate() {
+            (*first, *last) = (least(ranks, at, |rank| rank), least(ranks, at, |rank| rank ^ flip));
         }
-        let leftmost: [_; 5] = array::from_fn(|i| &self.leftmost[(4 * i).min(width - span)..][..bases]);
-        let rightmost: [_; 5] = array::from_fn(|i| &self.rightmost[(4 * i).min(width - span)..][..bases]);
+        let from = |at: usize| &self.leftmost[at.min(width - span)..][..bases];
+        let leftmost = [from(0), from(4), from(8), from(12), from(16)];
+        let from = |at: usize| &self.rightmost[at.min(width - span)..][..bases];
+        let rightmost = [from(0), from(4), from(8), from(12), from(16)];
         for (at, anchor) in self.anchors[..bases].iter_mut().enumerate() {
-            let least = |[a, b, c, d, e]: [&[u32]; 5]| a[at].min(b[at]).min(c[at].min(d[at])).min(e[at]);
-            let (first, last) = (least(leftmost), least(rightmost) ^ flip);
+            let (first, last) = (least(leftmost, at, |rank| rank), least(rightmost, at, |rank| rank) ^ flip);
             *anchor = first as u8 | if first == last { 0 } else { TIED };
         }
     }
@@ -250,6 +268,21 @@ impl Work {
     }
 }
 
+#[inline(always)]
+fn least<T: Copy + Ord, const N: usize>(rows: [&[T]; N], at: usize, key: impl Fn(T) -> T) -> T {
+    let mut least = key(rows[0][at]);
+    for row in rows {
+        least = least.min(key(row[at]));
+    }
+    least
+}
+
+/// The 32 bits from bit `at` on, by 32-bit operations, of which a vector does twice as many.
+#[inline(always)]
+fn half_at(word: u64, at: u32) -> u32 {
+    word as u32 >> at | ((word >> 32) as u32) << 1 << (31 - at)
+}
+
 /// Where on the backward strand a stretch of the chunk starts.
 #[inline(always)]
 fn mirrored(start: usize, bases: u32) -> usize {
@@ -338,13 +371,10 @@ mod tests {
             let mut expected: Vec<_> = kmers.flat_map(|kmer| copies(geometry, word(kmer))).collect();
             expected.sort();
 
-            let baseline = Scanner { cpu: Cpu::available()[0], ..Scanner::new(geometry) }.scan(&chunk).to_vec();
-            for cpu in Cpu::available() {
-                let mut scanner = Scanner { cpu, ..Scanner::new(geometry) };
-                prop_assert_eq!(scanner.scan(&chunk), &baseline[..]);
-            }
+            let scans = cpu::at_every_level(|| Scanner::new(geometry).scan(&chunk).to_vec());
+            prop_assert!(scans.iter().all(|scan| *scan == scans[0]));
             let mut found = Vec::new();
-            for (segment, weight) in baseline {
+            for &(segment, weight) in &scans[0] {
                 (0..weight).for_each(|_| found.extend(segment.kmers(geometry).map(|kmer| (segment.bucket, kmer))));
             }
             found.sort();

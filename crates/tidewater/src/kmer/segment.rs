@@ -9,6 +9,8 @@ const WINDOW_BITS: u32 = 40;
 const PLACE_BITS: u32 = 5;
 const PLACE_MASK: u32 = (1 << PLACE_BITS) - 1;
 const FOREIGN_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
+/// The 21 k-mers of the longest segment, rounded up to whole vectors.
+pub const SPREAD: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -105,6 +107,24 @@ impl Segment {
     #[inline(always)]
     pub fn kmers(self, geometry: Geometry) -> impl Iterator<Item = Kmer> {
         (0..self.len()).map(move |index| self.kmer(index, geometry))
+    }
+
+    /// Its k-mers, and then rubbish. A fixed amount of vector work is faster than a loop of unpredictable length.
+    #[inline(always)]
+    pub fn spread(self, geometry: Geometry) -> [Kmer; SPREAD] {
+        let mut kmers = [Kmer(0); SPREAD];
+        let (left, right) = (u64::from(self.foreign[0]), u64::from(self.foreign[1]) << 1);
+        let (first, more) = (u64::from(self.first), u64::from(self.last - self.first));
+        for (group, kmers) in kmers.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            let bases = (self.bases >> (16 * group)) as u64;
+            for (lane, kmer) in kmers.iter_mut().enumerate() {
+                let index = (8 * group + lane) as u64;
+                let foreign = if index == 0 { left } else { 0 } | if index == more { right } else { 0 };
+                let window = bases >> (2 * lane) & mask(geometry.flank);
+                *kmer = Kmer(window | (first + index) << WINDOW_BITS | foreign << FOREIGN_SHIFT);
+            }
+        }
+        kmers
     }
 
     /// The whole segment in 113 bits, the bucket highest.

@@ -189,8 +189,8 @@ impl Contents {
         }
         for (list, buckets, class) in lists {
             let mut blocks = BlockReader::new(list, buckets, job.params, class)?;
-            while let Some((bucket, paths)) = blocks.current() {
-                contents.kmers.extend(paths.kmers(job.geometry).map(|(kmer, count)| (bucket, kmer, count)));
+            while let Some(bucket) = blocks.bucket() {
+                contents.kmers.extend(blocks.kmers().iter().map(|(kmer, count)| (bucket, kmer, count)));
                 blocks.advance()?;
             }
         }

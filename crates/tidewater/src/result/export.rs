@@ -56,8 +56,8 @@ impl Folder {
         let mut failed_to_write = false;
         let read = self.each_shard(|_, header, blocks| {
             let mut blocks = BlockReader::new(blocks, header.buckets, header.params, Class::Solid)?;
-            while let Some((bucket, paths)) = blocks.current() {
-                each(bucket, paths).inspect_err(|_| failed_to_write = true)?;
+            while let Some(bucket) = blocks.bucket() {
+                each(bucket, blocks.paths()).inspect_err(|_| failed_to_write = true)?;
                 blocks.advance()?;
             }
             Ok(())
@@ -72,7 +72,7 @@ impl Folder {
 }
 
 fn write_kmers(bucket: u32, paths: &Paths, geometry: Geometry, to: &mut impl Write) -> io::Result<()> {
-    for (kmer, count) in paths.kmers(geometry) {
+    for (kmer, count) in paths.paths.iter().flat_map(|path| path.kmers(geometry)).zip(&paths.counts) {
         let bases = kmer.bases(bucket, geometry);
         let canonical = dna::canonical(bases, geometry.k);
         // Of two copies, print the one that has the canonical strand's left junction.

@@ -4,6 +4,7 @@ use assay_commit::Piece;
 use assay_kernel::{Fault, Room, Sink};
 
 use crate::{
+    cpu,
     format::{part::Chunk, segments::SegmentWriter},
     job::Job,
     kmer::{Geometry, Scanner, Segment},
@@ -38,7 +39,16 @@ pub fn scan(
 ) -> Result<(), Fault> {
     let (mut reader, mut chunk, mut scanner) = (part.reader(), Chunk::default(), Scanner::new(geometry));
     while chunk.read(&mut reader, geometry.k)? {
-        scanner.scan(&chunk).iter().try_for_each(|&(segment, weight)| each(segment, weight))?;
+        let segments = scanner.scan(&chunk);
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                for &(segment, weight) in segments {
+                    each(segment, weight)?;
+                }
+                Ok::<_, Fault>(())
+            },
+        )?;
     }
     Ok(())
 }

@@ -8,9 +8,9 @@ use assay_kernel::{Fault, Room};
 
 use super::index::Index;
 use crate::{
-    Params,
+    Params, cpu,
     format::{
-        block::{BLOCK_KMERS_MAX, Class, Counted, Paths},
+        block::{BLOCK_KMERS_MAX, Class, Counted},
         require,
     },
     kmer::{Geometry, Kmer, Segment, dna::mask},
@@ -62,18 +62,17 @@ impl<'a, S: BlockSink> Counter<'a, S> {
     }
 
     /// Buckets must come in order.
-    #[inline]
+    #[inline(always)]
     pub fn add_segment(&mut self, segment: Segment, weight: u64) -> Result<(), Fault> {
         self.make_room(segment.bucket, segment.len() as usize)?;
-        self.pending.kmers.extend(segment.kmers(self.geometry));
-        self.pending.counts.resize(self.pending.kmers.len(), weight);
+        self.pending.push_segment(segment, weight, self.geometry);
         Ok(())
     }
 
-    pub fn add_paths(&mut self, bucket: u32, paths: &Paths) -> Result<(), Fault> {
-        self.make_room(bucket, paths.counts.len())?;
-        paths.paths.iter().for_each(|path| self.pending.kmers.extend(path.kmers(self.geometry)));
-        self.pending.counts.extend(&paths.counts);
+    pub fn add_block(&mut self, bucket: u32, block: &Counted) -> Result<(), Fault> {
+        self.make_room(bucket, block.len())?;
+        self.pending.kmers.extend(&block.kmers);
+        self.pending.counts.extend(&block.counts);
         Ok(())
     }
 
@@ -94,12 +93,16 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         Ok(())
     }
 
+    #[inline(never)]
     fn end_bucket(&mut self) -> Result<(), Fault> {
         let mut is_whole = [true; 2];
         if self.has_overflowed {
             is_whole = self.drain_overflow()?;
         } else {
-            self.count_pending()?;
+            cpu::fastest(
+                #[inline(always)]
+                || self.count_pending(),
+            )?;
         }
         for class in [Class::Solid, Class::Weak] {
             let (kmers, is_whole) = (&mut self.classes[class as usize], is_whole[class as usize]);
@@ -112,20 +115,23 @@ impl<'a, S: BlockSink> Counter<'a, S> {
     }
 
     /// Moves `pending` to `classes`, each k-mer once.
+    #[inline(always)]
     fn count_pending(&mut self) -> Result<(), Fault> {
         let mut numbering = self.index.start(self.pending.len());
         self.totals.clear();
         self.totals.resize(self.pending.len() + 1, 0);
-        let mut overflowed = false;
+        let (totals, mut overflowed) = (&mut self.totals[..], false);
         for (kmer, count) in self.pending.iter() {
-            let total = &mut self.totals[numbering.number(kmer.0)];
+            let total = &mut totals[numbering.number(kmer.0)];
             let (sum, carry) = total.overflowing_add(count);
             (*total, overflowed) = (sum, overflowed | carry);
         }
         self.pending.clear();
-        for (&kmer, &count) in numbering.keys().iter().zip(&self.totals[1..]) {
-            self.classes[usize::from(count < self.min_count)].push(Kmer(kmer), count);
-        }
+        let (kmers, min_count) = (numbering.keys(), self.min_count);
+        let counts = &totals[1..=kmers.len()];
+        let [solid, weak] = &mut self.classes;
+        select(kmers, counts, solid, |count| count >= min_count);
+        select(kmers, counts, weak, |count| count < min_count);
         require(!overflowed, "a count passes 64 bits")
     }
 
@@ -162,6 +168,21 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         })?;
         Ok(is_whole)
     }
+}
+
+/// Writes every k-mer, and moves on only from those that are wanted, so that no branch depends on a count.
+#[inline(always)]
+fn select(kmers: &[u64], counts: &[u64], into: &mut Counted, wanted: impl Fn(u64) -> bool) {
+    let total = counts.iter().filter(|&&count| wanted(count)).count();
+    into.kmers.resize(total + 1, Kmer(0));
+    into.counts.resize(total + 1, 0);
+    let (into_kmers, into_counts, mut at) = (&mut into.kmers[..], &mut into.counts[..], 0);
+    for (&kmer, &count) in kmers.iter().zip(counts) {
+        (into_kmers[at], into_counts[at]) = (Kmer(kmer), count);
+        at += usize::from(wanted(count));
+    }
+    into.kmers.pop();
+    into.counts.pop();
 }
 
 /// The half flank next to the anchor, on the side where the k-mer has more bases. The k-mers of a junction all

@@ -14,7 +14,7 @@ use super::{
     linker::{Linker, Rule},
 };
 use crate::{
-    Params,
+    Params, cpu,
     format::{
         block::{BlockCode, BlockReader, Buffer, Class},
         digest::Digest,
@@ -50,8 +50,8 @@ pub fn feed<R: BufRead>(
     buckets: Range<u32>,
 ) -> Result<R, Fault> {
     let mut blocks = BlockReader::new(blocks, buckets, params, Class::Solid)?;
-    while let Some((bucket, paths)) = blocks.current() {
-        shard.add_paths(bucket, paths)?;
+    while let Some(bucket) = blocks.bucket() {
+        shard.add_block(bucket, blocks.kmers())?;
         blocks.advance()?;
     }
     Ok(blocks.rest())
@@ -119,12 +119,18 @@ impl BlockSink for Shard<'_> {
         if self.leaf.as_ref().is_some_and(|leaf| leaf.bucket != block.bucket) {
             self.end_bucket()?;
         }
-        let paths = self.linker.link(&block, Rule::Unbranched);
+        let (linker, code, buffer) = (&mut self.linker, &self.code, &mut self.buffer);
+        let (paths, payload) = cpu::fastest(
+            #[inline(always)]
+            || {
+                let paths = linker.link(&block, Rule::Unbranched);
+                (paths, code.encode(paths, buffer))
+            },
+        );
         let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
         self.digest.degrees[1][1] += inner_junctions;
         self.digest.overlaps += inner_junctions;
         paths.iter().try_for_each(|(path, counts)| self.ends.add_ends(path, counts))?;
-        let payload = self.code.encode(paths, &mut self.buffer);
         self.leaf.get_or_insert_with(|| Leaf::new(block.bucket)).add_block(payload);
         self.output.write(SHARD_PIECE, self.frames.frame(block.bucket, payload))
     }

@@ -1,5 +1,7 @@
 //! Joins a block's k-mers into paths. The paths, and their order, depend only on the k-mers and their counts.
 
+use std::hint::select_unpredictable;
+
 use super::{
     counter::{Block, neighbourhood},
     index::Index,
@@ -57,29 +59,23 @@ impl Linker {
         let mut numbering = self.index.start(2 * block.kmers.len());
         self.junctions.clear();
         self.junctions.resize(2 * block.kmers.len() + 1, [0; 2]);
-        self.ends.clear();
-        self.ends.extend((1..).zip(block.kmers.iter()).map(|(id, (kmer, count))| {
-            [(Side::Left, Side::Right), (Side::Right, Side::Left)].map(|(side, far)| {
-                let junction = numbering.number(kmer.junction(side, self.geometry));
-                let chosen = &mut self.junctions[junction][side as usize];
+        self.ends.resize(block.kmers.len(), [0; 2]);
+        let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
+        for ((id, (kmer, count)), ends) in (1..).zip(block.kmers.iter()).zip(&mut self.ends) {
+            for (side, far) in [(Side::Left, Side::Right), (Side::Right, Side::Left)] {
+                let junction = numbering.number(kmer.junction(side, geometry));
+                let chosen = &mut junctions[junction][side as usize];
                 *chosen = match rule {
                     Rule::Heaviest => {
-                        let tie_break =
-                            kmer.base_at(far, self.geometry) << 1 | u64::from(kmer.is_foreign(far));
+                        let tie_break = kmer.base_at(far, geometry) << 1 | u64::from(kmer.is_foreign(far));
                         (*chosen).max((count.min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | id)
                     }
                     // A second k-mer leaves a mark, but no id.
-                    Rule::Unbranched => {
-                        if *chosen == 0 {
-                            id
-                        } else {
-                            1 << ID_BITS
-                        }
-                    }
+                    Rule::Unbranched => select_unpredictable(*chosen == 0, id, 1 << ID_BITS),
                 };
-                junction as u32
-            })
-        }));
+                ends[side as usize] = junction as u32;
+            }
+        }
     }
 
     /// A junction may have further k-mers in another block, so it cannot be known to be unbranched.
@@ -98,12 +94,14 @@ impl Linker {
     fn find_starts(&mut self, kmers: &[Kmer]) {
         self.successors.resize(kmers.len(), 0);
         self.starts.resize(kmers.len(), 0);
+        let chosen = |junction: u32| {
+            let [leaves, enters] = self.junctions[junction as usize];
+            [leaves & ID_MASK, enters & ID_MASK]
+        };
         let mut starts = 0;
         for (((id, kmer), ends), successor) in (1..).zip(kmers).zip(&self.ends).zip(&mut self.successors) {
-            // Each pair is the k-mer that leaves the junction, and the one that enters it.
-            let [left, right] =
-                ends.map(|junction| self.junctions[junction as usize].map(|chosen| chosen & ID_MASK));
-            *successor = if right[1] == id { right[0] as u32 } else { 0 };
+            let [left, right] = [chosen(ends[0]), chosen(ends[1])];
+            *successor = select_unpredictable(right[1] == id, right[0] as u32, 0);
             // The window first, for the sake of the gaps between windows.
             self.starts[starts] = (kmer.window() << 7 | kmer.0 >> 40) << ID_BITS | id;
             starts += usize::from((left[0] != id) | (left[1] == 0));
@@ -116,14 +114,15 @@ impl Linker {
     fn walk(&mut self, block: &Block) {
         let (kmers, counts) = (&block.kmers.kmers, &block.kmers.counts);
         self.paths.paths.clear();
-        self.paths.counts.clear();
+        self.paths.counts.resize(counts.len(), 0);
+        let (successors, mut ordered) = (&self.successors[..], self.paths.counts.iter_mut());
         for start in &self.starts {
             let mut at = (start & ID_MASK) as usize - 1;
             let first = kmers[at];
-            self.paths.counts.push(counts[at]);
-            while let Some(next) = self.successors[at].checked_sub(1) {
+            for count in &mut ordered {
+                *count = counts[at];
+                let Some(next) = successors[at].checked_sub(1) else { break };
                 at = next as usize;
-                self.paths.counts.push(counts[at]);
             }
             // A path is at most two windows long, so its first and last k-mers hold all of its bases.
             let last = kmers[at];

@@ -13,6 +13,7 @@ use super::{
     linker::{Linker, Rule},
 };
 use crate::{
+    cpu,
     format::{
         block::{BlockCode, Buffer, Class},
         frame::{END, FrameWriter},
@@ -34,10 +35,21 @@ pub fn run(
     let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch);
     for piece in pieces {
         let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
-        segments::read(piece, job.reducer_buckets(reducer), job.geometry, push)?;
+        cpu::fastest(
+            #[inline(always)]
+            || segments::read(piece, job.reducer_buckets(reducer), job.geometry, push),
+        )?;
     }
     let mut table = Table::start(job, reducer, output, room);
-    sorter.drain(|key, weight| table.add_segment(Segment::from_key(key), weight))?;
+    cpu::fastest(
+        #[inline(always)]
+        || {
+            sorter.drain(
+                #[inline(always)]
+                |key, weight| table.add_segment(Segment::from_key(key), weight),
+            )
+        },
+    )?;
     table.finish()?.finish()
 }
 
@@ -96,7 +108,11 @@ impl BlockSink for Table<'_> {
             (Class::Weak, Some(weak)) => (self.pieces.len(), weak),
             (Class::Weak, None) => return Ok(()),
         };
-        let payload = code.encode(self.linker.link(&block, Rule::Heaviest), &mut self.buffer);
+        let (linker, buffer) = (&mut self.linker, &mut self.buffer);
+        let payload = cpu::fastest(
+            #[inline(always)]
+            || code.encode(linker.link(&block, Rule::Heaviest), buffer),
+        );
         self.output.write(piece as u32, frames.frame(block.bucket, payload))
     }
 }
