@@ -23,6 +23,8 @@ mod result;
 mod seal;
 mod sorter;
 mod stage;
+#[cfg(test)]
+mod tests;
 
 use std::{io, path::PathBuf, sync::Arc};
 

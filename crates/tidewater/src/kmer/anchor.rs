@@ -66,7 +66,7 @@ impl Geometry {
 
     /// M-mers whose middle trimer scores less than all their others come first. Two of those cannot be close
     /// together, so anchors are spaced more evenly, and there are 12% fewer segments than by rank alone.
-    fn priority(self, upright: u32) -> u32 {
+    pub fn priority(self, upright: u32) -> u32 {
         let score = |at: u32| {
             let trimer = upright >> (2 * at) & 63;
             trimer_score(trimer, reverse_complement(trimer.into(), 3) as u32)

@@ -107,10 +107,12 @@ impl Forger<'_> {
         Ok(output.remove(0))
     }
 
-    /// Prefers solid k-mers, whose counts are in the graph: two weak ones could trade places in the spectrum unseen.
+    /// Alters only solid k-mers, whose counts are in the graph: two weak ones could trade places in the spectrum unseen.
     fn miscount(&mut self, kmers: &mut Vec<(u32, Kmer, u64)>, task: TaskId) {
         let min_count = self.job.params.min_count;
-        let Some(gainer) = self.pick(kmers, |&(_, _, count)| count >= min_count) else {
+        let is_whole_and_solid =
+            |&(_, kmer, count): &(u32, Kmer, u64)| kmer.halves() == 2 && count >= min_count;
+        let Some(gainer) = self.pick(kmers, is_whole_and_solid) else {
             let buckets = match task.stage {
                 SHUFFLE => self.job.reducer_buckets(task.index),
                 _ => self.job.graph_buckets(task.index),
@@ -118,9 +120,8 @@ impl Forger<'_> {
             return kmers.insert(0, (buckets.start, invented(), min_count));
         };
         let gained = kmers[gainer];
-        let can_spare = |other: &(u32, Kmer, u64)| {
-            *other != gained && other.1.halves() == gained.1.halves() && other.2 > min_count
-        };
+        let can_spare =
+            |other: &(u32, Kmer, u64)| *other != gained && is_whole_and_solid(other) && other.2 > min_count;
         if let Some(loser) = self.pick(kmers, can_spare).filter(|_| self.lie == Lie::MoveOne) {
             kmers[loser].2 -= 1;
         }

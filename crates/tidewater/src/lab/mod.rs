@@ -1,7 +1,7 @@
 //! For tests and benchmarks only: synthetic reads, and lies.
 
-mod forge;
-mod reads;
+pub(crate) mod forge;
+pub(crate) mod reads;
 
 pub use forge::{Lie, forge};
 pub use reads::{Shape, write_reads};

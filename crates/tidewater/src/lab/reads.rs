@@ -132,7 +132,7 @@ impl Sample {
 }
 
 /// SplitMix64. Unlike a library's generator, it can jump to any place in its stream, and never changes.
-pub(super) struct Random(pub u64);
+pub(crate) struct Random(pub u64);
 
 impl Random {
     const STEP: u64 = 0x9e37_79b9_7f4a_7c15;

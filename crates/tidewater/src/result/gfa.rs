@@ -52,13 +52,19 @@ impl Fragments {
         let mut unitig_ends = Vec::new();
         // Whatever has no loose end is a cycle, and may start anywhere.
         let loose = (0..partners.len()).filter(|&end| partners[end] == NO_END);
-        for entry in loose.chain((0..partners.len()).filter(|&end| !self.is_foreign(end))) {
+        for entry in loose.chain(0..partners.len()) {
             if !used[entry / 2] {
-                let (letters, counts, exit) = self.follow(entry, &partners, &mut used);
+                let (mut letters, counts, exit) = self.follow(entry, &partners, &mut used);
+                let mut junctions = [entry, exit].map(|end| self.junction_leaving(end));
+                if partners[exit] == entry && self.is_foreign(exit) {
+                    // The cycle ended in the second copy of its first k-mer.
+                    letters.pop();
+                    junctions[1] = reverse_complement(junctions[0], self.geometry.k - 1);
+                }
                 write!(to, "S\t{}\t", unitig_ends.len() / 2)?;
                 to.write_all(&letters)?;
                 writeln!(to, "\tLN:i:{}\tKC:i:{counts}", letters.len())?;
-                unitig_ends.extend([entry, exit].map(|end| self.junction_leaving(end)));
+                unitig_ends.extend(junctions);
             }
         }
         self.write_links(&unitig_ends, to)

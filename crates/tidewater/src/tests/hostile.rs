@@ -1,0 +1,114 @@
+//! No bytes make a kernel or a seal panic, or blame its own machine.
+
+use std::sync::LazyLock;
+
+use proptest::{collection::vec, prelude::*, sample::Index};
+
+use super::*;
+use crate::{
+    format::segments::SegmentWriter,
+    kmer::{BUCKETS, Segment},
+    plan::{COUNT, GRAPH},
+};
+
+fn honest(k: u32, min_count: u64) -> Grid {
+    Grid::run(&reads(Shape::Hot, 3000), Params::new(k, min_count).unwrap(), [2, 2, 3])
+}
+
+fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
+    let bytes = prop_oneof![
+        vec(any::<u8>(), 0..3),
+        vec(any::<u8>(), 0..40),
+        vec(Just(0), 0..40),
+        vec(Just(0xff), 0..12)
+    ];
+    vec((any::<Index>(), 0..3usize, bytes), 1..4)
+}
+
+fn damaged(piece: &Piece, damage: &[(Index, usize, Vec<u8>)]) -> Piece {
+    let mut bytes = piece.to_bytes().unwrap().to_vec();
+    for (at, kind, new) in damage {
+        let at = at.index(bytes.len() + 1);
+        let end = [at, at + new.len(), at + new.len()][*kind].min(bytes.len());
+        bytes.splice(at..end, new.iter().copied());
+    }
+    Piece::from_bytes(bytes)
+}
+
+fn assert_not_local<T>(outcome: Result<T, Fault>) {
+    assert!(!matches!(outcome, Err(Fault::Local(_))));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4096))]
+
+    #[test]
+    fn damaged_pieces_are_used_or_rejected(which in 0..2usize, task: Index, piece: Index, damage in damage()) {
+        static GRIDS: LazyLock<[Grid; 2]> = LazyLock::new(|| {
+            // Nothing spills here, and a folder in a static would never be removed.
+            let grids = [honest(31, 2), honest(11, 4)];
+            grids.iter().for_each(|grid| fs::remove_dir(&grid.room.scratch).unwrap());
+            grids
+        });
+        let (grid, key) = (&GRIDS[which], TallyKey::new(SECRET));
+        let task = *task.get(&grid.job.pipeline.tasks().collect::<Vec<_>>());
+        let spoil = |mut pieces: Vec<Piece>| {
+            if !pieces.is_empty() {
+                let piece = piece.get_mut(&mut pieces);
+                *piece = damaged(piece, &damage);
+            }
+            pieces
+        };
+        let inputs = spoil(grid.inputs(task));
+        assert_not_local(grid.attempt(task, &inputs));
+        match task.stage {
+            COUNT => inputs.iter().for_each(|part| assert_not_local(grid.job.tally_part(&key, part))),
+            SHUFFLE => inputs.iter().for_each(|piece| assert_not_local(grid.job.tally_input(&key, task, piece))),
+            _ => {}
+        }
+        assert_not_local(grid.job.tally_output(&key, task, &spoil(grid.outputs[&task].clone()), &grid.room));
+    }
+}
+
+fn piece_of(grid: &Grid, segments: impl IntoIterator<Item = (Segment, u64)>) -> Vec<Vec<u8>> {
+    let (mut writer, mut piece) = (SegmentWriter::new(grid.job.geometry, 0, 0), vec![Vec::new()]);
+    segments.into_iter().for_each(|(segment, weight)| writer.push(segment, weight, &mut piece).unwrap());
+    writer.flush(&mut piece).unwrap();
+    piece
+}
+
+proptest! {
+    /// Otherwise a mapper could make an honest reducer's table look malformed, or its graph task fail.
+    #[test]
+    fn honest_tasks_make_well_formed_outputs_of_segments_that_no_read_has(
+        segments in vec((0..3u32, 0..3u32, 0..3u32, any::<[bool; 2]>(), any::<u8>(), 1..4u64), 0..60),
+    ) {
+        let grid = Grid::run(b"", Params::new(11, 3).unwrap(), [1, 1, 1]);
+        let mut segments: Vec<_> = segments.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
+            let (first, last) = (a.min(b), a.max(b));
+            let bases = u128::from(bases) & ((1 << (2 * (2 + last - first))) - 1);
+            (Segment { bucket: bucket * (BUCKETS / 3), first, last, foreign, bases }, weight)
+        }).collect();
+        segments.sort_by_key(|(segment, _)| segment.bucket);
+        let grid = grid.with_output(TaskId::new(COUNT, 0), piece_of(&grid, segments)).finished();
+        prop_assert_ne!(grid.verdict(TaskId::new(SHUFFLE, 0)), Verdict::Malformed);
+        prop_assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
+    }
+}
+
+#[test]
+fn counts_that_overflow_are_rejected_in_any_order_and_any_room() {
+    let grid = Grid::run(b"", Params::default(), [3, 1, 1]);
+    let segment = |last| Segment { bucket: 5, first: 1, last, foreign: [false; 2], bases: 0 };
+    // The same segment twice, and two segments that share a k-mer.
+    for other in [segment(1), segment(2)] {
+        let weighted = [(segment(1), 1 << 63), (other, 1 << 62), (segment(1), 1 << 62)];
+        let mut inputs = pieces(weighted.map(|entry| piece_of(&grid, [entry]).remove(0)).into());
+        assert!(grid.attempt(TaskId::new(SHUFFLE, 0), &inputs[..2]).is_ok());
+        for memory in [0, 0, 0, 1 << 20, 1 << 20, 1 << 20] {
+            inputs.rotate_left(1);
+            let outcome = grid.clone().with_memory(memory).attempt(TaskId::new(SHUFFLE, 0), &inputs);
+            assert!(matches!(outcome, Err(Fault::Rejected(_))));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The result is the definition's, whatever the plan, the room or the processor.
+
+use proptest::{collection::vec, prelude::*};
+
+use super::{naive::*, *};
+use crate::{
+    cpu,
+    format::{block::BLOCK_KMERS_MAX, segments},
+    kmer::{BUCKETS, Geometry, dna},
+    lab::reads::Random,
+    plan::{COUNT, GRAPH},
+    reference, root_of,
+};
+
+fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
+    let Params { k, min_count } = grid.job.params;
+    let (naive, result) = (Naive::count(sequences, k, min_count), grid.fetch());
+    assert_eq!(grid.spectrum(), naive.spectrum());
+    assert_eq!(grid.summary(), naive.summary());
+    assert!(exported(Export::Kmers, result.path()) == naive.kmers());
+    assert!(exported(Export::Graph, result.path()) == naive.graph());
+    let gfa = exported(Export::Gfa, result.path());
+    let segments =
+        gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
+    assert!(as_unitigs(segments, k) == naive.unitigs());
+    assert_eq!(root_of(result.path()).unwrap(), grid.root());
+    assert_eq!(grid.unproven(), []);
+}
+
+/// Overlapping reads, with errors, of a genome that is full of tandem repeats and hairpins.
+fn awkward_reads() -> impl Strategy<Value = Vec<String>> {
+    let stretch = prop_oneof![
+        "[ACGT]{1,60}",
+        "[AT]{10,40}",
+        ("[ACGT]{1,6}", 2..30usize).prop_map(|(unit, times)| unit.repeat(times)),
+        "[ACGT]{5,25}".prop_map(|arm| format!("{arm}{}", mirror(&arm))),
+    ];
+    let read = (any::<usize>(), 0..300usize, any::<bool>(), 0..600usize, "[ACGTNa]");
+    (vec(stretch, 1..10), vec(read, 0..30)).prop_map(|(stretches, reads)| {
+        let genome = stretches.concat();
+        let read = |(start, length, flipped, error_at, error): (usize, usize, bool, usize, String)| {
+            let strand = if flipped { mirror(&genome) } else { genome.clone() };
+            let mut read: String = strand.chars().skip(start % genome.len()).take(length).collect();
+            if error_at < read.len() {
+                read.replace_range(error_at..=error_at, &error);
+            }
+            read
+        };
+        reads.into_iter().map(read).collect()
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn any_plan_gives_the_result_of_a_naive_counter(
+        sequences in awkward_reads(),
+        k in prop_oneof![Just(31), (5..16u32).prop_map(|half| 2 * half + 1)],
+        min_count in 1..5u64,
+        widths in [1..6u32, 1..6u32, 1..12u32],
+        part_bytes in 1..400usize,
+    ) {
+        let (text, params) = (fasta(&sequences), Params::new(k, min_count).unwrap());
+        let grid = Grid::plan(&text, params, widths, part_bytes).finished();
+        assert_matches_the_definition(&grid, &sequences);
+        prop_assert_eq!(grid.root(), Grid::run(&text, params, [1, 1, 1]).root());
+    }
+}
+
+#[test]
+fn wide_plans_and_a_summary_of_two_levels_give_the_references_root() {
+    let (text, out) = (reads(Shape::Metagenome, 300_000), tempfile::tempdir().unwrap());
+    let root = reference(&[file(&text)], Params::default(), out.path(), 3).unwrap();
+    for widths in [[200, 3, 3000], [2, 1500, 7]] {
+        let grid = Grid::run(&text, Params::default(), widths);
+        assert_eq!(grid.job.pipeline.stages[..3].iter().map(|stage| stage.tasks).collect::<Vec<_>>(), widths);
+        assert_eq!(grid.root(), root);
+    }
+}
+
+#[test]
+fn no_byte_depends_on_the_room_or_the_processor() {
+    let plan = Grid::plan(&reads(Shape::Hot, 400_000), Params::default(), [2, 2, 3], 30_000);
+    let names = |grid: Grid| {
+        assert_eq!(grid.unproven(), []);
+        assert_eq!(fs::read_dir(&grid.room.scratch).unwrap().count(), 0);
+        grid.outputs.values().flatten().map(Piece::name).collect::<Vec<_>>()
+    };
+    let cramped = names(plan.clone().with_memory(0).finished());
+    assert!(cpu::at_every_level(|| names(plan.clone().finished())).iter().all(|roomy| *roomy == cramped));
+}
+
+#[test]
+fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
+    let mut grid =
+        Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
+    grid.room.scratch.push("missing");
+    let mapper = TaskId::new(COUNT, 0);
+    assert!(matches!(grid.attempt(mapper, &grid.inputs(mapper)), Err(Fault::Local(_))));
+}
+
+/// Sequences around an 11-mer that anchors all of their junctions.
+fn crowd(sequences: usize) -> Vec<String> {
+    let (geometry, mut random) = (Geometry::new(31), Random(1));
+    let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
+    let busiest = (0..BUCKETS)
+        .map(|bucket| geometry.anchor_bases(bucket))
+        .min_by_key(|&mmer| geometry.priority(mmer as u32));
+    let mut anchor = Vec::new();
+    dna::write(busiest.unwrap(), 11, &mut anchor).unwrap();
+    // Few choices near the anchor, so that paths branch and neighbourhoods straddle blocks.
+    let near = ["ACCGTTGACTGAAT", "ACCGTTGACTGAAC", "TTGACAGGCATCGA"];
+    let anchor = String::from_utf8(anchor).unwrap();
+    let sequence = |at: usize| match at % 4 {
+        0 => format!("{}{}{anchor}{}{}", bases(6), near[at % 3], near[at / 3 % 3], bases(6)),
+        _ => format!("{}{anchor}{}", bases(20), bases(20)),
+    };
+    (0..sequences).map(sequence).collect()
+}
+
+#[test]
+fn a_bucket_of_many_blocks_is_still_right() {
+    let mut sequences = crowd(10_000);
+    sequences.extend_from_within(..5_000);
+    let plan = Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 2], 50_000);
+    let grid = plan.clone().with_memory(1 << 20).finished();
+
+    let table = TaskId::new(SHUFFLE, 0);
+    let mut sizes = BTreeMap::<_, usize>::new();
+    for (bucket, _, count) in
+        crate::lab::forge::Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers
+    {
+        *sizes.entry((bucket, count >= 2)).or_default() += 1;
+    }
+    assert_eq!(sizes.values().filter(|&&kmers| kmers > BLOCK_KMERS_MAX).count(), 2, "both classes overflow");
+    assert_matches_the_definition(&grid, &sequences);
+    assert_eq!(plan.finished().output(table), grid.output(table));
+}
+
+#[test]
+fn counts_pass_32_bits() {
+    // A mapper's output for five billion copies of a read is its output for one, weighted.
+    const COPIES: u64 = 5_000_000_000;
+    let read = ["GATTACAGGCCATGACGTTCATTGACCGTAAGCTT".to_string()];
+    let (once, mapper) = (Grid::run(&fasta(&read), Params::default(), [1, 1, 1]), TaskId::new(COUNT, 0));
+    let (mut writer, mut piece) = (segments::SegmentWriter::new(once.job.geometry, 0, 0), vec![Vec::new()]);
+    segments::read(&once.outputs[&mapper][0], 0..BUCKETS, once.job.geometry, |segment, _| {
+        writer.push(segment, COPIES, &mut piece)
+    })
+    .unwrap();
+    writer.flush(&mut piece).unwrap();
+
+    let grid = once.with_output(mapper, piece).finished();
+
+    assert_eq!(grid.spectrum(), format!("{COPIES} 5\n"));
+    assert!(grid.summary().contains(&format!("\"kmers_total\":{},", 5 * COPIES)));
+    assert!(
+        exported(Export::Kmers, grid.fetch().path())
+            .iter()
+            .all(|line| line.ends_with(&format!("\t{COPIES}")))
+    );
+    assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
+}
+
+#[test]
+fn a_hot_kmer_makes_no_hot_piece() {
+    let grid = Grid::run(&reads(Shape::Hot, 900_000), Params::default(), [1, 8, 8]);
+    let sizes: Vec<_> = grid.output(TaskId::new(COUNT, 0)).iter().map(Vec::len).collect();
+    assert!(grid.summary().contains("\"max_count\":240000,"));
+    assert!(sizes.iter().max().unwrap() * 2 < sizes.iter().min().unwrap() * 3, "{sizes:?}");
+}
+
+#[test]
+fn the_planner_fits_the_input_and_the_fleet() {
+    let widths = |bases: u64, workers| {
+        let draft =
+            plan::draft(Params::default(), bases, Fleet { workers, cores: workers }, Overrides::default());
+        assert_eq!(plan::part_bytes(&draft.pipeline, bases), draft.part_bytes);
+        let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
+        let pipeline = plan::finish(&draft.pipeline, Overrides::default(), &parts);
+        assert!(Job::new(&draft.pipeline).is_ok() && Job::new(&pipeline).is_ok());
+        pipeline.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>()
+    };
+    assert_eq!(widths(0, 0), [1, 1, 1, 1]);
+    assert_eq!(widths(10_000, 25_000), [1, 1, 1, 1]);
+    assert!(widths(1_000_000_000, 200)[..3].iter().all(|tasks| (200..=1000).contains(tasks)));
+    let full_size = widths(plan::estimate_bases(20_000_000_000_000, b"@"), 25_000);
+    assert_eq!(full_size[..2], [2000, 2000]);
+    assert!((390_000..=410_000).contains(&full_size.iter().sum::<u32>()));
+}
+
+#[test]
+fn a_pipeline_of_another_shape_or_version_does_not_load() {
+    let ours = plan::draft(Params::default(), 0, Fleet::default(), Overrides::default()).pipeline;
+    let (mut newer, mut no_witness, mut even_k) = (ours.clone(), ours.clone(), ours);
+    newer.program.version += 1;
+    no_witness.stages[usize::from(SHUFFLE)].extras.clear();
+    even_k.program.params = r#"{"k":30,"min_count":2}"#.into();
+    assert!(matches!(Job::new(&newer), Err(Fault::Local(_))));
+    assert!(
+        [no_witness, even_k].iter().all(|pipeline| matches!(Job::new(pipeline), Err(Fault::Rejected(_))))
+    );
+}
