@@ -253,7 +253,10 @@ impl State {
     fn hear_admission(&mut self, seat: Seat) -> Option<()> {
         let (ticket, log) = self.members[seat].admission.take()?;
         require(self.committed.extends(&log))?;
-        self.members[seat].gate.admit(ticket, log.last()?);
+        let member = &mut self.members[seat];
+        member.gate.admit(ticket, log.last()?);
+        // As from an old snapshot: whatever it has applied already must not open the gate.
+        member.apply(member.disk.log.prefix(member.disk.log.len.min(1)));
         Some(())
     }
 

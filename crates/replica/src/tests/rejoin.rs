@@ -1,7 +1,14 @@
 //! Members that come back with empty or old disks.
 
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+
 use super::harness::{Cluster, eventually, values, wait};
-use crate::{Health, Unavailable, gate::Seat};
+use crate::{
+    Health, Unavailable,
+    gate::Seat,
+    types::{Batch, LogId, Vote},
+    wire::{Chunk, Reply, Request},
+};
 
 #[derive(Clone, Copy)]
 enum Loss {
@@ -152,4 +159,32 @@ async fn a_member_that_is_admitted_but_behind_does_not_answer() {
     cluster.heal();
     cluster.settle(0..3).await;
     assert_eq!(cluster.at(follower).peek(values), [7]);
+}
+
+/// Pre-vote hides most of these from the stories above, so ask directly.
+#[tokio::test(start_paused = true)]
+async fn a_closed_member_refuses_everything_but_a_report() {
+    let cluster = stopped_after_a_write(3).await;
+    cluster.start([0]).await;
+    let (node, vote) = (cluster.at(0).node, Vote::new_committed(99, 1));
+    let ballot = VoteRequest::new(Vote::new(99, 1), Some(LogId::new_term_index(98, 0)));
+    let requests = [
+        Request::PreVote(ballot.clone()),
+        Request::Vote { request: ballot, summons: None },
+        Request::Append(AppendEntriesRequest {
+            vote,
+            prev_log_id: None,
+            entries: vec![],
+            leader_commit: None,
+        }),
+        Request::Snapshot(Chunk { vote, transfer: 0, offset: 0, bytes: vec![0].into() }),
+        Request::Propose(Batch::default()),
+        Request::ReadIndex,
+        Request::Admit,
+    ];
+    wait(5).await;
+    for request in requests {
+        assert!(matches!(node.serve(request.clone()).await, Reply::Refused), "{request:?}");
+    }
+    assert!(matches!(node.serve(Request::Report).await, Reply::Report(report) if report.term < 99));
 }

@@ -1,0 +1,89 @@
+# Coming back with an empty or an old disk
+
+## The problem
+
+Raft is safe only if a disk remembers every vote and acknowledgement. Operators wipe folders and restore backups,
+and a backup looks valid from inside. The smallest loss takes three members: one misses a write, one acknowledges it
+and then forgets, and the leader dies. The two that are left elect a leader that never saw the write.
+`without_the_gate_an_acknowledged_write_is_lost` does exactly that with openraft, for a wiped disk and a restored one,
+and reads back an empty machine.
+
+## What we built
+
+Every boot starts closed (`crates/replica/src/gate.rs`). In a live cluster the leader commits an empty entry without
+the closed member, which follows from then on and opens when it has applied that entry. When too few are open for that,
+the rest close as well, and the newest log on a *roll* of closed members stands for election. A roll takes 3 of 3 or
+4 of 5, and all five if two disks are plainly empty.
+
+**The promise:** nothing acknowledged is lost while the members whose disks have lost something, together with those
+absent from a roll, are a minority. **Not covered:** a cold start of five in which two disks have rolled back, at least
+one to a backup, *and* a third member stays away for more than three seconds. Nobody present can tell that case from a
+healthy one. Demanding 5 of 5 would cover it, and would let one dead machine block every cold start.
+
+**The price:** with three members and one dead, restarting either of the others stops the cluster until the third seat
+is filled, if only by an empty disk, or the operator forces recovery. Five members do not have this problem.
+
+## Options that failed on paper
+
+| Idea | Why not |
+|---|---|
+| Ask a majority for their terms and logs, and vote only above those | The leader may be the one not asked. It still counts the acknowledgement that we forgot, and commits with one more member after our survey. |
+| The same, but first raise everybody's term | An absent candidate may hold our forgotten vote for a term higher than any that we heard of. |
+| A larger election quorum when a voter is unproven | The same candidate wins later, through the one voter that has not yet had an entry from the new leader. |
+| A fresh member id for each lost disk | It needs a live majority, and nothing tells us that a backup is one. |
+
+All of the first three leave some member free to listen to the absentee. Hence the rule that everybody on a roll is closed.
+
+## What the model found
+
+`crates/replica/tests/model.rs` runs the real gate under stateright, around a sketch of Raft with five members. Forgotten
+promises stay with whoever received them. Without the gate it finds the loss in seven steps.
+
+It also found a real bug in our first gate, which the random fault tests had passed. We had thought of voiding a late
+*admission* when a member is counted on a roll, but not a late *summons* from an earlier roll. In fourteen steps: a
+convener gets one vote, the voter is restored from a backup, a second roll misses the first convener and picks the same
+term, and a member on both rolls answers the first summons. That made two leaders in one term. Now each pledge replaces the
+ticket that both an admission and a summons must name.
+
+| Writes | Crashes | Admissions | Elections | Rolls | States, all visited |
+|---|---|---|---|---|---|
+| 1 | 2 | 2 | 1 | 0 | 491,728 |
+| 1 | 2 | 1 | 0 | 1 | 2,314,202 |
+| 1 | 1 | 0 | 1 | 1 | 1,646,387 |
+| 0 | 1 | 0 | 0 | 2 | 3,909,020 |
+
+A crash may come at any step, a rejoin included, and keeps, wipes or restores the disk. Larger budgets did not finish in the
+time that we gave them, so they get a million states of random walks instead. The model takes a roll's two passes as one
+instant, and has no snapshots and no forced recovery; only the tests with whole members cover those. It checks that recovery
+is possible, not that it is certain.
+
+The model had faults of its own. It first delivered a summons only while the election lasted, which showed when "every
+crash is recovered from" had no example. And it did not notice a gate that opened before its barrier, until an admitted
+member was made to apply its old log.
+
+## Breaking it on purpose
+
+| Change | Caught by |
+|---|---|
+| A pledge voids nothing; any summons is accepted | model |
+| A wiped disk counts as a witness | model |
+| The convener need not have the newest log | model |
+| A closed member votes; a rejoining one follows any term | model |
+| A bare majority makes a roll | model, and five tests with whole members |
+| The gate opens before its barrier | model, after the fix above |
+| A read does not wait for its place in the log | random faults |
+| A proposal is sent again after no reply | random faults, and the test of a minority |
+| A deaf leader stays; the file is not shrunk; the snapshot's hash is not checked | one test each |
+| The shell lets a request for a vote past a closed gate | nothing at first, since pre-vote hid it; now a test of its own |
+
+## Random faults
+
+`src/tests/faults.rs` runs whole members with real disks in virtual time. A client at each writes and reads, through 30
+rounds of kills, wipes, restores, one-way cuts, frozen links, restarts of any number, delay and loss. Every answer is checked
+against the final state. Seeds 0 to 79, with three members and with five: 125,746 commands acknowledged, 793 snapshots
+sent, no violation. A seed fixes the faults but not the election timers. A kill here lets the disk finish its queue, so
+these tests say nothing about power cuts.
+
+One test was wrong at first. With the gate off and no downtime, the dead leader's last heartbeat sometimes told the wiped
+member of the lost commit, and openraft panicked over it instead of serving the loss. The ungated test now waits a second;
+the gated one runs both ways.
