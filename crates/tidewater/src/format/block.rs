@@ -65,7 +65,7 @@ impl Counted {
 
 /// Appends the first few of `items`. Copying them all and taking some back needs no loop.
 #[inline(always)]
-fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
+pub fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
     let length = to.len() + wanted as usize;
     to.extend_from_slice(&items);
     to.truncate(length);
@@ -115,16 +115,16 @@ impl BlockCode {
     #[inline(always)]
     pub fn encode<'a>(&self, block: &Paths, buffer: &'a mut Buffer) -> &'a [u8] {
         let mut bits = std::mem::take(&mut buffer.0);
-        let (flank, low_bits) = (self.geometry.flank, self.gap_low_bits(block.paths.len()));
+        let low_bits = self.gap_low_bits(block.paths.len());
         bits.put_number(block.paths.len() as u64 - 1, 0);
         let mut previous = 0;
         for (path, counts) in block.iter() {
-            let window = path.bases as u64 & mask(flank);
+            let window = path.head.window();
             let gap = window - std::mem::replace(&mut previous, window);
             bits.put_unary((gap >> low_bits) as u32);
             bits.put(gap & ((1 << low_bits) - 1), low_bits);
             shape::put(&mut bits, path, self.geometry);
-            bits.put((path.bases >> (2 * flank)) as u64, 2 * (path.len() - 1));
+            bits.put(path.tail, 2 * path.more);
             self.put_counts(&mut bits, counts);
         }
         buffer.0 = bits;
@@ -144,7 +144,8 @@ impl BlockCode {
             window += bits.get_unary().min(4 * BLOCK_KMERS_MAX as u64) << low_bits | bits.get(low_bits);
             require(window <= mask(flank), "a k-mer is too long")?;
             let mut path = shape::get(&mut bits, bucket, self.geometry)?;
-            path.bases = u128::from(window) | u128::from(bits.get(2 * (path.len() - 1))) << (2 * flank);
+            path.head.0 |= window;
+            path.tail = bits.get(2 * path.more);
             block.paths.push(path);
             self.get_counts(&mut bits, path.len(), &mut block.counts)?;
             require(!bits.has_overrun(), "a block ends too soon")?;

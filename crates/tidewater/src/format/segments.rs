@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     cpu,
-    kmer::{Geometry, Segment, dna::mask},
+    kmer::{Geometry, Segment},
 };
 
 const FRAME_SEGMENTS_MAX: usize = 1024;
@@ -26,7 +26,7 @@ pub struct SegmentWriter {
     piece: u32,
     frames: FrameWriter,
     bits: BitWriter,
-    pending: Vec<(u128, u64)>,
+    pending: Vec<(Segment, u64)>,
 }
 
 impl SegmentWriter {
@@ -37,7 +37,7 @@ impl SegmentWriter {
 
     #[inline]
     pub fn push(&mut self, segment: Segment, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
-        self.pending.push((segment.key(), weight));
+        self.pending.push((segment, weight));
         if self.pending.len() == FRAME_SEGMENTS_MAX { self.flush(sink) } else { Ok(()) }
     }
 
@@ -51,18 +51,17 @@ impl SegmentWriter {
     #[inline(always)]
     fn write_frame(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
         let (Some(first), Some(last)) = (self.pending.first(), self.pending.last()) else { return Ok(()) };
-        let [first, last] = [first, last].map(|&(key, _)| Segment::from_key(key).bucket);
+        let [first, last] = [first, last].map(|(segment, _)| segment.bucket);
         let order = ((last - first) / self.pending.len() as u32).max(1).ilog2();
         let (flank, mut bits, mut bucket) = (self.geometry.flank, std::mem::take(&mut self.bits), first);
         bits.put_number(self.pending.len() as u64 - 1, 0);
         bits.put(order.into(), ORDER_BITS);
-        for (key, weight) in self.pending.drain(..) {
-            let segment = Segment::from_key(key);
+        for (segment, weight) in self.pending.drain(..) {
             bits.put_number((segment.bucket - bucket).into(), order);
             bits.put_number(weight - 1, 0);
             shape::put(&mut bits, segment, self.geometry);
-            bits.put(segment.bases as u64 & mask(flank), 2 * flank);
-            bits.put((segment.bases >> (2 * flank)) as u64, 2 * (segment.len() - 1));
+            bits.put(segment.head.window(), 2 * flank);
+            bits.put(segment.tail, 2 * segment.more);
             bucket = segment.bucket;
         }
         self.bits = bits;
@@ -89,8 +88,8 @@ pub fn read(
             bucket += gap as u32;
             let weight = bits.get_number(0).saturating_add(1);
             let mut segment = shape::get(&mut bits, bucket, geometry)?;
-            segment.bases = bits.get(2 * geometry.flank).into();
-            segment.bases |= u128::from(bits.get(2 * (segment.len() - 1))) << (2 * geometry.flank);
+            segment.head.0 |= bits.get(2 * geometry.flank);
+            segment.tail = bits.get(2 * segment.more);
             require(!bits.has_overrun(), "a frame ends too soon")?;
             each(segment, weight)?;
         }

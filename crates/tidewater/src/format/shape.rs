@@ -9,16 +9,16 @@ use super::{
     bits::{BitReader, BitWriter},
     require,
 };
-use crate::kmer::{Geometry, Segment};
+use crate::kmer::{Geometry, Kmer, Segment, Side};
 
 #[inline(always)]
-pub fn put(to: &mut BitWriter, segment: Segment, geometry: Geometry) {
+pub fn put(to: &mut BitWriter, Segment { head, more, .. }: Segment, geometry: Geometry) {
     let code = |inset: u32, foreign: bool| {
         let long = u64::from(inset) << 2 | u64::from(foreign) << 1;
         std::hint::select_unpredictable(inset == 0, (1, 1), (long, 7))
     };
-    let (left, left_bits) = code(segment.first, segment.foreign[0]);
-    let (right, right_bits) = code(geometry.flank - segment.last, segment.foreign[1]);
+    let (left, left_bits) = code(head.place(), head.is_foreign(Side::Left));
+    let (right, right_bits) = code(geometry.flank - head.place() - more, head.is_foreign(Side::Right));
     to.put(left | right << left_bits, left_bits + right_bits);
 }
 
@@ -34,11 +34,6 @@ pub fn get(from: &mut BitReader, bucket: u32, geometry: Geometry) -> Result<Segm
     let (inset, right_foreign, right_bits) = side(word >> left_bits);
     from.skip(left_bits + right_bits);
     require(first + inset <= geometry.flank, "a segment ends before it starts")?;
-    Ok(Segment {
-        bucket,
-        first,
-        last: geometry.flank - inset,
-        foreign: [left_foreign, right_foreign],
-        bases: 0,
-    })
+    let head = Kmer::new(first, 0, [left_foreign, right_foreign]);
+    Ok(Segment { bucket, head, more: geometry.flank - inset - first, tail: 0 })
 }

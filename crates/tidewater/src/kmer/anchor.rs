@@ -2,16 +2,14 @@
 
 use super::dna::{mask, reverse_complement};
 
-const BUCKET_BITS: u32 = 21;
 /// One for each 11-mer and its reverse complement. About a tenth of them get nearly all of the k-mers.
-pub const BUCKETS: u32 = 1 << BUCKET_BITS;
+pub const BUCKETS: u32 = 1 << 21;
 const ANCHOR_BASES_MAX: u32 = 11;
 
 /// Keeps a run of `A`, which is common in real reads, from ranking first.
 const RANK_SALT: u32 = 0x15_a3c7;
 const RANK_FACTOR: u32 = 0x9e37_79b1;
-const RANK_FACTOR_INVERSE: u32 = 0x0e8b_2f51;
-const _: () = assert!(RANK_FACTOR.wrapping_mul(RANK_FACTOR_INVERSE) == 1);
+const BUCKET_STEP: u32 = 1_296_111;
 
 /// Above every rank.
 pub const UNFAVOURED: u32 = BUCKETS;
@@ -90,16 +88,16 @@ impl Geometry {
         (packed ^ RANK_SALT).wrapping_mul(RANK_FACTOR) & self.rank_mask()
     }
 
-    /// Low ranks are the busy ones. Reversing the bits deals them evenly to every range of buckets.
+    /// Low ranks are the busy ones. Steps of the golden ratio deal them evenly to every range of buckets.
     #[inline(always)]
     pub fn bucket(self, upright: u32) -> u32 {
-        self.rank(upright).reverse_bits() >> (32 - BUCKET_BITS)
+        self.rank(upright).wrapping_mul(BUCKET_STEP) % BUCKETS
     }
 
     /// The upright m-mer of a bucket.
     pub fn anchor_bases(self, bucket: u32) -> u64 {
-        let rank = (bucket << (32 - BUCKET_BITS)).reverse_bits();
-        let packed = (rank.wrapping_mul(RANK_FACTOR_INVERSE) ^ RANK_SALT) & self.rank_mask();
+        let rank = bucket.wrapping_mul(const { inverse(BUCKET_STEP) });
+        let packed = (rank.wrapping_mul(const { inverse(RANK_FACTOR) }) ^ RANK_SALT) & self.rank_mask();
         let below = (1 << self.m) - 1;
         (packed & below | (packed & !below) << 1).into()
     }
@@ -108,4 +106,9 @@ impl Geometry {
     fn rank_mask(self) -> u32 {
         (1 << (2 * self.m - 1)) - 1
     }
+}
+
+/// The odd numbers below 2^32 form a group of order 2^31.
+const fn inverse(odd: u32) -> u32 {
+    odd.wrapping_pow((1 << 31) - 1)
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::{
-    Geometry, Segment,
+    Geometry, Kmer, Segment,
     anchor::{Anchor, UNFAVOURED, trimer_score},
     dna::{mask, reverse_complement},
 };
@@ -113,7 +113,7 @@ impl Work {
             self.ranks[..bases].as_chunks_mut::<16>().0.iter_mut().zip(self.trimers.as_chunks_mut::<16>().0);
         for (group, (ranks, trimers)) in groups.enumerate() {
             let forward = u64::from_le_bytes(array_at(&self.forward, MARGIN / 4 + 4 * group));
-            let backward = bases_at(&self.backward, mirrored(16 * group, 15 + geometry.m)) as u64;
+            let backward = bases_at(&self.backward, mirrored(16 * group, 15 + geometry.m));
             for lane in 0..16 {
                 let forward = half_at(forward, 2 * lane as u32) & mmer_mask;
                 let backward = half_at(backward, 30 - 2 * lane as u32) & mmer_mask;
@@ -184,7 +184,7 @@ impl Work {
     /// run of one base, which has an anchor for every junction, be scanned once and weighted.
     #[inline(never)]
     fn cut_with_ties(&self, geometry: Geometry, kmers: Range<usize>, segments: &mut Vec<(Segment, u64)>) {
-        let kmer = |at: usize| bases_at(&self.forward, MARGIN + at) as u64 & mask(geometry.k);
+        let kmer = |at: usize| self.bases(at, geometry.k);
         let (mut done, mut at) = (kmers.start, kmers.start);
         while at < kmers.end {
             let repeats = (at..kmers.end).take_while(|&next| kmer(next) == kmer(at)).count();
@@ -207,7 +207,7 @@ impl Work {
     ) {
         let anchor_at = |junction: usize| match self.anchors[junction] & TIED {
             0 => Anchor::At((self.anchor_of(junction) - junction) as u32),
-            _ => geometry.anchor(bases_at(&self.forward, MARGIN + junction) as u64 & mask(geometry.k - 1)),
+            _ => geometry.anchor(self.bases(junction, geometry.k - 1)),
         };
         let mut emit = |anchor, run: Range<usize>, foreign| {
             if !run.is_empty() {
@@ -239,6 +239,11 @@ impl Work {
         }
     }
 
+    fn bases(&self, start: usize, bases: u32) -> u64 {
+        let word = u128::from_le_bytes(array_at(&self.forward, (MARGIN + start) / 4));
+        (word >> (start % 4 * 2)) as u64 & mask(bases)
+    }
+
     #[inline(always)]
     fn anchor_of(&self, junction: usize) -> usize {
         junction + usize::from(self.anchors[junction].wrapping_sub(junction as u8) & POSITION)
@@ -255,15 +260,15 @@ impl Work {
         let start = select(upright, MARGIN + run.start, mirrored(run.start, more + k));
         let anchor = select(upright, MARGIN + anchor, mirrored(anchor, m));
         let before = (anchor - start) as u32;
-        let left = bases_at(strand, start) as u64 & mask(before);
-        let rest = bases_at(strand, anchor) as u64;
-        let right = rest >> (2 * m) & mask(flank + more - before);
+        let left = bases_at(strand, start) & mask(before);
+        let right = bases_at(strand, anchor + m as usize);
+        let window = (left | right << (2 * before)) & mask(flank);
+        let foreign = [select(upright, foreign[0], foreign[1]), select(upright, foreign[1], foreign[0])];
         Segment {
-            bucket: geometry.bucket((rest & mask(m)) as u32),
-            first: flank - before,
-            last: flank - before + more,
-            foreign: select(upright, foreign, [foreign[1], foreign[0]]),
-            bases: u128::from(left) | u128::from(right) << (2 * before),
+            bucket: geometry.bucket((bases_at(strand, anchor) & mask(m)) as u32),
+            head: Kmer::new(flank - before, window, foreign),
+            more,
+            tail: right >> (2 * (flank - before)) & mask(more),
         }
     }
 }
@@ -294,10 +299,10 @@ fn has_tie(anchors: &[u8]) -> bool {
     anchors.iter().fold(0, |all, anchor| all | anchor) & TIED != 0
 }
 
-/// At least 61 bases from `position` on.
+/// At least 29 bases from `position` on.
 #[inline(always)]
-fn bases_at(strand: &[u8], position: usize) -> u128 {
-    u128::from_le_bytes(array_at(strand, position / 4)) >> (position % 4 * 2)
+fn bases_at(strand: &[u8], position: usize) -> u64 {
+    u64::from_le_bytes(array_at(strand, position / 4)) >> (position % 4 * 2)
 }
 
 #[inline(always)]
@@ -310,7 +315,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::kmer::Kmer;
 
     /// The copies of one k-mer, straight from the definition of an anchor.
     fn copies(geometry: Geometry, bases: u64) -> Vec<(u32, Kmer)> {

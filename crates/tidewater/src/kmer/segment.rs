@@ -6,9 +6,12 @@
 use super::{Geometry, dna::mask};
 
 const WINDOW_BITS: u32 = 40;
+const WINDOW_MASK: u64 = (1 << WINDOW_BITS) - 1;
 const PLACE_BITS: u32 = 5;
 const PLACE_MASK: u32 = (1 << PLACE_BITS) - 1;
 const FOREIGN_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
+const FOREIGN_LEFT: u64 = 1 << FOREIGN_SHIFT;
+const FOREIGN_RIGHT: u64 = 2 << FOREIGN_SHIFT;
 /// The 21 k-mers of the longest segment, rounded up to whole vectors.
 pub const SPREAD: usize = 24;
 
@@ -24,6 +27,7 @@ pub struct Kmer(pub u64);
 
 impl Kmer {
     pub const BITS: u32 = FOREIGN_SHIFT + 2;
+    const TAG_BITS: u32 = Self::BITS - WINDOW_BITS;
 
     #[inline(always)]
     pub fn new(place: u32, window: u64, foreign: [bool; 2]) -> Self {
@@ -33,12 +37,18 @@ impl Kmer {
 
     #[inline(always)]
     pub fn window(self) -> u64 {
-        self.0 & ((1 << WINDOW_BITS) - 1)
+        self.0 & WINDOW_MASK
     }
 
     #[inline(always)]
     pub fn place(self) -> u32 {
         (self.0 >> WINDOW_BITS) as u32 & PLACE_MASK
+    }
+
+    /// The same bits with the window highest, to sort by.
+    #[inline(always)]
+    pub fn by_window(self) -> u64 {
+        self.window() << Self::TAG_BITS | self.0 >> WINDOW_BITS
     }
 
     /// Whether the junction on this side is anchored elsewhere, where the k-mer has its other copy.
@@ -64,8 +74,8 @@ impl Kmer {
     #[inline(always)]
     pub fn junction(self, side: Side, geometry: Geometry) -> u64 {
         let window = self.window() >> (2 * side as u32) & mask(geometry.flank - 1);
-        let foreign = self.0 & 1 << (FOREIGN_SHIFT + side as u32);
-        window | u64::from(self.place() + side as u32) << WINDOW_BITS | foreign
+        let kept = u64::from(PLACE_MASK) << WINDOW_BITS | FOREIGN_LEFT << side as u32;
+        window | ((self.0 & kept) + ((side as u64) << WINDOW_BITS))
     }
 
     /// All k bases, on the anchor's strand.
@@ -80,31 +90,42 @@ impl Kmer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
     pub bucket: u32,
-    /// The places of its first and last k-mers.
-    pub first: u32,
-    pub last: u32,
-    pub foreign: [bool; 2],
-    /// The flanks, from place `first` to the end of the last k-mer.
-    pub bases: u128,
+    /// Its first k-mer, but for the right side, which is foreign if its last k-mer's is.
+    pub head: Kmer,
+    /// How many k-mers follow the first, and the base that each adds.
+    pub more: u32,
+    pub tail: u64,
 }
 
 impl Segment {
-    const SHAPE_BITS: u32 = 2 * PLACE_BITS + 2;
-    const BUCKET_SHIFT: u32 = 2 * WINDOW_BITS + Self::SHAPE_BITS;
+    const HEAD_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
+    const BUCKET_SHIFT: u32 = Self::HEAD_SHIFT + Kmer::BITS;
+
+    /// A segment is at most two windows long, so its first and last k-mers hold all of its bases.
+    #[inline(always)]
+    pub fn between(bucket: u32, first: Kmer, last: Kmer, geometry: Geometry) -> Self {
+        let more = last.place() - first.place();
+        let head = Kmer(first.0 | last.0 & FOREIGN_RIGHT);
+        Self { bucket, head, more, tail: last.window() >> (2 * (geometry.flank - more)) }
+    }
 
     #[inline(always)]
     pub fn len(self) -> u32 {
-        self.last + 1 - self.first
+        self.more + 1
     }
 
     #[inline(always)]
     pub fn kmer(self, index: u32, geometry: Geometry) -> Kmer {
-        let window = (self.bases >> (2 * index)) as u64 & mask(geometry.flank);
-        let foreign = [self.foreign[0] & (index == 0), self.foreign[1] & (index + 1 == self.len())];
-        Kmer::new(self.first + index, window, foreign)
+        // In 64 bits throughout, and defined for any index, so that `spread` becomes vector code.
+        let (index, flank) = (u64::from(index), u64::from(geometry.flank));
+        let entered = self.tail << ((2 * flank).wrapping_sub(2 * index) & 63);
+        let window = (self.head.window() >> (2 * index) | entered) & mask(geometry.flank);
+        let left = if index == 0 { FOREIGN_LEFT } else { 0 };
+        let right = if index == u64::from(self.more) { FOREIGN_RIGHT } else { 0 };
+        let kept = u64::from(PLACE_MASK) << WINDOW_BITS | left | right;
+        Kmer(((self.head.0 & kept) + (index << WINDOW_BITS)) | window)
     }
 
-    #[inline(always)]
     pub fn kmers(self, geometry: Geometry) -> impl Iterator<Item = Kmer> {
         (0..self.len()).map(move |index| self.kmer(index, geometry))
     }
@@ -113,16 +134,8 @@ impl Segment {
     #[inline(always)]
     pub fn spread(self, geometry: Geometry) -> [Kmer; SPREAD] {
         let mut kmers = [Kmer(0); SPREAD];
-        let (left, right) = (u64::from(self.foreign[0]), u64::from(self.foreign[1]) << 1);
-        let (first, more) = (u64::from(self.first), u64::from(self.last - self.first));
-        for (group, kmers) in kmers.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-            let bases = (self.bases >> (16 * group)) as u64;
-            for (lane, kmer) in kmers.iter_mut().enumerate() {
-                let index = (8 * group + lane) as u64;
-                let foreign = if index == 0 { left } else { 0 } | if index == more { right } else { 0 };
-                let window = bases >> (2 * lane) & mask(geometry.flank);
-                *kmer = Kmer(window | (first + index) << WINDOW_BITS | foreign << FOREIGN_SHIFT);
-            }
+        for (index, kmer) in kmers.iter_mut().enumerate() {
+            *kmer = self.kmer(index as u32, geometry);
         }
         kmers
     }
@@ -130,19 +143,22 @@ impl Segment {
     /// The whole segment in 113 bits, the bucket highest.
     #[inline(always)]
     pub fn key(self) -> u128 {
-        let foreign = u32::from(self.foreign[0]) | u32::from(self.foreign[1]) << 1;
-        let shape = (self.first << PLACE_BITS | self.last) << 2 | foreign;
-        u128::from(self.bucket) << Self::BUCKET_SHIFT | self.bases << Self::SHAPE_BITS | u128::from(shape)
+        let rest = self.tail << PLACE_BITS | u64::from(self.more);
+        u128::from(self.bucket) << Self::BUCKET_SHIFT
+            | u128::from(self.head.by_window()) << Self::HEAD_SHIFT
+            | u128::from(rest)
     }
 
     #[inline(always)]
     pub fn from_key(key: u128) -> Self {
+        let head = (key >> Self::HEAD_SHIFT) as u64;
         Self {
             bucket: (key >> Self::BUCKET_SHIFT) as u32,
-            first: key as u32 >> (2 + PLACE_BITS) & PLACE_MASK,
-            last: key as u32 >> 2 & PLACE_MASK,
-            foreign: [key & 1 != 0, key & 2 != 0],
-            bases: (key & ((1 << Self::BUCKET_SHIFT) - 1)) >> Self::SHAPE_BITS,
+            head: Kmer(
+                head >> Kmer::TAG_BITS & WINDOW_MASK | (head & ((1 << Kmer::TAG_BITS) - 1)) << WINDOW_BITS,
+            ),
+            more: key as u32 & PLACE_MASK,
+            tail: key as u64 >> PLACE_BITS & WINDOW_MASK,
         }
     }
 }

@@ -219,9 +219,7 @@ impl Contents {
 
 /// A segment of one k-mer.
 pub(crate) fn alone(bucket: u32, kmer: Kmer) -> Segment {
-    use crate::kmer::Side::{Left, Right};
-    let foreign = [kmer.is_foreign(Left), kmer.is_foreign(Right)];
-    Segment { bucket, first: kmer.place(), last: kmer.place(), foreign, bases: kmer.window().into() }
+    Segment { bucket, head: kmer, more: 0, tail: 0 }
 }
 
 fn invented() -> Kmer {

@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 
 use crate::kmer::{
-    Geometry, Segment,
+    Geometry, Segment, Side,
     dna::{self, mask, reverse_complement},
 };
 
@@ -40,7 +40,7 @@ impl Fragments {
         self.fragments.push(Fragment {
             ends: [0, path.len() - 1].map(|index| path.kmer(index, geometry).bases(path.bucket, geometry)),
             kmers: path.len() as u8,
-            foreign: path.foreign,
+            foreign: [Side::Left, Side::Right].map(|side| path.head.is_foreign(side)),
             doubled_counts: weighed.fold(0, u64::saturating_add),
         });
     }

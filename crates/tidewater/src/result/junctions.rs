@@ -66,7 +66,7 @@ impl<'a> Junctions<'a> {
 
     pub fn add_ends(&mut self, path: Segment, counts: &[u64]) -> Result<(), Fault> {
         for (side, index) in [(Side::Left, 0), (Side::Right, path.len() - 1)] {
-            if !path.foreign[side as usize] {
+            if !path.head.is_foreign(side) {
                 let kmer = path.kmer(index, self.geometry).bases(path.bucket, self.geometry);
                 let (bases, slot) = slot(kmer, side, self.geometry);
                 self.slots.push(u128::from(bases << 3 | slot as u64), counts[index as usize])?;

@@ -3,6 +3,7 @@
 use assay_commit::Piece;
 use assay_kernel::{Fault, Room, Sink};
 
+use super::bytes;
 use crate::{
     cpu,
     format::{part::Chunk, segments::SegmentWriter},
@@ -11,8 +12,12 @@ use crate::{
     sorter::Sorter,
 };
 
+/// A little under the usual, for k = 31.
+const PART_BYTES_PER_SEGMENT: u64 = 3;
+
 pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch);
+    let mut sorter =
+        Sorter::new(room.memory_bytes, &room.scratch).expecting(bytes(parts) / PART_BYTES_PER_SEGMENT);
     for part in parts {
         scan(part, job.geometry, |segment, weight| Ok(sorter.push(segment.key(), weight)?))?;
     }

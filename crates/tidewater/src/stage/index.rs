@@ -7,8 +7,12 @@ use std::hash::{BuildHasher, RandomState};
 
 const SLOTS_PER_KEY: usize = 8;
 
+/// A multiplier to hash with. Were it known, a hostile table could be made of keys that all collide.
+pub fn secret_factor() -> u64 {
+    RandomState::new().hash_one(0) | 1
+}
+
 pub struct Index {
-    /// Secret, or a hostile table could be made of keys that all collide.
     factor: u64,
     slots: Vec<u32>,
     keys: Vec<u64>,
@@ -16,7 +20,7 @@ pub struct Index {
 
 impl Index {
     pub fn new() -> Self {
-        Self { factor: RandomState::new().hash_one(0) | 1, slots: Vec::new(), keys: Vec::new() }
+        Self { factor: secret_factor(), slots: Vec::new(), keys: Vec::new() }
     }
 
     /// Forgets every key, and makes room for `keys_max` new ones.

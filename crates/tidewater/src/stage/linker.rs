@@ -1,17 +1,21 @@
 //! Joins a block's k-mers into paths. The paths, and their order, depend only on the k-mers and their counts.
+//!
+//! The k-mers mostly come in the order in which they overlap. So a quick pass finds *stretches* that certainly
+//! stay together, and only the junctions between stretches are looked up. That pass can change no path.
 
-use std::hint::select_unpredictable;
+use std::{hint::select_unpredictable, ops::Range};
 
 use super::{
     counter::{Block, neighbourhood},
     index::Index,
+    stretches::Stretches,
 };
 use crate::{
-    format::block::{BLOCK_KMERS_MAX, Paths},
-    kmer::{Geometry, Kmer, Segment, Side},
+    format::block::{BLOCK_KMERS_MAX, Paths, append},
+    kmer::{Geometry, Kmer, SPREAD, Segment, Side},
 };
 
-/// A k-mer's position in its block, plus one, fits in this many bits. Zero stands for none.
+/// A stretch's number, from one, fits in this many bits. Zero stands for none.
 const ID_BITS: u32 = BLOCK_KMERS_MAX.ilog2() + 1;
 const ID_MASK: u64 = (1 << ID_BITS) - 1;
 
@@ -27,50 +31,58 @@ pub enum Rule {
 
 pub struct Linker {
     geometry: Geometry,
+    stretches: Stretches,
     index: Index,
-    /// For each junction, and each side of the k-mers that meet it, the one that may go on.
+    /// For each junction, the stretch that may leave it and the one that may enter it, each under its merit.
     junctions: Vec<[u64; 2]>,
-    /// For each k-mer, its two junctions.
+    /// For each stretch, its two junctions.
     ends: Vec<[u32; 2]>,
-    successors: Vec<u32>,
     starts: Vec<u64>,
     paths: Paths,
 }
 
 impl Linker {
     pub fn new(geometry: Geometry) -> Self {
-        let (junctions, ends, successors, starts, paths) = Default::default();
-        Self { geometry, index: Index::new(), junctions, ends, successors, starts, paths }
+        let (junctions, ends, starts, paths) = Default::default();
+        Self { geometry, stretches: Stretches::new(), index: Index::new(), junctions, ends, starts, paths }
     }
 
     #[inline(always)]
     pub fn link(&mut self, block: &Block, rule: Rule) -> &Paths {
-        self.meet(block, rule);
+        let kmers = &block.kmers.kmers[..];
         if rule == Rule::Unbranched && !block.is_whole {
-            self.close_incomplete_junctions(&block.kmers.kmers);
+            self.stretches.singly(kmers.len());
+            self.meet(block, rule);
+            self.close_incomplete_junctions(kmers);
+        } else {
+            self.stretches.find(kmers, self.geometry);
+            self.meet(block, rule);
         }
-        self.find_starts(&block.kmers.kmers);
+        self.find_starts(kmers);
         self.walk(block);
         &self.paths
     }
 
     #[inline(always)]
     fn meet(&mut self, block: &Block, rule: Rule) {
-        let mut numbering = self.index.start(2 * block.kmers.len());
+        let stretches = self.stretches.iter();
+        let mut numbering = self.index.start(2 * stretches.len());
         self.junctions.clear();
-        self.junctions.resize(2 * block.kmers.len() + 1, [0; 2]);
-        self.ends.resize(block.kmers.len(), [0; 2]);
+        self.junctions.resize(2 * stretches.len() + 1, [0; 2]);
+        self.ends.resize(stretches.len(), [0; 2]);
         let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
-        for ((id, (kmer, count)), ends) in (1..).zip(block.kmers.iter()).zip(&mut self.ends) {
-            for (side, far) in [(Side::Left, Side::Right), (Side::Right, Side::Left)] {
+        let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
+        for ((id, Range { start, end }), ends) in (1..).zip(stretches).zip(&mut self.ends) {
+            for (at, side, far) in [(start, Side::Left, Side::Right), (end - 1, Side::Right, Side::Left)] {
+                let kmer = kmers[at];
                 let junction = numbering.number(kmer.junction(side, geometry));
                 let chosen = &mut junctions[junction][side as usize];
                 *chosen = match rule {
                     Rule::Heaviest => {
                         let tie_break = kmer.base_at(far, geometry) << 1 | u64::from(kmer.is_foreign(far));
-                        (*chosen).max((count.min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | id)
+                        (*chosen).max((counts[at].min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | id)
                     }
-                    // A second k-mer leaves a mark, but no id.
+                    // A second k-mer leaves a mark, but no number.
                     Rule::Unbranched => select_unpredictable(*chosen == 0, id, 1 << ID_BITS),
                 };
                 ends[side as usize] = junction as u32;
@@ -92,48 +104,39 @@ impl Linker {
 
     #[inline(always)]
     fn find_starts(&mut self, kmers: &[Kmer]) {
-        self.successors.resize(kmers.len(), 0);
-        self.starts.resize(kmers.len(), 0);
-        let chosen = |junction: u32| {
-            let [leaves, enters] = self.junctions[junction as usize];
-            [leaves & ID_MASK, enters & ID_MASK]
-        };
-        let mut starts = 0;
-        for (((id, kmer), ends), successor) in (1..).zip(kmers).zip(&self.ends).zip(&mut self.successors) {
-            let [left, right] = [chosen(ends[0]), chosen(ends[1])];
-            *successor = select_unpredictable(right[1] == id, right[0] as u32, 0);
-            // The window first, for the sake of the gaps between windows.
-            self.starts[starts] = (kmer.window() << 7 | kmer.0 >> 40) << ID_BITS | id;
-            starts += usize::from((left[0] != id) | (left[1] == 0));
+        self.starts.resize(self.ends.len(), 0);
+        let (junctions, starts, mut found) = (&self.junctions[..], &mut self.starts[..], 0);
+        for ((id, stretch), ends) in (1..).zip(self.stretches.iter()).zip(&self.ends) {
+            let [leaves, enters] = junctions[ends[Side::Left as usize] as usize];
+            starts[found] = kmers[stretch.start].by_window() << ID_BITS | id;
+            found += usize::from((leaves & ID_MASK != id) | (enters & ID_MASK == 0));
         }
-        self.starts.truncate(starts);
+        self.starts.truncate(found);
         self.starts.sort_unstable();
     }
 
     #[inline(always)]
     fn walk(&mut self, block: &Block) {
-        let (kmers, counts) = (&block.kmers.kmers, &block.kmers.counts);
+        let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
         self.paths.paths.clear();
-        self.paths.counts.resize(counts.len(), 0);
-        let (successors, mut ordered) = (&self.successors[..], self.paths.counts.iter_mut());
+        self.paths.counts.clear();
         for start in &self.starts {
-            let mut at = (start & ID_MASK) as usize - 1;
-            let first = kmers[at];
-            for count in &mut ordered {
-                *count = counts[at];
-                let Some(next) = successors[at].checked_sub(1) else { break };
-                at = next as usize;
-            }
-            // A path is at most two windows long, so its first and last k-mers hold all of its bases.
-            let last = kmers[at];
-            self.paths.paths.push(Segment {
-                bucket: block.bucket,
-                first: first.place(),
-                last: last.place(),
-                foreign: [first.is_foreign(Side::Left), last.is_foreign(Side::Right)],
-                bases: u128::from(first.window())
-                    | u128::from(last.window()) << (2 * (last.place() - first.place())),
-            });
+            let mut id = start & ID_MASK;
+            let first = kmers[self.stretches.get(id as usize - 1).start];
+            let last = loop {
+                let stretch = self.stretches.get(id as usize - 1);
+                match counts[stretch.start..].first_chunk::<SPREAD>() {
+                    Some(&counts) => append(&mut self.paths.counts, counts, stretch.len() as u32),
+                    None => self.paths.counts.extend(&counts[stretch.clone()]),
+                }
+                let [leaves, enters] =
+                    self.junctions[self.ends[id as usize - 1][Side::Right as usize] as usize];
+                if (enters & ID_MASK != id) | (leaves & ID_MASK == 0) {
+                    break kmers[stretch.end - 1];
+                }
+                id = leaves & ID_MASK;
+            };
+            self.paths.paths.push(Segment::between(block.bucket, first, last, self.geometry));
         }
     }
 }

@@ -6,4 +6,9 @@ pub mod graph;
 mod index;
 mod linker;
 pub mod shuffle;
+mod stretches;
 pub mod summarize;
+
+fn bytes(pieces: &[assay_commit::Piece]) -> u64 {
+    pieces.iter().map(|piece| piece.name().bytes).sum()
+}

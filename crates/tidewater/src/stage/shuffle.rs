@@ -9,6 +9,7 @@ use assay_commit::Piece;
 use assay_kernel::{Fault, Room, Sink};
 
 use super::{
+    bytes,
     counter::{Block, BlockSink, Counter},
     linker::{Linker, Rule},
 };
@@ -25,6 +26,9 @@ use crate::{
     sorter::Sorter,
 };
 
+/// A little under the usual, for k = 31.
+const PIECE_BYTES_PER_SEGMENT: u64 = 8;
+
 pub fn run(
     job: &Job,
     reducer: u32,
@@ -32,7 +36,8 @@ pub fn run(
     output: &mut dyn Sink,
     room: &Room,
 ) -> Result<(), Fault> {
-    let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch);
+    let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch)
+        .expecting(bytes(pieces) / PIECE_BYTES_PER_SEGMENT);
     for piece in pieces {
         let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
         cpu::fastest(

@@ -191,8 +191,7 @@ impl Handmade {
         let [(bucket, first, 4), _, (_, last, 4)] = grid.contents(TABLE).kmers[..] else {
             panic!("not one path")
         };
-        let bases = u128::from(first.window()) | u128::from(last.window()) << 4;
-        Self { grid, path: Segment { last: last.place(), bases, ..alone(bucket, first) } }
+        Self { path: Segment::between(bucket, first, last, grid.job.geometry), grid }
     }
 
     /// Each list is of blocks, and each block of paths with one count. The spectrum is of counts and halves.

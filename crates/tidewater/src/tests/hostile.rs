@@ -7,7 +7,7 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 use super::*;
 use crate::{
     format::segments::SegmentWriter,
-    kmer::{BUCKETS, Segment},
+    kmer::{BUCKETS, Kmer, Segment},
     plan::{COUNT, GRAPH},
 };
 
@@ -85,9 +85,8 @@ proptest! {
     ) {
         let grid = Grid::run(b"", Params::new(11, 3).unwrap(), [1, 1, 1]);
         let mut segments: Vec<_> = segments.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
-            let (first, last) = (a.min(b), a.max(b));
-            let bases = u128::from(bases) & ((1 << (2 * (2 + last - first))) - 1);
-            (Segment { bucket: bucket * (BUCKETS / 3), first, last, foreign, bases }, weight)
+            let (head, more) = (Kmer::new(a.min(b), u64::from(bases % 16), foreign), a.abs_diff(b));
+            (Segment { bucket: bucket * (BUCKETS / 3), head, more, tail: u64::from(bases / 16) % (1 << (2 * more)) }, weight)
         }).collect();
         segments.sort_by_key(|(segment, _)| segment.bucket);
         let grid = grid.with_output(TaskId::new(COUNT, 0), piece_of(&grid, segments)).finished();
@@ -99,7 +98,8 @@ proptest! {
 #[test]
 fn counts_that_overflow_are_rejected_in_any_order_and_any_room() {
     let grid = Grid::run(b"", Params::default(), [3, 1, 1]);
-    let segment = |last| Segment { bucket: 5, first: 1, last, foreign: [false; 2], bases: 0 };
+    let segment =
+        |kmers: u32| Segment { bucket: 5, head: Kmer::new(1, 0, [false; 2]), more: kmers - 1, tail: 0 };
     // The same segment twice, and two segments that share a k-mer.
     for other in [segment(1), segment(2)] {
         let weighted = [(segment(1), 1 << 63), (other, 1 << 62), (segment(1), 1 << 62)];

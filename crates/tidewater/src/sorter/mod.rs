@@ -3,6 +3,8 @@
 //! Beyond the budget it writes sorted runs to nameless files and merges them. The output is the same either way,
 //! which is why no kernel's bytes depend on its room.
 
+mod radix;
+
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
@@ -21,6 +23,8 @@ const DIGIT_BITS: u32 = 12;
 const WEIGHT_BITS: u32 = DIGIT_BITS + 3;
 const RECORD_BYTES: usize = 16;
 const RECORDS_MIN: usize = 256;
+/// The radix sort counts in 32 bits.
+const RECORDS_MAX: usize = 1 << 30;
 /// Runs merged at once. With 256 MB of memory, two levels sort 130 GB.
 const MERGE_WAYS: usize = 32;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
@@ -36,8 +40,14 @@ pub struct Sorter<'a> {
 
 impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Path) -> Self {
-        let records_max = (memory_bytes / (2 * RECORD_BYTES)).max(RECORDS_MIN);
+        let records_max = (memory_bytes / (2 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
         Self { scratch, records_max, records: Vec::new(), spare: Vec::new(), runs: Vec::new() }
+    }
+
+    /// Allocates once, so that the memory can be used again by the next task rather than mapped afresh.
+    pub fn expecting(mut self, records: u64) -> Self {
+        self.records.reserve_exact(records.min(self.records_max as u64) as usize);
+        self
     }
 
     #[inline(always)]
@@ -96,8 +106,7 @@ impl<'a> Sorter<'a> {
     }
 
     fn sort(&mut self) {
-        self.spare.resize(self.records.len(), 0);
-        sort(&mut self.records, &mut self.spare, false);
+        radix::sort(&mut self.records, &mut self.spare);
     }
 
     fn spill(&mut self) -> io::Result<()> {
@@ -166,39 +175,4 @@ fn next_record(run: &mut BufReader<File>) -> io::Result<Option<u128>> {
     let mut record = [0; RECORD_BYTES];
     run.read_exact(&mut record)?;
     Ok(Some(u128::from_le_bytes(record)))
-}
-
-/// A radix sort from the highest bit in which the records differ. The result is in `spare` if `to_spare`.
-fn sort(records: &mut [u128], spare: &mut [u128], to_spare: bool) {
-    const SMALL: usize = 256;
-    const RADIX_BITS_MAX: u32 = 11;
-    if records.len() <= SMALL {
-        records.sort_unstable();
-        if to_spare {
-            spare.copy_from_slice(records);
-        }
-        return;
-    }
-    let (least, most) = records.iter().fold((u128::MAX, 0), |(least, most), &r| (least.min(r), most.max(r)));
-    if least == most {
-        return spare.copy_from_slice(records);
-    }
-    let radix_bits = (records.len().ilog2() - 1).min(RADIX_BITS_MAX);
-    let shift = ((most - least).ilog2() + 1).saturating_sub(radix_bits);
-    let bin = |record: u128| ((record - least) >> shift) as usize;
-    let mut ends = vec![0; 1 << radix_bits];
-    records.iter().for_each(|&record| ends[bin(record)] += 1);
-    ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
-    for &record in &*records {
-        let end = &mut ends[bin(record)];
-        spare[*end] = record;
-        *end += 1;
-    }
-    let mut start = 0;
-    for end in ends {
-        if end > start {
-            sort(&mut spare[start..end], &mut records[start..end], !to_spare);
-        }
-        start = end;
-    }
 }

@@ -1,0 +1,102 @@
+//! Sorts 128-bit records whose high words are spread evenly, and any others more slowly.
+//!
+//! One pass deals the records into piles that fit the cache. Two more put a pile in order by its next bits, after
+//! which few neighbours are left to compare.
+
+/// Up to here, comparing is faster.
+const FEW: usize = 64;
+/// 64 KiB, and as much again to deal into.
+const PILE_RECORDS_MAX: usize = 4096;
+const PILES_BITS_MAX: u32 = 11;
+const DIGIT_BITS: u32 = 8;
+
+pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
+    if records.len() <= FEW {
+        return records.sort_unstable();
+    }
+    if spare.len() < records.len() {
+        *spare = vec![0; records.len()];
+    }
+    spare.truncate(records.len());
+    if crate::cpu::fastest(
+        #[inline(always)]
+        || sort_slice(records, spare),
+    ) {
+        std::mem::swap(records, spare);
+    }
+}
+
+/// Returns whether the result is in `spare`.
+#[inline(always)]
+fn sort_slice(records: &mut [u128], spare: &mut [u128]) -> bool {
+    if records.len() <= PILE_RECORDS_MAX {
+        sort_pile(records, spare);
+        return false;
+    }
+    let bits = (records.len().ilog2() - 9).min(PILES_BITS_MAX);
+    let pile = scale(records, bits);
+    let mut ends = vec![0; 1 << bits];
+    records.iter().for_each(|&record| ends[pile(record)] += 1);
+    deal(records, spare, &mut ends, pile);
+    let mut start = 0;
+    for end in ends {
+        sort_pile(&mut spare[start..end as usize], &mut records[..end as usize - start]);
+        start = end as usize;
+    }
+    true
+}
+
+#[inline(always)]
+fn sort_pile(records: &mut [u128], spare: &mut [u128]) {
+    if records.len() <= FEW {
+        return records.sort_unstable();
+    }
+    let prefix = scale(records, 2 * DIGIT_BITS);
+    let (low, high) = (
+        |record| prefix(record) % (1 << DIGIT_BITS),
+        |record| (prefix(record) >> DIGIT_BITS) % (1 << DIGIT_BITS),
+    );
+    let (mut lows, mut highs) = ([0; 1 << DIGIT_BITS], [0; 1 << DIGIT_BITS]);
+    for &record in &*records {
+        lows[low(record)] += 1;
+        highs[high(record)] += 1;
+    }
+    deal(records, spare, &mut lows, low);
+    deal(spare, records, &mut highs, high);
+    let mut at = 1;
+    while at < records.len() {
+        if records[at] < records[at - 1] {
+            let ties = |record: &&u128| prefix(**record) == prefix(records[at]);
+            let start = at - records[..at].iter().rev().take_while(ties).count();
+            at += records[at..].iter().take_while(ties).count();
+            records[start..at].sort_unstable();
+        }
+        at += 1;
+    }
+}
+
+/// Maps the records, in order, to numbers of so many bits.
+#[inline(always)]
+fn scale(records: &[u128], bits: u32) -> impl Fn(u128) -> usize + Copy + use<> {
+    let high = |record: u128| (record >> 64) as u64;
+    let (mut least, mut most) = (u64::MAX, 0);
+    for &record in records {
+        (least, most) = (least.min(high(record)), most.max(high(record)));
+    }
+    let shift = (64 - (most - least).leading_zeros()).saturating_sub(bits);
+    move |record| ((high(record) - least) >> shift) as usize
+}
+
+/// A stable pass. It takes each pile's size in `piles`, and leaves there where each pile ends.
+#[inline(always)]
+fn deal(from: &[u128], to: &mut [u128], piles: &mut [u32], pile: impl Fn(u128) -> usize) {
+    let mut start = 0;
+    for size in piles.iter_mut() {
+        start += std::mem::replace(size, start);
+    }
+    for &record in from {
+        let end = &mut piles[pile(record)];
+        to[*end as usize] = record;
+        *end += 1;
+    }
+}
