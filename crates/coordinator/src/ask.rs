@@ -81,10 +81,8 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
     })
 }
 
-fn kept(ledger: &Ledger, job: JobId, skip: u64) -> Reply {
-    let Some(job) = ledger.running_job(job) else {
-        return Reply::Unavailable("the job is not running".to_owned());
-    };
+fn kept(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
+    let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.job_state(id)) };
     let outputs = job.kept_outputs().skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect();
     Reply::Kept { revision: job.revision, outputs }
 }
