@@ -1,0 +1,40 @@
+//! The operator's and the volunteers' own commands, on make-believe machines: see `hosts/world.sh`.
+
+#![cfg(target_os = "linux")]
+
+use std::{
+    io::{self, Write},
+    process::Command,
+};
+
+/// Everything that a script makes, processes included, dies with these namespaces.
+const ISOLATION: [&str; 6] = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"];
+const PROBE: &str = "ip link add a type bridge && nft add table ip nat && grep -q overlay /proc/filesystems";
+
+fn play(script: &str) {
+    let probe = Command::new("unshare").args(ISOLATION).args(["sh", "-c", PROBE]).output();
+    if !probe.is_ok_and(|probe| probe.status.success()) {
+        // Straight to the terminal, since the test harness hides what a passing test prints.
+        let why = "it needs root, network namespaces, overlayfs, iproute2 and nftables";
+        return writeln!(io::stderr(), "SKIPPED {script}: {why}").unwrap();
+    }
+    let played = Command::new("unshare")
+        .args(ISOLATION)
+        .args(["bash", script])
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hosts"))
+        .env("ASSAY", env!("CARGO_BIN_EXE_assay"))
+        .output()
+        .unwrap();
+    println!("{}", String::from_utf8_lossy(&played.stdout));
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stderr));
+}
+
+#[test]
+fn jobs_finalize_with_every_worker_behind_a_nat() {
+    play("nat.sh");
+}
+
+#[test]
+fn the_runbook_works() {
+    play("runbook.sh");
+}

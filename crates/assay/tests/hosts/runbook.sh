@@ -1,0 +1,66 @@
+# Each procedure of docs/operating.md, in turn, on one grid. The first job's result must outlive them all.
+. ./world.sh
+UNITS="assay-coordinator assay-notary"
+
+still_works() {
+    expect_result "$first" first.fa
+    reads next.fa 20000
+    expect_result "$(submit next.fa)" next.fa
+}
+
+says() { { assay "${@:2}" 2>&1 || true; } | grep "$1"; }
+
+say "found a grid"
+found_grid
+for n in 1 2 3; do
+    assay worker run --dir "worker$n" --cores 1 \
+        --invitation "$(assay invitation create "volunteer$n" 2>/dev/null | grep -o 'assay1-.*')" >"h1/worker$n.log" 2>&1 &
+done
+eventually workers_online 3
+reads first.fa 20000
+first=$(submit first.fa)
+expect_result "$first" first.fa
+assay job list --config /dev/null --api https://198.51.100.1:7400 --token x 2>refused.out && fail "trusted a stranger"
+grep -qi certificate refused.out || fail "an unknown authority was not the reason: $(cat refused.out)"
+
+say "upgrade one host at a time"
+for n in 1 2 3; do
+    on "h$n" sh "grid/198.51.100.$n/install.sh"
+    eventually all_ready
+done
+still_works
+
+say "take a backup, go on working, and restore it on one host"
+for n in 1 2 3; do
+    on "h$n" sh -c "systemctl stop $UNITS && tar -C /var/lib -cf backup$n.tar assay && systemctl start $UNITS"
+    eventually all_ready
+done
+later=$(submit first.fa)
+expect_result "$later" first.fa
+restore() { on "h$1" sh -c "systemctl stop $UNITS && rm -rf /var/lib/assay/* && tar -C /var/lib -xf backup$1.tar"; }
+restore 2
+on h2 systemctl start $UNITS
+eventually all_ready
+says finalized job status --api https://198.51.100.2:7400 "$later" >/dev/null || fail "the old disk forgot a job"
+
+say "lose a disk"
+on h3 sh -c "systemctl kill $UNITS && rm -rf /var/lib/assay/* && systemctl start $UNITS"
+eventually all_ready
+still_works
+
+say "a power cut, after which one host stays dead"
+for n in 1 2 3; do on "h$n" systemctl kill $UNITS; done
+for n in 1 2; do on "h$n" systemctl start $UNITS; done
+eventually says "force recovery" cluster status
+assay cluster recover --yes >/dev/null
+eventually assay cluster status
+still_works
+
+say "replace the dead host"
+assay replace-host 198.51.100.3 198.51.100.4 >/dev/null
+public h4 4
+for n in 4 1 2; do
+    on "h$n" sh "grid/198.51.100.$n/install.sh"
+done
+eventually all_ready
+still_works
