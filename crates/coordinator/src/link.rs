@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame};
+use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
 use assay_protocol::{Assignment, Inventory, Report};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -82,6 +82,8 @@ impl<Out: DeserializeOwned, In: Serialize> End<Out, In> {
 
 /// Each frame is an `Option`, and `None` is a beat.
 async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -> Result<(), Error> {
+    // The far end learns of a stream only with its first bytes.
+    write_frame(&mut to, &None::<()>).await?;
     loop {
         let first = match tokio::time::timeout(BEAT, queue.recv()).await {
             Ok(None) => return Ok(()),

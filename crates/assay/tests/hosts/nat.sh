@@ -39,7 +39,8 @@ eventually workers_online 3
 expect_result "$(submit reads.fa)" reads.fa
 direct=$(bytes_from_homes 101 102 103)
 say "$direct bytes went directly"
-((direct > 500000)) || fail "no hole was punched"
+# The shuffle is about 900 kB, and probes alone would be a few.
+((direct > 100000)) || fail "no hole was punched"
 for n in 101 102 103; do kill -KILL "$(cat pc$n/pid)"; done
 eventually workers_online 0
 

@@ -52,7 +52,7 @@ say "a power cut, after which one host stays dead"
 for n in 1 2 3; do on "h$n" systemctl kill $UNITS; done
 for n in 1 2; do on "h$n" systemctl start $UNITS; done
 eventually says "force recovery" cluster status
-assay cluster recover --yes >/dev/null
+assay cluster recover --accept-data-loss >/dev/null
 eventually assay cluster status
 still_works
 
