@@ -71,10 +71,9 @@ impl ReplaceHost {
         let grid = Folder(self.dir.clone()).replace(&self.old, &self.new)?;
         let (dir, new) = (self.dir.display(), &self.new.name);
         println!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        println!("Go in this order, and let `assay cluster status` settle in between.");
-        println!("     {dir}/{new}");
+        println!("Go in this order, since the new host is turned away until the others know it.");
         let others = grid.coordinators.iter().map(folder_of).filter(|host| host != new);
-        others.for_each(|host| println!("     {dir}/{host}"));
+        others.chain([new.as_str()]).for_each(|host| println!("     {dir}/{host}"));
         if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {
             println!(
                 "The relay has moved too, so volunteers need new invitations. Reusing the old name avoids that."

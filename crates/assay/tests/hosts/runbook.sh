@@ -59,7 +59,7 @@ still_works
 say "replace the dead host"
 assay replace-host 198.51.100.3 198.51.100.4 >/dev/null
 public h4 4
-for n in 4 1 2; do
+for n in 1 2 4; do
     on "h$n" sh "grid/198.51.100.$n/install.sh"
 done
 eventually all_ready
