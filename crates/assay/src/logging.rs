@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal};
 
 use tracing_subscriber::EnvFilter;
 
-/// Our own crates say what they do; libraries speak only of errors.
-const DEFAULT_FILTER: &str = "error,assay=info";
+/// Our own crates say what they do; libraries speak only of errors. The relay's counts every hang-up as one.
+const DEFAULT_FILTER: &str = "error,assay=info,iroh_relay::server::http_server=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {

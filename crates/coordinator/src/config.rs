@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use assay_api::server::Tls;
 use assay_commit::SecretKey;
 use assay_dataflow::Pipeline;
@@ -65,8 +65,11 @@ impl Config {
         let name = path.display();
         let text = fs::read_to_string(path)
             .with_context(|| format!("cannot read {name}; `assay init` writes it"))?;
-        let config: Self =
-            toml::from_str(&text).with_context(|| format!("{name} is not a coordinator's configuration"))?;
+        let config: Self = toml::from_str(&text).map_err(|why| {
+            // The library's own rendering quotes the line, which may hold a secret.
+            let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
+            anyhow!("{name}:{line}: this is not a coordinator's configuration: {}", why.message())
+        })?;
         config.check().with_context(|| format!("{name} is inconsistent"))?;
         Ok(config)
     }

@@ -39,6 +39,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
+const DEAFNESS_CHECKS: u32 = 20;
+const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,6 +219,22 @@ impl Connection {
     /// Closes at once. Whatever is not yet delivered is lost.
     pub fn close(&self, reason: &str) {
         self.0.close(0u32.into(), reason.as_bytes());
+    }
+
+    /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
+    /// peer acknowledges a packet however busy its application is. Works once for each connection.
+    pub(crate) async fn close_if_deaf(self) {
+        let heard = || self.0.stats().udp_rx.datagrams;
+        let before = heard();
+        // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
+        self.0.set_max_concurrent_uni_streams(1u32.into());
+        for _ in 0..DEAFNESS_CHECKS {
+            tokio::time::sleep(DEAFNESS_CHECK_PERIOD).await;
+            if heard() > before {
+                return;
+            }
+        }
+        self.close("the peer acknowledges nothing");
     }
 
     pub fn is_closed(&self) -> bool {

@@ -68,11 +68,13 @@ impl Pool {
         cell.get_or_try_init(|| Box::pin(self.endpoint.connect(peer, self.alpn))).await.cloned()
     }
 
-    /// Stops handing out this connection. Streams already open on it carry on.
+    /// Stops handing out this connection. Streams already open on it carry on if the peer is merely slow, and fail
+    /// within two seconds if it has died or restarted.
     pub fn forget(&self, connection: &Connection) {
         let (peer, mut slots) = (connection.remote(), self.slots.lock().unwrap());
         if slots.get(&peer).is_some_and(|slot| slot.connection.get() == Some(connection)) {
             slots.remove(&peer);
+            tokio::spawn(connection.clone().close_if_deaf());
         }
     }
 

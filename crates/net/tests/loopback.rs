@@ -5,6 +5,7 @@ use std::time::Duration;
 use assay_commit::SecretKey;
 use assay_net::{Asker, Config, Endpoint, Pool, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
+use tokio::sync::oneshot;
 
 const ECHO: &[u8] = b"test/echo";
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -64,4 +65,35 @@ async fn an_ask_finds_the_one_coordinator_that_can_answer() {
     for order in [[busy.peer(), able.peer()], [able.peer(), busy.peer()]] {
         assert_eq!(Asker::new(endpoint(3).await, order).ask(&Ask::Credit).await.unwrap(), credit);
     }
+}
+
+#[tokio::test]
+async fn a_forgotten_connection_is_closed_only_if_its_peer_is_dead() {
+    let (slow, pool) = (endpoint(1).await, Pool::new(endpoint(3).await, ECHO));
+    let _never_answering = slow.listen(ECHO, 1);
+    let to_slow = pool.connection(&slow.peer()).await.unwrap();
+
+    // A runtime that is no longer driven leaves an endpoint as silent as a crash does.
+    let (peer, peer_known) = oneshot::channel();
+    let (kill, killed) = oneshot::channel();
+    let process = std::thread::spawn(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let dying = runtime.block_on(endpoint(2));
+        let listener = dying.listen(ECHO, 1);
+        peer.send(dying.peer()).unwrap();
+        runtime.block_on(killed).unwrap();
+        std::mem::forget((runtime, dying, listener));
+    });
+    let to_dead = pool.connection(&peer_known.await.unwrap()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    kill.send(()).unwrap();
+    process.join().unwrap();
+
+    pool.forget(&to_slow);
+    pool.forget(&to_dead);
+    to_dead.closed().await;
+    let why = to_dead.open().await.unwrap_err().to_string();
+    assert!(why.contains("closed"), "it was left to time out: {why}");
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(!to_slow.is_closed());
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 
 use crate::{Config, Relay};
 
@@ -18,8 +18,9 @@ pub enum Command {
 
 pub async fn run(Command::Run { config: path }: Command) -> anyhow::Result<()> {
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    // Only the message: the whole error quotes a line, which may hold the key.
     let config: Config = toml::from_str(&text)
-        .with_context(|| format!("{} is not a relay's configuration", path.display()))?;
+        .map_err(|why| anyhow!("{} is not a relay's configuration: {}", path.display(), why.message()))?;
     let address = config.bind;
     let relay = Relay::start(config).await?;
     tracing::info!(%address, "relaying");
