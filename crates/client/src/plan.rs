@@ -69,8 +69,8 @@ impl Plan for UserPipeline {
         self.part_bytes
     }
 
-    fn finish(&self, draft: &Pipeline, part_sizes: &[u64]) -> Pipeline {
-        Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..draft.clone() }
+    fn finish(&self, _: &Pipeline, part_sizes: &[u64]) -> Pipeline {
+        Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..self.draft.clone() }
     }
 
     fn choices(&self) -> String {

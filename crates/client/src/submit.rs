@@ -52,9 +52,16 @@ impl Client {
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let Input::Bucket(urls) = input { urls.as_slice() } else { &[] };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
+        let opening = NewUpload { key: key.clone(), fingerprint, draft };
 
-        let upload = self.open_upload(&NewUpload { key: key.clone(), fingerprint, draft }).await?;
-        let outcome = self.complete(request, &upload, &samples, program, progress).await;
+        let mut upload = self.open_upload(&opening).await?;
+        let mut outcome = self.complete(request, &upload, &samples, program.clone(), progress).await;
+        // Notaries take no more parts once there is a job, and a twin with the same key may have got there first.
+        if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
+            upload = self.open_upload(&opening).await?;
+            progress.reset();
+            outcome = self.complete(request, &upload, &samples, program, progress).await;
+        }
         if upload.submitted_input.is_none() && outcome.as_ref().is_err_and(|error| !is_outage(error)) {
             // If this fails too, the upload expires by itself. The first error is the one to report.
             let _ = self.abandon_upload(upload.id).await;
@@ -126,6 +133,10 @@ fn valid(pipeline: Pipeline) -> anyhow::Result<Pipeline> {
 fn key_reused(key: &str, job: JobId) -> Error {
     let message = format!("the key \"{key}\" already made job {job}, from other input; choose another key");
     Cause::Conflict.because(message).into()
+}
+
+fn is_refusal(outcome: &anyhow::Result<()>) -> bool {
+    outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
 }
 
 pub(crate) fn is_outage(error: &anyhow::Error) -> bool {
