@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, bail};
-use assay_api::JobStatus;
+use assay_api::{JobStatus, Phase};
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use indicatif::{HumanBytes, MultiProgress, ProgressBar};
@@ -102,6 +102,7 @@ struct StageBars {
     screen: MultiProgress,
     bars: Vec<ProgressBar>,
     in_outage: bool,
+    told_of_no_workers: bool,
 }
 
 impl StageBars {
@@ -112,6 +113,11 @@ impl StageBars {
             Err(outage) => self.screen.suspend(|| eprintln!("{outage}\nThe job is safe. Still waiting.")),
         }
         self.in_outage = news.is_err();
+        // The count is zero for a moment after a failover too, so only a job that never started is told.
+        let is_deserted = |job: &JobStatus| job.phase == Phase::Accepted && job.activity.workers_online == 0;
+        if news.is_ok_and(is_deserted) && !std::mem::replace(&mut self.told_of_no_workers, true) {
+            self.screen.suspend(|| eprintln!("No worker is online. The job will start when one joins."));
+        }
     }
 
     fn draw(&mut self, status: &JobStatus) {

@@ -46,7 +46,8 @@ pub(super) async fn interruptible<T>(
     advice: impl AsRef<str>,
 ) -> anyhow::Result<T> {
     tokio::select! {
-        outcome = work => outcome,
+        biased;
         Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted. {}", advice.as_ref())),
+        outcome = work => outcome,
     }
 }

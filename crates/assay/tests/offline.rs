@@ -1,0 +1,115 @@
+//! The commands that need no grid, and the mistakes that are caught before a grid is asked anything.
+
+use std::{fs, path::Path, process::Command};
+
+use tempfile::TempDir;
+
+/// Nothing listens here, so a command that got as far as the network would say so.
+const GRID: &str = "--api http://127.0.0.1:1 --token secret";
+
+struct Shell(TempDir);
+
+impl Shell {
+    fn new() -> Self {
+        let shell = Self(tempfile::tempdir().unwrap());
+        shell.write("reads.fa", ">one\nACGTACGTTGCA\n>two\nACGTACGTTGCA\n");
+        shell
+    }
+
+    fn write(&self, path: &str, text: &str) {
+        fs::write(self.path().join(path), text).unwrap();
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    /// The exit code, stdout and stderr.
+    fn run(&self, line: &str) -> (i32, String, String) {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_assay"));
+        command.env_clear().env("HOME", self.path()).current_dir(self.path());
+        let output = command.args(line.replace("GRID", GRID).split_whitespace()).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        (output.status.code().unwrap(), text(output.stdout), text(output.stderr))
+    }
+
+    /// What each of `lines` says as it fails. None may print data.
+    fn complaints(&self, lines: &[&str]) -> String {
+        let complaint = |line: &&str| {
+            let (code, stdout, stderr) = self.run(line);
+            assert_eq!(stdout, "", "{line}");
+            format!("$ assay {line}\n{stderr}[exit {code}]\n")
+        };
+        lines.iter().map(complaint).collect::<Vec<_>>().join("\n")
+    }
+}
+
+#[test]
+fn bad_requests_are_refused_before_the_network_is_touched() {
+    insta::assert_snapshot!(Shell::new().complaints(&[
+        "job submit GRID --k 30 reads.fa",
+        "job submit GRID --k 33 reads.fa",
+        "job submit GRID --min-count 0 reads.fa",
+        "job submit GRID --reducers 0 reads.fa",
+        "job submit GRID reads.fa missing.fq",
+        "job submit GRID .",
+        "job submit GRID reads.fa s3://bucket/reads.fq",
+        "job status GRID my-job",
+        "reference --k 9 --out result reads.fa",
+        "reference --out result missing.fq",
+        "result verify .",
+        "result verify --grid-key abc .",
+        "result export kmers missing",
+        "invitation create GRID ada --expires-in soon",
+        "token create GRID ci --scope root",
+    ]));
+}
+
+#[test]
+fn bad_settings_say_what_to_set() {
+    let shell = Shell::new();
+    shell.write("no-token.toml", "api = [\"https://grid.example.org\"]\n");
+    shell.write("misspelt.toml", "tokn = \"a secret that must not be echoed\"\n");
+    insta::assert_snapshot!(shell.complaints(&[
+        "job list",
+        "job list --config no-token.toml",
+        "job list --config misspelt.toml",
+        "job list --config missing.toml",
+        "job list --api grid.example.org:7400 --token secret",
+        "job list GRID --ca missing.pem",
+        "job list GRID --ca reads.fa",
+    ]));
+}
+
+#[test]
+fn malformed_reads_are_named_and_leave_no_result() {
+    let shell = Shell::new();
+    shell.write("cut.fq", "@one\nACGTACGTACGT\n+\nIII\n");
+    let (code, stdout, stderr) = shell.run("reference --k 11 --out result reads.fa cut.fq");
+    assert_eq!((code, stdout.as_str()), (1, ""));
+    assert!(stderr.starts_with("error: cut.fq: line "), "{stderr}");
+    assert!(!shell.path().join("result").exists());
+}
+
+#[test]
+fn a_reference_result_can_be_exported() {
+    let shell = Shell::new();
+    let (code, stdout, stderr) = shell.run("reference --k 11 --json --out result reads.fa");
+    assert_eq!((code, stderr.as_str()), (0, ""));
+    assert_eq!(
+        serde_json::from_str::<serde_json::Value>(&stdout).unwrap()["root"].as_str().unwrap().len(),
+        64
+    );
+    let mut kmers: Vec<_> = shell.run("result export kmers result").1.lines().map(String::from).collect();
+    kmers.sort();
+    assert_eq!(kmers, ["ACGTACGTTGC\t2", "CGTACGTTGCA\t2"]);
+}
+
+/// Making them also has clap check the whole tree of commands, for clashing flags among other things.
+#[test]
+fn completions_cover_nested_commands() {
+    for shell in ["bash", "zsh", "fish", "powershell"] {
+        let (code, script, stderr) = Shell::new().run(&format!("completions {shell}"));
+        assert!(code == 0 && script.contains("graph-tasks"), "{shell}: {stderr}");
+    }
+}

@@ -1,0 +1,41 @@
+# How a client finds a node that works
+
+A client must get past nodes that are dead, frozen or catching up, yet give a clear refusal within 10 s when no
+majority is left. Dead nodes and those catching up answer at once. The hard case is a frozen one: the kernel
+accepts the connection, and then nothing happens.
+
+## Coordinators: hedge, and never cancel
+
+The obvious way is a timeout for each node. It was rejected on arithmetic, without being built. A coordinator may
+rightly take 5 s to fail a read, so a timeout that does not cut off honest answers spends the 10 s on two frozen
+nodes of five. A shorter one makes a 12 MB submission fail for ever on a slow link.
+
+So after 500 ms of silence the next coordinator is asked too, and the first final answer wins. The price is that
+every request must be safe to run twice, even at the same moment:
+
+- An upload is named by its key, and a submission by its upload.
+- Invitations and tokens take their secret from the client, so two copies of a request issue one.
+- A pardon is not quite safe: a copy stuck in a frozen coordinator could, on waking, lift a later suspension of the
+  same account. The lie that caused it stays convicted and its outputs stay void, so this was accepted.
+
+## Notaries: probe, and do not hedge
+
+Hedging a 64 MiB part would halve a slow uplink, and no deadline fits both a data centre and a home line. While a
+transfer runs, the client asks the notary for `/healthz` each second, and moves on when that goes unanswered. The
+timeout doubles with each round, since our own upload may be what delays the probe.
+
+## One key, one job
+
+A fingerprint of file contents would mean reading 20 TB twice. Opening an upload compares only the parameters and
+the files' sizes. If the key has already made a job, the client cuts its files without sending them, and compares
+the root of the parts with the ledger's. So a reused key is caught exactly, and only a repeat pays for it. Objects
+in a bucket are compared by URL and total size alone.
+
+Two clients can also race under one key. The ledger takes the first submission and calls the second done, so the
+coordinator compares inputs before it acknowledges. And once the job exists notaries refuse further parts, which
+the loser of the race must not mistake for failure.
+
+## A refusal can be uncertain
+
+With no majority, opening an upload fails and no job can come of it. If the majority is lost just as the final
+entry is proposed, nobody can know its fate. The client says so, and prints the key that settles it on a retry.
