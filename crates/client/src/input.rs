@@ -11,6 +11,8 @@ use assay_kernel::InputFile;
 use indicatif::ProgressBar;
 
 const BUCKET_SCHEME: &str = "s3://";
+/// A pipe has no size to plan by. Too high a guess costs a few idle tasks; too low, a part for every kilobyte.
+const PIPE_BYTES_GUESS: u64 = 1 << 30;
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -22,7 +24,7 @@ pub enum Input {
 #[derive(Clone, Debug)]
 pub struct LocalFile {
     pub path: PathBuf,
-    /// 0 for a pipe.
+    /// For a pipe, a guess.
     pub bytes: u64,
     /// The first byte, which tells a planner the format.
     pub head: Vec<u8>,
@@ -52,7 +54,11 @@ impl LocalFile {
         if metadata.is_file() {
             File::open(path).and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
         }
-        Ok(Self { path: path.into(), bytes: if metadata.is_file() { metadata.len() } else { 0 }, head })
+        Ok(Self {
+            path: path.into(),
+            bytes: if metadata.is_file() { metadata.len() } else { PIPE_BYTES_GUESS },
+            head,
+        })
     }
 
     /// The file as a program reads it, advancing `progress` as it does.

@@ -42,7 +42,7 @@ async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
     let states = cluster.coordinators.iter().map(|node| node.state);
     let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
     let all = cluster.coordinators.len();
-    ensure!(ready > all / 2, "only {ready} of {all} coordinators are ready, so jobs are paused");
+    ensure!(ready > all / 2, "{ready} of {all} coordinators are ready, and jobs are paused until most are");
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{anyhow, bail};
+use anyhow::anyhow;
 use assay_api::{JobStatus, Phase};
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
@@ -76,11 +76,10 @@ async fn wait(client: &Client, job: JobId, output: Output) -> anyhow::Result<()>
     let advice = format!("The job is still running. To stop it: assay job cancel {job}");
     let status = interruptible(waiting, advice).await?;
     drop(bars);
-    output.print(&status, show::headline(&status))?;
-    match status.failure {
-        Some(why) => bail!("job {job} failed: {why}"),
-        None => Ok(()),
+    if status.failure.is_none() || output.json {
+        output.print(&status, show::headline(&status))?;
     }
+    status.failure.map_or(Ok(()), |why| Err(anyhow!("job {job} failed: {why}")))
 }
 
 async fn fetch(grid: &Grid, job: JobId, out: &Path, output: Output) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use tabwriter::TabWriter;
 pub struct Output {
     /// Print one JSON value
     #[arg(long, global = true)]
-    json: bool,
+    pub(super) json: bool,
 }
 
 impl Output {

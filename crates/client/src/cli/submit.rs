@@ -65,7 +65,8 @@ impl Submit {
         let (plan, input) = (self.plan()?, Input::inspect(&self.files)?);
         let client = grid.connect()?;
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
-        let resume = format!("To resume, run the same command with --key {key}");
+        let resume =
+            format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let (request, bar) = (JobRequest { plan, input, key }, bytes_bar("uploading"));
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
