@@ -39,3 +39,23 @@ the loser of the race must not mistake for failure.
 
 With no majority, opening an upload fails and no job can come of it. If the majority is lost just as the final
 entry is proposed, nobody can know its fate. The client says so, and prints the key that settles it on a retry.
+
+## Measured
+
+One run each: a development build, three coordinators and three notaries on loopback, on a machine whose load was
+three times its cores. Nodes were frozen with SIGSTOP.
+
+| Case | Outcome |
+|---|---|
+| Submit 60 Mbases, all well | 0.56 s |
+| The same, with one notary frozen | 8.3 s |
+| Submit an empty file, just after freezing the leader | 1.7 s |
+| Submit with two coordinators frozen | refused after 7.0 s, and no job appeared later |
+| Status of a job of 396,000 tasks | 2 to 9 ms |
+| Resume a 1 Gbase upload after Ctrl-C | 3.9 s, in 260 MB of memory |
+
+## The tests can fail
+
+These checks were removed, and the test that guards each one failed: that a slip's signer is a notary, that covers
+meet the risk, that the winner of a race had the same input, that a key's old job had the same bytes, that a token
+is not revoked, and one route's scope.

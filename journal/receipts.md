@@ -19,3 +19,7 @@ any coordinator makes the same one at any time. A later pardon does not show in 
 
 **An unpinned key proves little.** Anybody can sign a receipt with a key of their own. The command still succeeds,
 since it does catch damage, but it warns, and `--json` says `"pinned": false`.
+
+The tests change, remove and add a byte at every position of a receipt. They failed, as they should, with these checks
+removed: the one spelling, the listing's hash, the pinned key, the folder's names, the root, and the hash of each file
+as it is fetched.

@@ -5,7 +5,8 @@ use std::io::{self, IsTerminal};
 use tracing_subscriber::EnvFilter;
 
 /// Our own crates say what they do; libraries speak only of errors. The relay's counts every hang-up as one.
-const DEFAULT_FILTER: &str = "error,assay=info,iroh_relay::server::http_server=off";
+const DEFAULT_FILTER: &str =
+    "error,assay=info,iroh_relay::server::http_server=off,rustls_platform_verifier=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {

@@ -56,7 +56,9 @@ impl From<reqwest::Error> for Miss {
     fn from(error: reqwest::Error) -> Self {
         // The outer layers only repeat the URL. The innermost says "connection refused".
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-        Self::Silence(causes.last().map(ToString::to_string).unwrap_or_default())
+        let cause = causes.last().map(ToString::to_string).unwrap_or_default();
+        let advice = if cause.contains("certificate") { "; pass this grid's ca.crt with --ca" } else { "" };
+        Self::Silence(cause + advice)
     }
 }
 

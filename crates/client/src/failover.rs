@@ -99,7 +99,10 @@ mod tests {
                 Err(Miss::Problem(Cause::Unavailable.because("no leader")))
             }
             "strict" => Err(Miss::Problem(Cause::Unauthorized.because("bad token"))),
-            "slow" => Ok(sleep(Duration::from_secs(5)).await).map(|()| node),
+            "slow" => {
+                sleep(Duration::from_secs(5)).await;
+                Ok(node)
+            }
             _ => Ok(node),
         }
     }

@@ -149,3 +149,48 @@ pub fn tokens(tokens: &[TokenInfo]) -> String {
         format!("{id:.12}\t{name}\t{}{}", scope.name(), if *revoked { " (revoked)" } else { "" })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn running_job() -> JobStatus {
+        let stage = |name, tasks, committed| json!({ "name": name, "tasks": tasks, "committed": committed, "recomputed": 3, "convictions": 0 });
+        let now = |proven| assay_api::StageActivity { proven, ..Default::default() };
+        let status = json!({
+            "id": "00000000000a55a7", "phase": "running", "program": "tidewater", "submitted_at": 1_800_000_000,
+            "progress": {
+                "tasks": 396_000, "committed": 123_456, "runs": 130_000, "audits": 6_538,
+                "recomputed": 6, "regenerated": 40, "notary_runs": 1,
+            },
+            "stages": [stage("shuffle", 2_000, 2_000), stage("graph", 394_000, 121_456)],
+            "convicted": ["ab".repeat(32)],
+            "activity": {
+                "workers_online": 25_000, "running": 1, "queued_for_workers": 0, "queued_for_notaries": 0,
+                "stages": [now(1_990), now(100_000)],
+            },
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    fn aligned(text: String) -> String {
+        let mut table = tabwriter::TabWriter::new(Vec::new());
+        std::io::Write::write_all(&mut table, text.as_bytes()).unwrap();
+        String::from_utf8(table.into_inner().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_running_job() {
+        insta::assert_snapshot!(aligned(status(&running_job())));
+    }
+
+    #[test]
+    fn a_list_of_jobs() {
+        let root = Some(assay_commit::Hash([0xf6; 32]));
+        let finalized =
+            JobStatus { phase: assay_api::Phase::Finalized, root, submitted_at: u64::MAX, ..running_job() };
+        insta::assert_snapshot!(aligned(jobs(&[running_job(), finalized])));
+    }
+}
