@@ -57,19 +57,19 @@ mod x86 {
     use std::is_x86_feature_detected as has;
 
     pub fn has_avx2() -> bool {
-        has!("avx2") && has!("bmi1") && has!("bmi2") && has!("lzcnt")
+        has!("avx2") && has!("bmi1") && has!("bmi2") && has!("lzcnt") && has!("popcnt")
     }
 
     pub fn has_avx512() -> bool {
         has_avx2() && has!("avx512f") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl")
     }
 
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt")]
+    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
     pub fn avx2<R>(work: impl FnOnce() -> R) -> R {
         work()
     }
 
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,avx512f,avx512bw,avx512dq,avx512vl")]
+    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512dq,avx512vl")]
     pub fn avx512<R>(work: impl FnOnce() -> R) -> R {
         work()
     }

@@ -18,7 +18,7 @@ use assay_kernel::{Fault, Item, Room, Seal, Sink, Tallied, Tallier, Tally, Tally
 use crate::{
     cpu,
     format::{
-        block::{BlockReader, Class, Counted},
+        block::{BlockReader, Class, Decoded},
         frame::at_end,
         malformed, require, segments,
         shard::Header,
@@ -30,7 +30,7 @@ use crate::{
     stage::{
         count,
         graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
-        shuffle::Table,
+        shuffle::{self, Content, Table},
     },
 };
 
@@ -88,27 +88,19 @@ impl Job {
         again: &mut dyn Sink,
         room: &Room,
     ) -> Result<Tallied, Fault> {
-        let (witness, pieces) = output.split_last().expect("the number of pieces was checked");
-        // An account for the k-mers of each piece, the witness's last; then one for each spectrum.
-        let weak_account = pieces.len() as u32;
-        let mut tallier = Tallier::new(key, 2 * pieces.len() + 1);
+        // An account for the k-mers of each piece, and then one for the spectrum of each but the witness.
+        let mut tallier = Tallier::new(key, 2 * output.len() - 1);
         let mut table = Table::start(self, reducer, again, room);
-        let mut weak =
-            BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, Class::Weak)?;
-        for ((account, piece), buckets) in (0..).zip(pieces).zip(self.table_pieces(reducer)) {
-            let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, Class::Solid)?;
-            let bucket = |blocks: &BlockReader<_>| blocks.bucket().unwrap_or(buckets.end);
-            loop {
-                let is_weak = bucket(&weak) < bucket(&solid);
-                let (blocks, account) =
-                    if is_weak { (&mut weak, weak_account) } else { (&mut solid, account) };
-                let Some(bucket) = blocks.bucket() else { break };
-                tally_block(&mut tallier, account, bucket, blocks.kmers());
-                table.add_block(bucket, blocks.kmers())?;
-                blocks.advance()?;
+        shuffle::read(self, reducer, output, |piece, content| match content {
+            Content::Block(block) => {
+                tally_block(&mut tallier, piece, block);
+                table.add_block(block.bucket, &block.kmers)
             }
-            tally_spectrum(&mut tallier, weak_account + 1 + account, solid.rest())?;
-        }
+            Content::Spectrum(spectrum) => {
+                tally_spectrum(&mut tallier, output.len() as u32 + piece, spectrum);
+                Ok(())
+            }
+        })?;
         table.finish()?.finish()?;
         let accounts = tallier.finish();
         let (kmers, spectra) = accounts.split_at(output.len());
@@ -129,12 +121,13 @@ impl Job {
         let mut source = output[SHARD_PIECE as usize].reader();
         Header::read(&mut source)?;
         let mut blocks = BlockReader::new(source, self.graph_buckets(index), self.params, Class::Solid)?;
-        while let Some(bucket) = blocks.bucket() {
-            tally_block(&mut tallier, 0, bucket, blocks.kmers());
-            shard.add_block(bucket, blocks.kmers())?;
-            blocks.advance()?;
+        while let Some(block) = blocks.next(None)? {
+            tally_block(&mut tallier, 0, block);
+            shard.add_block(block.bucket, &block.kmers)?;
         }
-        let spectrum = tally_spectrum(&mut tallier, 0, output[DIGEST_PIECE as usize].reader())?;
+        let mut spectrum = Spectrum::default();
+        spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
+        tally_spectrum(&mut tallier, 0, &spectrum);
         shard.finish()?.finish(spectrum)?;
         Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
     }
@@ -149,7 +142,8 @@ impl Job {
     }
 }
 
-fn tally_block(tallier: &mut Tallier, account: u32, bucket: u32, block: &Counted) {
+fn tally_block(tallier: &mut Tallier, account: u32, block: &Decoded) {
+    let (bucket, block) = (block.bucket, &block.kmers);
     cpu::fastest(
         #[inline(always)]
         || tallier.add_each(account, &block.kmers, &block.counts, |kmer| kmer_item(bucket, kmer)),
@@ -162,11 +156,8 @@ fn kmer_item(bucket: u32, kmer: Kmer) -> Item {
 }
 
 /// Their second word, which no bucket has, keeps these items apart from k-mers.
-fn tally_spectrum(tallier: &mut Tallier, account: u32, mut source: impl BufRead) -> Result<Spectrum, Fault> {
-    let mut spectrum = Spectrum::default();
-    spectrum.absorb(&mut source)?;
+fn tally_spectrum(tallier: &mut Tallier, account: u32, spectrum: &Spectrum) {
     spectrum.lines().for_each(|(count, halves)| tallier.add(account, halves, [count, u64::MAX]));
-    Ok(spectrum)
 }
 
 /// A sink that accepts only the bytes of some existing pieces.

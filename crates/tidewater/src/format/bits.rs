@@ -1,4 +1,4 @@
-//! Streams of bits, lowest first, and two codes for numbers.
+//! Streams of bits, lowest first, and three codes for numbers.
 
 /// The most bits that one unaligned word is sure to hold.
 const WORD_BITS: u32 = 56;
@@ -39,6 +39,13 @@ impl BitWriter {
             value -= WORD_BITS;
         }
         self.put(1 << value, value + 1);
+    }
+
+    /// Rice: the high bits in unary, and then the low ones.
+    #[inline(always)]
+    pub fn put_gap(&mut self, gap: u64, low_bits: u32) {
+        self.put_unary((gap >> low_bits) as u32);
+        self.put(gap & ((1 << low_bits) - 1), low_bits);
     }
 
     /// Exp-Golomb: `order + 1` bits for values under `2^order`, and two more for each doubling.
@@ -116,6 +123,12 @@ impl<'a> BitReader<'a> {
         }
         self.skip(self.peek().trailing_zeros() + 1);
         (self.position - start - 1) as u64
+    }
+
+    /// `low_bits` is at most 40, and the result under 2^61.
+    #[inline(always)]
+    pub fn get_gap(&mut self, low_bits: u32) -> u64 {
+        self.get_unary().min(1 << 20) << low_bits | self.get(low_bits)
     }
 
     /// `order` is at most 31. A number too large for 64 bits comes out as some other number.

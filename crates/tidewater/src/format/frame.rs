@@ -23,6 +23,10 @@ impl FrameWriter {
         Self { bucket: first_bucket, frame: Vec::new() }
     }
 
+    pub fn restart(&mut self, first_bucket: u32) {
+        self.bucket = first_bucket;
+    }
+
     pub fn frame(&mut self, bucket: u32, payload: &[u8]) -> &[u8] {
         self.frame.clear();
         put_varint(&mut self.frame, u64::from(bucket - self.bucket) + 1);
@@ -45,8 +49,8 @@ impl<R: BufRead> FrameReader<R> {
         Self { source, buckets, payload: Vec::new() }
     }
 
-    /// Not to be called again once it has returned `None`.
-    pub fn next(&mut self) -> Result<Option<(u32, &[u8])>, Fault> {
+    /// Reads a frame and returns its bucket. Not to be called again once it has returned `None`.
+    pub fn advance(&mut self) -> Result<Option<u32>, Fault> {
         if at_end(&mut self.source)? {
             return Ok(None);
         }
@@ -56,7 +60,11 @@ impl<R: BufRead> FrameReader<R> {
         let bytes = get_varint(&mut self.source)?;
         require(bytes <= PAYLOAD_BYTES_MAX, "a frame is too long")?;
         get_bytes(&mut self.source, bytes as usize, &mut self.payload)?;
-        Ok(Some((self.buckets.start, &self.payload)))
+        Ok(Some(self.buckets.start))
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.payload
     }
 }
 

@@ -35,7 +35,15 @@ impl SegmentWriter {
         Self { geometry, piece, frames, bits: BitWriter::default(), pending: Vec::new() }
     }
 
-    #[inline]
+    /// Ends this piece, and starts another.
+    pub fn switch(&mut self, piece: u32, first_bucket: u32, sink: &mut dyn Sink) -> Result<(), Fault> {
+        self.flush(sink)?;
+        self.piece = piece;
+        self.frames.restart(first_bucket);
+        Ok(())
+    }
+
+    #[inline(always)]
     pub fn push(&mut self, segment: Segment, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
         self.pending.push((segment, weight));
         if self.pending.len() == FRAME_SEGMENTS_MAX { self.flush(sink) } else { Ok(()) }
@@ -78,8 +86,8 @@ pub fn read(
     mut each: impl FnMut(Segment, u64) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     let mut frames = FrameReader::new(piece.reader(), buckets.clone());
-    while let Some((mut bucket, payload)) = frames.next()? {
-        let mut bits = BitReader::new(payload);
+    while let Some(mut bucket) = frames.advance()? {
+        let mut bits = BitReader::new(frames.payload());
         let more = bits.get_number(0);
         let order = bits.get(ORDER_BITS) as u32;
         for _ in 0..=more {

@@ -17,9 +17,11 @@
 
 mod anchor;
 pub mod dna;
+mod lists;
 mod scan;
 mod segment;
 
 pub use anchor::{BUCKETS, Geometry};
+pub use lists::{Counted, Paths, append};
 pub use scan::Scanner;
 pub use segment::{Kmer, SPREAD, Segment, Side};

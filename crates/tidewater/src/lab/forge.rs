@@ -7,7 +7,7 @@ use assay_kernel::Fault;
 use super::reads::Random;
 use crate::{
     format::{
-        block::{BlockReader, Class},
+        block::{BlockReader, Class, Decoded},
         digest::Digest,
         malformed,
         segments::{self, SegmentWriter},
@@ -20,7 +20,7 @@ use crate::{
     result::local_room,
     stage::{
         graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
-        shuffle::Table,
+        shuffle::{self, Content, Table},
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
     },
 };
@@ -173,27 +173,24 @@ pub(crate) struct Contents {
 impl Contents {
     pub fn of(job: &Job, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
         let mut contents = Self::default();
-        let mut lists = Vec::new();
+        let mut keep = |block: &Decoded| {
+            contents.kmers.extend(block.kmers.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
+        };
         if task.stage == SHUFFLE {
-            lists.extend(
-                output
-                    .iter()
-                    .zip(job.table_pieces(task.index))
-                    .map(|(piece, buckets)| (piece.reader(), buckets, Class::Solid)),
-            );
-            lists.push((output[lists.len()].reader(), job.reducer_buckets(task.index), Class::Weak));
+            shuffle::read(job, task.index, output, |_, content| {
+                if let Content::Block(block) = content {
+                    keep(block);
+                }
+                Ok(())
+            })?;
         } else {
-            contents.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
             let mut shard = output[SHARD_PIECE as usize].reader();
             let buckets = Header::read(&mut shard)?.buckets;
-            lists.push((shard, buckets, Class::Solid));
-        }
-        for (list, buckets, class) in lists {
-            let mut blocks = BlockReader::new(list, buckets, job.params, class)?;
-            while let Some(bucket) = blocks.bucket() {
-                contents.kmers.extend(blocks.kmers().iter().map(|(kmer, count)| (bucket, kmer, count)));
-                blocks.advance()?;
+            let mut blocks = BlockReader::new(shard, buckets, job.params, Class::Solid)?;
+            while let Some(block) = blocks.next(None)? {
+                keep(block);
             }
+            contents.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
         }
         Ok(contents)
     }

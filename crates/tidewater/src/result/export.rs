@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{
     Error,
-    format::block::{BlockReader, Class, Paths},
-    kmer::{Geometry, Side, dna},
+    format::block::{BlockReader, Class},
+    kmer::{Geometry, Paths, Side, dna},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,9 +56,8 @@ impl Folder {
         let mut failed_to_write = false;
         let read = self.each_shard(|_, header, blocks| {
             let mut blocks = BlockReader::new(blocks, header.buckets, header.params, Class::Solid)?;
-            while let Some(bucket) = blocks.bucket() {
-                each(bucket, blocks.paths()).inspect_err(|_| failed_to_write = true)?;
-                blocks.advance()?;
+            while let Some(block) = blocks.next(None)? {
+                each(block.bucket, &block.paths).inspect_err(|_| failed_to_write = true)?;
             }
             Ok(())
         });

@@ -22,16 +22,19 @@ pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Re
         scan(part, job.geometry, |segment, weight| Ok(sorter.push(segment.key(), weight)?))?;
     }
     let (mut writer, mut writer_end) = (SegmentWriter::new(job.geometry, 0, 0), 0);
-    sorter.drain(|key, weight| {
-        let segment = Segment::from_key(key);
-        if segment.bucket >= writer_end {
-            writer.flush(output)?;
-            let reducer = job.reducer_of(segment.bucket);
-            let buckets = job.reducer_buckets(reducer);
-            (writer, writer_end) = (SegmentWriter::new(job.geometry, reducer, buckets.start), buckets.end);
-        }
-        writer.push(segment, weight, output)
-    })?;
+    sorter.drain(
+        #[inline(always)]
+        |key, weight| {
+            let segment = Segment::from_key(key);
+            if segment.bucket >= writer_end {
+                let reducer = job.reducer_of(segment.bucket);
+                let buckets = job.reducer_buckets(reducer);
+                writer.switch(reducer, buckets.start, output)?;
+                writer_end = buckets.end;
+            }
+            writer.push(segment, weight, output)
+        },
+    )?;
     writer.flush(output)
 }
 

@@ -10,10 +10,10 @@ use super::index::Index;
 use crate::{
     Params, cpu,
     format::{
-        block::{BLOCK_KMERS_MAX, Class, Counted},
+        block::{BLOCK_KMERS_MAX, Class},
         require,
     },
-    kmer::{Geometry, Kmer, Segment, dna::mask},
+    kmer::{Counted, Geometry, Kmer, Segment, dna::mask},
     sorter::Sorter,
 };
 

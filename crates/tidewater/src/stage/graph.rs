@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Params, cpu,
     format::{
-        block::{BlockCode, BlockReader, Buffer, Class},
+        block::{BlockReader, BlockWriter, Class},
         digest::Digest,
         frame::{FrameWriter, at_end},
         require,
@@ -50,9 +50,8 @@ pub fn feed<R: BufRead>(
     buckets: Range<u32>,
 ) -> Result<R, Fault> {
     let mut blocks = BlockReader::new(blocks, buckets, params, Class::Solid)?;
-    while let Some(bucket) = blocks.bucket() {
-        shard.add_block(bucket, blocks.kmers())?;
-        blocks.advance()?;
+    while let Some(block) = blocks.next(None)? {
+        shard.add_block(block.bucket, &block.kmers)?;
     }
     Ok(blocks.rest())
 }
@@ -62,8 +61,7 @@ pub struct Shard<'a> {
     geometry: Geometry,
     output: &'a mut dyn Sink,
     linker: Linker,
-    code: BlockCode,
-    buffer: Buffer,
+    writer: BlockWriter,
     frames: FrameWriter,
     leaf: Option<Leaf>,
     /// The junctions at which paths end.
@@ -84,8 +82,7 @@ impl<'a> Shard<'a> {
             geometry,
             output,
             linker: Linker::new(geometry),
-            code: BlockCode::new(params, Class::Solid),
-            buffer: Buffer::default(),
+            writer: BlockWriter::new(params, Class::Solid),
             frames: FrameWriter::new(buckets.start),
             leaf: None,
             ends: Junctions::new(geometry, room),
@@ -119,12 +116,12 @@ impl BlockSink for Shard<'_> {
         if self.leaf.as_ref().is_some_and(|leaf| leaf.bucket != block.bucket) {
             self.end_bucket()?;
         }
-        let (linker, code, buffer) = (&mut self.linker, &self.code, &mut self.buffer);
+        let (linker, writer) = (&mut self.linker, &mut self.writer);
         let (paths, payload) = cpu::fastest(
             #[inline(always)]
             || {
                 let paths = linker.link(&block, Rule::Unbranched);
-                (paths, code.encode(paths, buffer))
+                (paths, writer.encode(paths, &[]))
             },
         );
         let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;

@@ -11,8 +11,8 @@ use super::{
     stretches::Stretches,
 };
 use crate::{
-    format::block::{BLOCK_KMERS_MAX, Paths, append},
-    kmer::{Geometry, Kmer, SPREAD, Segment, Side},
+    format::block::BLOCK_KMERS_MAX,
+    kmer::{Geometry, Kmer, Paths, SPREAD, Segment, Side, append},
 };
 
 /// A stretch's number, from one, fits in this many bits. Zero stands for none.
@@ -118,8 +118,7 @@ impl Linker {
     #[inline(always)]
     fn walk(&mut self, block: &Block) {
         let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
-        self.paths.paths.clear();
-        self.paths.counts.clear();
+        self.paths.clear();
         for start in &self.starts {
             let mut id = start & ID_MASK;
             let first = kmers[self.stretches.get(id as usize - 1).start];

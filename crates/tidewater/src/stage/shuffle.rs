@@ -16,7 +16,7 @@ use super::{
 use crate::{
     cpu,
     format::{
-        block::{BlockCode, Buffer, Class},
+        block::{BlockReader, BlockWriter, Class, Decoded},
         frame::{END, FrameWriter},
         segments,
         spectrum::Spectrum,
@@ -65,16 +65,18 @@ pub struct Table<'a> {
     pieces: Vec<Range<u32>>,
     piece: usize,
     spectrum: Spectrum,
-    solid: (BlockCode, FrameWriter),
-    weak: Option<(BlockCode, FrameWriter)>,
+    solid: (BlockWriter, FrameWriter),
+    weak: Option<(BlockWriter, FrameWriter)>,
     linker: Linker,
-    buffer: Buffer,
+    /// The bucket of the last solid block.
+    solid_bucket: Option<u32>,
 }
 
 impl<'a> Table<'a> {
     pub fn start(job: &Job, reducer: u32, output: &'a mut dyn Sink, room: &'a Room) -> Counter<'a, Self> {
-        let writer =
-            |class| (BlockCode::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start));
+        let writer = |class| {
+            (BlockWriter::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start))
+        };
         let table = Self {
             output,
             pieces: job.table_pieces(reducer).collect(),
@@ -83,7 +85,7 @@ impl<'a> Table<'a> {
             solid: writer(Class::Solid),
             weak: job.has_witnesses().then(|| writer(Class::Weak)),
             linker: Linker::new(job.geometry),
-            buffer: Buffer::default(),
+            solid_bucket: None,
         };
         Counter::new(job.params, room, table)
     }
@@ -96,7 +98,7 @@ impl<'a> Table<'a> {
         let mut trailer = vec![END];
         std::mem::take(&mut self.spectrum).encode(&mut trailer);
         self.output.write(self.piece as u32, &trailer)?;
-        self.solid.1 = FrameWriter::new(self.pieces[self.piece].end);
+        self.solid.1.restart(self.pieces[self.piece].end);
         self.piece += 1;
         Ok(())
     }
@@ -108,16 +110,56 @@ impl BlockSink for Table<'_> {
             self.end_piece()?;
         }
         block.kmers.iter().try_for_each(|(kmer, count)| self.spectrum.add(count, kmer.halves()))?;
-        let (piece, (code, frames)) = match (block.class, &mut self.weak) {
-            (Class::Solid, _) => (self.piece, &mut self.solid),
-            (Class::Weak, Some(weak)) => (self.pieces.len(), weak),
+        let (piece, (writer, frames), solid) = match (block.class, &mut self.weak) {
+            (Class::Solid, _) => {
+                self.solid_bucket = Some(block.bucket);
+                (self.piece, &mut self.solid, &[][..])
+            }
+            // A bucket's only weak block comes after its last solid one. Others may come before.
+            (Class::Weak, Some(weak)) if block.is_whole && self.solid_bucket == Some(block.bucket) => {
+                (self.pieces.len(), weak, self.solid.0.written())
+            }
+            (Class::Weak, Some(weak)) => (self.pieces.len(), weak, &[][..]),
             (Class::Weak, None) => return Ok(()),
         };
-        let (linker, buffer) = (&mut self.linker, &mut self.buffer);
+        let linker = &mut self.linker;
         let payload = cpu::fastest(
             #[inline(always)]
-            || code.encode(linker.link(&block, Rule::Heaviest), buffer),
+            || writer.encode(linker.link(&block, Rule::Heaviest), solid),
         );
         self.output.write(piece as u32, frames.frame(block.bucket, payload))
     }
+}
+
+/// Hands over what a table holds, in bucket order, each with the piece that it is in.
+pub fn read(
+    job: &Job,
+    reducer: u32,
+    table: &[Piece],
+    mut each: impl FnMut(u32, Content) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    let (witness, pieces) = table.split_last().expect("a table has a witness");
+    let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
+    for ((index, piece), buckets) in (0..).zip(pieces).zip(job.table_pieces(reducer)) {
+        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
+        loop {
+            let next_solid = solid.peek().unwrap_or(buckets.end);
+            while weak.peek().is_some_and(|bucket| bucket < next_solid)
+                && let Some(block) = weak.next(Some(solid.last()))?
+            {
+                each(pieces.len() as u32, Content::Block(block))?;
+            }
+            let Some(block) = solid.next(None)? else { break };
+            each(index, Content::Block(block))?;
+        }
+        let mut spectrum = Spectrum::default();
+        spectrum.absorb(&mut solid.rest())?;
+        each(index, Content::Spectrum(&spectrum))?;
+    }
+    Ok(())
+}
+
+pub enum Content<'a> {
+    Block(&'a Decoded),
+    Spectrum(&'a Spectrum),
 }

@@ -5,12 +5,12 @@ use Verdict::{Broken, Malformed, Proven};
 use super::*;
 use crate::{
     format::{
-        block::{BlockCode, Buffer, Class, Paths},
+        block::{BlockWriter, Class},
         digest::Digest,
         frame::{END, FrameWriter},
         spectrum::Spectrum,
     },
-    kmer::{BUCKETS, Kmer, Segment, Side},
+    kmer::{BUCKETS, Kmer, Paths, Segment, Side},
     lab::{
         Lie, forge,
         forge::{Contents, alone},
@@ -202,14 +202,14 @@ impl Handmade {
         spectrum: &[(u64, u64)],
     ) -> Verdict {
         let list = |blocks: &[&[(Segment, u64)]], class| {
-            let (code, mut frames) = (BlockCode::new(Params::default(), class), FrameWriter::new(0));
+            let (mut writer, mut frames) = (BlockWriter::new(Params::default(), class), FrameWriter::new(0));
             let block = |paths: &&[(Segment, u64)]| {
                 let mut paths = paths.to_vec();
                 paths.sort_by_key(|(path, _)| path.kmer(0, self.grid.job.geometry).window());
                 let counts =
                     paths.iter().flat_map(|&(path, count)| vec![count; path.len() as usize]).collect();
                 let paths = Paths { paths: paths.iter().map(|&(path, _)| path).collect(), counts };
-                frames.frame(self.path.bucket, code.encode(&paths, &mut Buffer::default())).to_vec()
+                frames.frame(self.path.bucket, writer.encode(&paths, &[])).to_vec()
             };
             blocks.iter().flat_map(block).collect::<Vec<u8>>()
         };

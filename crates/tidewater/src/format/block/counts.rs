@@ -1,0 +1,79 @@
+//! The counts along a path: the first, whether the rest are the same, and if not, each step.
+
+use std::ops::RangeInclusive;
+
+use assay_kernel::Fault;
+
+use super::Class;
+use crate::{
+    format::{
+        bits::{BitReader, BitWriter},
+        require,
+    },
+    kmer::append,
+};
+
+/// The counts that a class can have. If there is only one, as for weak k-mers by default, none is written.
+pub struct CountCode(RangeInclusive<u64>);
+
+impl CountCode {
+    pub fn new(class: Class, min_count: u64) -> Self {
+        Self(match class {
+            Class::Solid => min_count..=u64::MAX,
+            Class::Weak => 1..=min_count - 1,
+        })
+    }
+
+    #[inline(always)]
+    pub fn put(&self, bits: &mut BitWriter, counts: &[u64]) {
+        if self.0.start() == self.0.end() {
+            return;
+        }
+        bits.put_number(counts[0] - self.0.start(), 0);
+        let varies = counts.iter().any(|&count| count != counts[0]);
+        bits.put(varies.into(), 1);
+        if varies {
+            let order = step_order(counts[0]);
+            for [before, count] in counts.array_windows() {
+                bits.put_number(zigzag(count.wrapping_sub(*before)), order);
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn get(&self, bits: &mut BitReader, kmers: u32, counts: &mut Vec<u64>) -> Result<(), Fault> {
+        let (start, mut count) = (counts.len(), *self.0.start());
+        if self.0.start() == self.0.end() {
+            append(counts, [count; _], kmers);
+            return Ok(());
+        }
+        count = count.wrapping_add(bits.get_number(0));
+        append(counts, [count; _], kmers);
+        let mut fits = self.0.contains(&count);
+        if bits.get(1) == 1 {
+            let order = step_order(count);
+            for next in &mut counts[start + 1..] {
+                count = count.wrapping_add(unzigzag(bits.get_number(order)));
+                fits &= self.0.contains(&count);
+                *next = count;
+            }
+        }
+        require(fits, "a count is in the wrong class")
+    }
+}
+
+/// Reads start and stop at random, so steps grow with the square root of the count.
+#[inline(always)]
+fn step_order(count: u64) -> u32 {
+    count.ilog2().saturating_sub(4) / 2
+}
+
+#[inline(always)]
+fn zigzag(step: u64) -> u64 {
+    step << 1 ^ ((step as i64) >> 63) as u64
+}
+
+#[inline(always)]
+fn unzigzag(code: u64) -> u64 {
+    code >> 1 ^ (code & 1).wrapping_neg()
+}

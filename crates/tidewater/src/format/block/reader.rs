@@ -1,0 +1,135 @@
+//! Reads a list of blocks.
+
+use std::{io::BufRead, ops::Range};
+
+use assay_kernel::Fault;
+
+use super::{BLOCK_KMERS_MAX, Class, counts::CountCode, gap_bits, variant};
+use crate::{
+    Params, cpu,
+    format::{bits::BitReader, frame::FrameReader, malformed, require, shape},
+    kmer::{Counted, Geometry, Paths, Segment, append, dna::mask},
+};
+
+/// One block, both as paths and as k-mers.
+#[derive(Default)]
+pub struct Decoded {
+    pub bucket: u32,
+    pub paths: Paths,
+    pub kmers: Counted,
+}
+
+pub struct BlockReader<R> {
+    frames: FrameReader<R>,
+    /// The bucket of the frame that has been read but not decoded.
+    upcoming: Option<u32>,
+    decoder: Decoder,
+}
+
+struct Decoder {
+    geometry: Geometry,
+    counts: CountCode,
+    block: Decoded,
+}
+
+impl<R: BufRead> BlockReader<R> {
+    pub fn new(source: R, buckets: Range<u32>, params: Params, class: Class) -> Result<Self, Fault> {
+        let mut frames = FrameReader::new(source, buckets);
+        let (geometry, counts) = (Geometry::new(params.k), CountCode::new(class, params.min_count));
+        Ok(Self {
+            upcoming: frames.advance()?,
+            frames,
+            decoder: Decoder { geometry, counts, block: Decoded::default() },
+        })
+    }
+
+    /// The bucket of the next block.
+    pub fn peek(&self) -> Option<u32> {
+        self.upcoming
+    }
+
+    /// For weak blocks, `solid` is the last solid block up to and including their bucket.
+    pub fn next(&mut self, solid: Option<&Decoded>) -> Result<Option<&Decoded>, Fault> {
+        let Some(bucket) = self.upcoming else { return Ok(None) };
+        let solid = solid.filter(|solid| solid.bucket == bucket).map_or(&[][..], |solid| &solid.paths.paths);
+        cpu::fastest(
+            #[inline(always)]
+            || self.decoder.decode(bucket, self.frames.payload(), solid),
+        )?;
+        self.upcoming = self.frames.advance()?;
+        Ok(Some(self.last()))
+    }
+
+    /// The block that `next` last returned, or an empty one.
+    pub fn last(&self) -> &Decoded {
+        &self.decoder.block
+    }
+
+    /// What follows the list.
+    pub fn rest(self) -> R {
+        self.frames.source
+    }
+}
+
+impl Decoder {
+    #[inline(always)]
+    fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[Segment]) -> Result<(), Fault> {
+        let mut bits = BitReader::new(payload);
+        let solid = if bits.get(1) == 1 { solid } else { &[] };
+        let (originals, variants) = (bits.get_number(2), bits.get_number(2));
+        require(originals.max(variants) <= BLOCK_KMERS_MAX as u64, "a block is too large")?;
+        self.block.bucket = bucket;
+        self.block.paths.clear();
+        self.block.kmers.clear();
+        self.get_originals(&mut bits, originals as usize)?;
+        self.get_variants(&mut bits, variants as usize, solid)?;
+        self.block.kmers.counts.extend(&self.block.paths.counts);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn get_originals(&mut self, bits: &mut BitReader, originals: usize) -> Result<(), Fault> {
+        let last_window = mask(self.geometry.flank);
+        let (gap_bits, mut window) = (gap_bits(last_window + 1, originals), 0);
+        for _ in 0..originals {
+            window += bits.get_gap(gap_bits);
+            require(window <= last_window, "a k-mer is too long")?;
+            let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
+            path.head.0 |= window;
+            path.tail = bits.get(2 * path.more);
+            self.finish_path(bits, path)?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn get_variants(
+        &mut self,
+        bits: &mut BitReader,
+        variants: usize,
+        solid: &[Segment],
+    ) -> Result<(), Fault> {
+        let originals = self.block.paths.paths.len();
+        let (gap_bits, mut index) = (gap_bits((solid.len() + originals) as u64, variants), 0usize);
+        for _ in 0..variants {
+            index = index.saturating_add(bits.get_gap(gap_bits).try_into().unwrap_or(usize::MAX));
+            let model =
+                solid.get(index).or_else(|| self.block.paths.paths[..originals].get(index - solid.len()));
+            let model = *model.ok_or_else(|| malformed("a variant has no model"))?;
+            let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
+            variant::get(bits, &mut path, model, self.geometry)?;
+            self.finish_path(bits, path)?;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn finish_path(&mut self, bits: &mut BitReader, path: Segment) -> Result<(), Fault> {
+        let Decoded { paths, kmers, .. } = &mut self.block;
+        paths.paths.push(path);
+        append(&mut kmers.kmers, path.spread(self.geometry), path.len());
+        self.counts.get(bits, path.len(), &mut paths.counts)?;
+        require(!bits.has_overrun(), "a block ends too soon")?;
+        require(paths.counts.len() <= BLOCK_KMERS_MAX, "a block is too large")
+    }
+}

@@ -1,0 +1,72 @@
+//! Lists of k-mers and of paths, with their counts.
+
+use super::{Geometry, Kmer, SPREAD, Segment};
+
+/// K-mers, and a count for each.
+#[derive(Clone, Debug, Default)]
+pub struct Counted {
+    pub kmers: Vec<Kmer>,
+    pub counts: Vec<u64>,
+}
+
+impl Counted {
+    pub fn len(&self) -> usize {
+        self.kmers.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.kmers.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.kmers.clear();
+        self.counts.clear();
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, kmer: Kmer, count: u64) {
+        self.kmers.push(kmer);
+        self.counts.push(count);
+    }
+
+    #[inline(always)]
+    pub fn push_segment(&mut self, segment: Segment, weight: u64, geometry: Geometry) {
+        append(&mut self.kmers, segment.spread(geometry), segment.len());
+        append(&mut self.counts, [weight; SPREAD], segment.len());
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
+        self.kmers.iter().copied().zip(self.counts.iter().copied())
+    }
+}
+
+/// Appends the first few of `items`. Copying them all and taking some back needs no loop.
+#[inline(always)]
+pub fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
+    let length = to.len() + wanted as usize;
+    to.extend_from_slice(&items);
+    to.truncate(length);
+}
+
+/// Paths, and the counts of their k-mers, path after path.
+#[derive(Clone, Debug, Default)]
+pub struct Paths {
+    pub paths: Vec<Segment>,
+    pub counts: Vec<u64>,
+}
+
+impl Paths {
+    pub fn clear(&mut self) {
+        self.paths.clear();
+        self.counts.clear();
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = (Segment, &[u64])> {
+        let mut counts = &self.counts[..];
+        self.paths
+            .iter()
+            .map(move |&path| (path, counts.split_off(..path.len() as usize).expect("a count each")))
+    }
+}
