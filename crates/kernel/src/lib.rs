@@ -11,4 +11,4 @@ mod tally;
 pub use input::{CutError, InputFile, InputSummary};
 pub use program::{Catalog, Fault, Program, Room, Sink};
 pub use seal::{Seal, Tallied};
-pub use tally::{Item, Tallier, Tally, TallyKey};
+pub use tally::{Tallier, Tally, TallyKey};

@@ -11,8 +11,8 @@ use aes::{
     cipher::{BlockCipherEncrypt, KeyInit},
 };
 
-/// Enough to keep the widest AES instructions busy, and 16 KiB, so that a batch stays in the fastest cache.
-const BATCH_ITEMS: usize = 1024;
+/// Enough to keep the widest AES instructions busy, and few enough to stay in the fastest cache.
+const BATCH_ITEMS: usize = 512;
 /// The cipher takes this many blocks at once, and any left over singly.
 const CIPHER_LANES: usize = 64;
 
@@ -59,16 +59,17 @@ impl Sum for Tally {
     }
 }
 
-/// What is counted: any 128 bits, the low word first.
-pub type Item = [u64; 2];
-
 /// Keeps several tallies at once, called accounts. It encrypts items in batches, whichever accounts they are for.
+///
+/// An item is two words: its kind, such as a bucket, and its name within that kind.
 pub struct Tallier {
     cipher: Aes128Enc,
-    /// Of this fixed buffer, the first `filled` are in use.
-    items: Vec<Block>,
+    /// Of these, the first `filled` await encryption.
+    kinds: Box<[u64; BATCH_ITEMS]>,
+    names: Box<[u64; BATCH_ITEMS]>,
     filled: usize,
     groups: Vec<Group>,
+    values: Vec<Block>,
     accounts: Vec<Tally>,
 }
 
@@ -84,7 +85,9 @@ impl Tallier {
         let cipher = Aes128Enc::new(&key.0.into());
         Self {
             cipher,
-            items: vec![Block::default(); BATCH_ITEMS],
+            kinds: Box::new([0; _]),
+            names: Box::new([0; _]),
+            values: vec![Block::default(); BATCH_ITEMS],
             filled: 0,
             groups: Vec::new(),
             accounts: vec![Tally::default(); accounts],
@@ -92,41 +95,44 @@ impl Tallier {
     }
 
     /// Adds an item to an account, `weight` times.
-    pub fn add(&mut self, account: u32, weight: u64, item: Item) {
-        self.add_first(account, weight, [item], 1);
+    pub fn add(&mut self, account: u32, kind: u64, name: u64, weight: u64) {
+        self.add_first(account, kind, [name], 1, weight);
     }
 
-    /// Adds the first `count` of `items`, each `weight` times. A fixed size lets the copy do without a loop.
+    /// Adds the first `count` of `names`, each `weight` times. A fixed size lets the copy do without a loop.
     #[inline(always)]
-    pub fn add_first<const N: usize>(&mut self, account: u32, weight: u64, items: [Item; N], count: usize) {
+    pub fn add_first<const N: usize>(
+        &mut self,
+        account: u32,
+        kind: u64,
+        names: [impl Into<u64>; N],
+        count: usize,
+        weight: u64,
+    ) {
         if self.filled + N > BATCH_ITEMS || self.groups.len() == BATCH_ITEMS {
             self.settle();
         }
-        write(&mut self.items[self.filled..][..N], items);
-        self.filled += count.min(N);
+        let start = self.filled;
+        self.kinds[start..start + N].fill(kind);
+        for (slot, name) in self.names[start..start + N].iter_mut().zip(names) {
+            *slot = name.into();
+        }
+        self.filled = start + count.min(N);
         self.groups.push(Group { account, end: self.filled as u32, weight });
     }
 
     /// Adds many items, each with its own weight.
     #[inline(always)]
-    pub fn add_each<T: Copy>(
-        &mut self,
-        account: u32,
-        things: &[T],
-        weights: &[u64],
-        item: impl Fn(T) -> Item,
-    ) {
-        assert_eq!(things.len(), weights.len());
-        self.settle();
-        for (things, weights) in things.chunks(BATCH_ITEMS).zip(weights.chunks(BATCH_ITEMS)) {
-            write(&mut self.items, things.iter().map(|&thing| item(thing)));
-            self.encrypt(things.len());
-            let mut sum = self.accounts[account as usize];
-            for (value, &weight) in self.items.iter().zip(weights) {
+    pub fn add_each(&mut self, account: u32, kind: u64, names: &[impl Into<u64> + Copy], weights: &[u64]) {
+        assert_eq!(names.len(), weights.len());
+        let mut sum = self.accounts[account as usize];
+        for (names, weights) in names.chunks(BATCH_ITEMS).zip(weights.chunks(BATCH_ITEMS)) {
+            let values = prf(&self.cipher, names.iter().map(|&name| (kind, name.into())), &mut self.values);
+            for (value, &weight) in values.iter().zip(weights) {
                 sum = sum + Tally(u128::from_le_bytes(value.0).wrapping_mul(weight.into()));
             }
-            self.accounts[account as usize] = sum;
         }
+        self.accounts[account as usize] = sum;
     }
 
     pub fn finish(mut self) -> Vec<Tally> {
@@ -134,22 +140,19 @@ impl Tallier {
         self.accounts
     }
 
-    fn encrypt(&mut self, items: usize) {
-        self.cipher.encrypt_blocks(&mut self.items[..items.next_multiple_of(CIPHER_LANES)]);
-    }
-
+    #[inline(always)]
     fn settle(&mut self) {
-        self.encrypt(self.filled);
+        let items = self.kinds.iter().zip(&self.names[..self.filled]).map(|(&kind, &name)| (kind, name));
+        let values = prf(&self.cipher, items, &mut self.values);
         // With running totals, a group's sum is one subtraction, and needs no loop of unpredictable length.
         let mut total = 0u128;
-        for item in &mut self.items[..self.filled] {
-            total = total.wrapping_add(u128::from_le_bytes(item.0));
-            item.0 = total.to_le_bytes();
+        for value in &mut *values {
+            total = total.wrapping_add(u128::from_le_bytes(value.0));
+            value.0 = total.to_le_bytes();
         }
         let mut before = 0;
         for group in self.groups.drain(..) {
-            let after =
-                self.items[..group.end as usize].last().map_or(0, |total| u128::from_le_bytes(total.0));
+            let after = values[..group.end as usize].last().map_or(0, |total| u128::from_le_bytes(total.0));
             let account = &mut self.accounts[group.account as usize];
             *account = *account + Tally(after.wrapping_sub(before).wrapping_mul(group.weight.into()));
             before = after;
@@ -159,11 +162,18 @@ impl Tallier {
 }
 
 #[inline(always)]
-fn write(blocks: &mut [Block], items: impl IntoIterator<Item = Item>) {
-    for (block, [low, high]) in blocks.iter_mut().zip(items) {
-        block[..8].copy_from_slice(&low.to_le_bytes());
-        block[8..].copy_from_slice(&high.to_le_bytes());
+fn prf<'a>(
+    cipher: &Aes128Enc,
+    items: impl ExactSizeIterator<Item = (u64, u64)>,
+    blocks: &'a mut [Block],
+) -> &'a mut [Block] {
+    let count = items.len();
+    for (block, (kind, name)) in blocks.iter_mut().zip(items) {
+        block[..8].copy_from_slice(&name.to_le_bytes());
+        block[8..].copy_from_slice(&kind.to_le_bytes());
     }
+    cipher.encrypt_blocks(&mut blocks[..count.next_multiple_of(CIPHER_LANES)]);
+    &mut blocks[..count]
 }
 
 #[cfg(test)]
@@ -172,7 +182,7 @@ mod tests {
 
     fn tally(secret: u8, entries: &[(u64, u64)]) -> Tally {
         let mut tallier = Tallier::new(&TallyKey::new([secret; 16]), 1);
-        entries.iter().for_each(|&(item, weight)| tallier.add(0, weight, [item, 0]));
+        entries.iter().for_each(|&(item, weight)| tallier.add(0, 0, item, weight));
         tallier.finish()[0]
     }
 
@@ -180,7 +190,7 @@ mod tests {
     fn one_item_tallies_to_its_aes_encryption() {
         // FIPS 197, appendix C.1.
         let mut tallier = Tallier::new(&TallyKey::new(std::array::from_fn(|i| i as u8)), 1);
-        tallier.add(0, 1, [0x7766_5544_3322_1100, 0xffee_ddcc_bbaa_9988]);
+        tallier.add(0, 0xffee_ddcc_bbaa_9988, 0x7766_5544_3322_1100, 1);
         assert_eq!(
             tallier.finish()[0].to_secret_bytes(),
             0x69c4e0d86a7b0430d8cdb78070b4c55a_u128.to_be_bytes()
@@ -191,10 +201,10 @@ mod tests {
     fn grouping_batching_and_order_do_not_matter() {
         let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 2);
         for start in (0..1000).rev().map(|group| 7 * group) {
-            tallier.add_first(1, 2, std::array::from_fn::<_, 9, _>(|at| [start + at as u64, 0]), 7);
-            tallier.add(0, 9, [start, 0]);
+            tallier.add_first(1, 0, std::array::from_fn::<_, 9, _>(|at| start + at as u64), 7, 2);
+            tallier.add(0, 0, start, 9);
         }
-        tallier.add_each(1, &Vec::from_iter(0..7000), &[1; 7000], |item| [item, 0]);
+        tallier.add_each(1, 0, &Vec::from_iter(0..7000u64), &[1; 7000]);
         let singly: Vec<_> = (0..7000).map(|item| (item, 3)).collect();
         assert!(tallier.finish()[1] == tally(1, &singly));
     }

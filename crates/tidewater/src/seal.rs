@@ -13,7 +13,7 @@ use std::io::BufRead;
 
 use assay_commit::{Piece, PieceReader};
 use assay_dataflow::TaskId;
-use assay_kernel::{Fault, Item, Room, Seal, Sink, Tallied, Tallier, Tally, TallyKey};
+use assay_kernel::{Fault, Room, Seal, Sink, Tallied, Tallier, Tally, TallyKey};
 
 use crate::{
     cpu,
@@ -25,7 +25,7 @@ use crate::{
         spectrum::Spectrum,
     },
     job::Job,
-    kmer::{Kmer, SPREAD, Segment},
+    kmer::Segment,
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
@@ -35,6 +35,9 @@ use crate::{
 };
 
 pub const NOT_CANONICAL: &str = "it is not in canonical form";
+
+/// The kind of a k-mer's item is its bucket. This is no bucket.
+const SPECTRUM_KIND: u64 = u64::MAX;
 
 impl Seal for Job {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
@@ -134,30 +137,20 @@ impl Job {
 
     #[inline(always)]
     fn tally_segment(&self, tallier: &mut Tallier, account: u32, segment: Segment, weight: u64) {
-        let mut items = [[0; 2]; SPREAD];
-        for (item, kmer) in items.iter_mut().zip(segment.spread(self.geometry)) {
-            *item = kmer_item(segment.bucket, kmer);
-        }
-        tallier.add_first(account, weight, items, segment.len() as usize);
+        let kmers = segment.spread(self.geometry);
+        tallier.add_first(account, segment.bucket.into(), kmers, segment.len() as usize, weight);
     }
 }
 
-fn tally_block(tallier: &mut Tallier, account: u32, block: &Decoded) {
-    let (bucket, block) = (block.bucket, &block.kmers);
+fn tally_block(tallier: &mut Tallier, account: u32, Decoded { bucket, kmers, .. }: &Decoded) {
     cpu::fastest(
         #[inline(always)]
-        || tallier.add_each(account, &block.kmers, &block.counts, |kmer| kmer_item(bucket, kmer)),
+        || tallier.add_each(account, (*bucket).into(), &kmers.kmers, &kmers.counts),
     );
 }
 
-#[inline(always)]
-fn kmer_item(bucket: u32, kmer: Kmer) -> Item {
-    [kmer.0, bucket.into()]
-}
-
-/// Their second word, which no bucket has, keeps these items apart from k-mers.
 fn tally_spectrum(tallier: &mut Tallier, account: u32, spectrum: &Spectrum) {
-    spectrum.lines().for_each(|(count, halves)| tallier.add(account, halves, [count, u64::MAX]));
+    spectrum.lines().for_each(|(count, halves)| tallier.add(account, SPECTRUM_KIND, count, halves));
 }
 
 /// A sink that accepts only the bytes of some existing pieces.

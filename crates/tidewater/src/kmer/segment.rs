@@ -3,6 +3,8 @@
 //! The two flanks of an anchor, joined without it, are a line of `2 * flank` places. A k-mer is the window of
 //! `flank` bases that starts at some place from 0 to `flank`.
 
+use std::hint::black_box;
+
 use super::{Geometry, dna::mask};
 
 const WINDOW_BITS: u32 = 40;
@@ -14,6 +16,8 @@ const FOREIGN_LEFT: u64 = 1 << FOREIGN_SHIFT;
 const FOREIGN_RIGHT: u64 = 2 << FOREIGN_SHIFT;
 /// The 21 k-mers of the longest segment, rounded up to whole vectors.
 pub const SPREAD: usize = 24;
+const LANES: [u64; SPREAD] =
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -86,6 +90,13 @@ impl Kmer {
     }
 }
 
+impl From<Kmer> for u64 {
+    #[inline(always)]
+    fn from(kmer: Kmer) -> Self {
+        kmer.0
+    }
+}
+
 /// Consecutive k-mers around one anchor. Only its two ends can be foreign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
@@ -116,10 +127,15 @@ impl Segment {
 
     #[inline(always)]
     pub fn kmer(self, index: u32, geometry: Geometry) -> Kmer {
-        // In 64 bits throughout, and defined for any index, so that `spread` becomes vector code.
-        let (index, flank) = (u64::from(index), u64::from(geometry.flank));
+        self.lane(index.into(), geometry)
+    }
+
+    /// In 64 bits throughout, and defined for any index, so that `spread` becomes vector code.
+    #[inline(always)]
+    fn lane(self, index: u64, geometry: Geometry) -> Kmer {
+        let flank = u64::from(geometry.flank);
         let entered = self.tail << ((2 * flank).wrapping_sub(2 * index) & 63);
-        let window = (self.head.window() >> (2 * index) | entered) & mask(geometry.flank);
+        let window = (self.head.window() >> ((2 * index) & 63) | entered) & mask(geometry.flank);
         let left = if index == 0 { FOREIGN_LEFT } else { 0 };
         let right = if index == u64::from(self.more) { FOREIGN_RIGHT } else { 0 };
         let kept = u64::from(PLACE_MASK) << WINDOW_BITS | left | right;
@@ -134,8 +150,9 @@ impl Segment {
     #[inline(always)]
     pub fn spread(self, geometry: Geometry) -> [Kmer; SPREAD] {
         let mut kmers = [Kmer(0); SPREAD];
-        for (index, kmer) in kmers.iter_mut().enumerate() {
-            *kmer = self.kmer(index as u32, geometry);
+        // If it sees the indexes, the compiler simplifies each lane in its own way, and they no longer form vectors.
+        for (kmer, &index) in kmers.iter_mut().zip(black_box(&LANES)) {
+            *kmer = self.lane(index, geometry);
         }
         kmers
     }

@@ -3,7 +3,11 @@
 //! Anchors are found for a whole chunk at once, by flat loops that the compiler turns into vector code. They
 //! cannot settle a tie, so the rare read that has one (a tandem repeat, a palindrome) goes by the definition.
 
-use std::ops::Range;
+#[cfg(test)]
+mod tests;
+mod ties;
+
+use std::{cell::Cell, ops::Range};
 
 use super::{
     Geometry, Kmer, Segment,
@@ -21,6 +25,8 @@ const PADDED_BASES: usize = CHUNK_BASES + 2 * MARGIN;
 /// An anchor is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
 const POSITION: u8 = 0x7f;
 const TIED: u8 = 0x80;
+/// A prime, so that all of a junction's bases choose its slot.
+const TIES_REMEMBERED: usize = 251;
 
 pub struct Scanner {
     geometry: Geometry,
@@ -41,6 +47,7 @@ struct Work {
     anchors: [u8; PADDED_BASES],
     /// A bit for each junction whose anchor is not the next one's.
     cuts: [u8; PADDED_BASES / 8],
+    ties: [Cell<Option<(u64, Anchor)>>; TIES_REMEMBERED],
 }
 
 impl Scanner {
@@ -54,6 +61,7 @@ impl Scanner {
             rightmost: [0; _],
             anchors: [0; _],
             cuts: [0; _],
+            ties: [const { Cell::new(None) }; _],
         });
         Self { geometry, work, segments: Vec::new() }
     }
@@ -180,70 +188,6 @@ impl Work {
         }
     }
 
-    /// How a k-mer is stored depends on its own bases alone, so a read may be split between any two. That lets a
-    /// run of one base, which has an anchor for every junction, be scanned once and weighted.
-    #[inline(never)]
-    fn cut_with_ties(&self, geometry: Geometry, kmers: Range<usize>, segments: &mut Vec<(Segment, u64)>) {
-        let kmer = |at: usize| self.bases(at, geometry.k);
-        let (mut done, mut at) = (kmers.start, kmers.start);
-        while at < kmers.end {
-            let repeats = (at..kmers.end).take_while(|&next| kmer(next) == kmer(at)).count();
-            if repeats > 1 {
-                self.cut_by_definition(geometry, done..at, 1, segments);
-                self.cut_by_definition(geometry, at..at + 1, repeats as u64, segments);
-                done = at + repeats;
-            }
-            at += repeats;
-        }
-        self.cut_by_definition(geometry, done..kmers.end, 1, segments);
-    }
-
-    fn cut_by_definition(
-        &self,
-        geometry: Geometry,
-        kmers: Range<usize>,
-        weight: u64,
-        segments: &mut Vec<(Segment, u64)>,
-    ) {
-        let anchor_at = |junction: usize| match self.anchors[junction] & TIED {
-            0 => Anchor::At((self.anchor_of(junction) - junction) as u32),
-            _ => geometry.anchor(self.bases(junction, geometry.k - 1)),
-        };
-        let mut emit = |anchor, run: Range<usize>, foreign| {
-            if !run.is_empty() {
-                segments.push((self.segment(geometry, anchor, run, foreign), weight));
-            }
-        };
-        let (mut start, mut entered, mut left) = (kmers.start, false, anchor_at(kmers.start));
-        for kmer in kmers.clone() {
-            let right = anchor_at(kmer + 1);
-            match (left, right) {
-                (Anchor::At(left), Anchor::At(right)) if left == right + 1 => {}
-                _ => {
-                    // A palindrome keeps all its k-mers on its left, so one that leaves it is turned around.
-                    let (Anchor::At(offset) | Anchor::Palindrome(offset)) = left;
-                    let offset =
-                        if left == Anchor::At(offset) { offset } else { geometry.flank - 1 - offset };
-                    emit(kmer + offset as usize, start..kmer + 1, [entered, true]);
-                    (start, entered) = (kmer, true);
-                    if let Anchor::Palindrome(offset) = right {
-                        emit(kmer + 1 + offset as usize, kmer..kmer + 1, [true, false]);
-                        (start, entered) = (kmer + 1, false);
-                    }
-                }
-            }
-            left = right;
-        }
-        if let Anchor::At(offset) = left {
-            emit(kmers.end + offset as usize, start..kmers.end, [entered, false]);
-        }
-    }
-
-    fn bases(&self, start: usize, bases: u32) -> u64 {
-        let word = u128::from_le_bytes(array_at(&self.forward, (MARGIN + start) / 4));
-        (word >> (start % 4 * 2)) as u64 & mask(bases)
-    }
-
     #[inline(always)]
     fn anchor_of(&self, junction: usize) -> usize {
         junction + usize::from(self.anchors[junction].wrapping_sub(junction as u8) & POSITION)
@@ -308,81 +252,4 @@ fn bases_at(strand: &[u8], position: usize) -> u64 {
 #[inline(always)]
 fn array_at<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
     *bytes[at..].first_chunk().expect("the margin is wider than a load")
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    /// The copies of one k-mer, straight from the definition of an anchor.
-    fn copies(geometry: Geometry, bases: u64) -> Vec<(u32, Kmer)> {
-        let Geometry { k, m, flank } = geometry;
-        let mut copies = Vec::new();
-        for strand in [bases, reverse_complement(bases, k)] {
-            let left = match geometry.anchor(strand & mask(k - 1)) {
-                Anchor::At(at) => Some(at),
-                Anchor::Palindrome(_) => None,
-            };
-            let (right, palindrome) = match geometry.anchor(strand >> 2) {
-                Anchor::At(at) => (at + 1, false),
-                Anchor::Palindrome(at) => (at + 1, true),
-            };
-            let anchors = match left {
-                Some(left) if left == right && !palindrome => vec![(left, [false, false])],
-                Some(left) => vec![(left, [false, true]), (right, [true, false])],
-                None => vec![(right, [true, false])],
-            };
-            for (at, foreign) in anchors {
-                let mmer = (strand >> (2 * at) & mask(m)) as u32;
-                let window = strand & mask(at) | strand >> (2 * (at + m)) << (2 * at);
-                if geometry.is_upright(mmer) {
-                    let kmer = Kmer::new(flank - at, window, foreign);
-                    assert_eq!(kmer.bases(geometry.bucket(mmer), geometry), strand);
-                    copies.push((geometry.bucket(mmer), kmer));
-                }
-            }
-        }
-        copies
-    }
-
-    /// Random stretches, tandem repeats and hairpins.
-    fn awkward_read() -> impl Strategy<Value = Vec<u8>> {
-        let stretch =
-            (prop::collection::vec(0..4u8, 1..40), 0..4, 1..40usize).prop_map(|(bases, kind, times)| {
-                match kind {
-                    0 => bases[..bases.len().min(1 + times % 4)].repeat(times),
-                    1 => bases.iter().copied().chain(bases.iter().rev().map(|base| base ^ 3)).collect(),
-                    _ => bases,
-                }
-            });
-        prop::collection::vec(stretch, 1..5).prop_map(|stretches| stretches.concat())
-    }
-
-    proptest! {
-        #[test]
-        fn every_processor_gives_what_the_definition_says(
-            k in prop_oneof![Just(31), (5..16u32).prop_map(|half| 2 * half + 1)],
-            mut reads in prop::collection::vec(awkward_read(), 1..7),
-        ) {
-            let geometry = Geometry::new(k);
-            let word = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base));
-            reads.retain(|read| read.len() >= k as usize);
-            let packed = reads.concat().chunks(4).map(|bases| word(bases) as u8).collect();
-            let chunk = Chunk { lengths: reads.iter().map(Vec::len).collect(), packed };
-            let kmers = reads.iter().flat_map(|read| read.windows(k as usize));
-            let mut expected: Vec<_> = kmers.flat_map(|kmer| copies(geometry, word(kmer))).collect();
-            expected.sort();
-
-            let scans = cpu::at_every_level(|| Scanner::new(geometry).scan(&chunk).to_vec());
-            prop_assert!(scans.iter().all(|scan| *scan == scans[0]));
-            let mut found = Vec::new();
-            for &(segment, weight) in &scans[0] {
-                (0..weight).for_each(|_| found.extend(segment.kmers(geometry).map(|kmer| (segment.bucket, kmer))));
-            }
-            found.sort();
-            prop_assert_eq!(found, expected);
-        }
-    }
 }
