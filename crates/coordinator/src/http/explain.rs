@@ -3,6 +3,8 @@
 //! The reasons mirror the ledger's rule for finalizing: every result file proven and stored, and no audit or
 //! dispute open. They are made from counts alone, so no tally can find its way into one.
 
+use std::collections::BTreeSet;
+
 use assay_api::{Explanation, StageActivity, StageTaint, Taint};
 use assay_dataflow::{Cover, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -80,15 +82,24 @@ fn share(tasks: u32, stage: &Stage) -> String {
 }
 
 fn tell(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> Taint {
-    let stages =
-        (0..).zip(&job.pipeline.stages).zip(&taint.tainted).map(|((at, stage), &tainted)| StageTaint {
-            stage: stage.name.clone(),
-            tainted,
-            spared: stage.tasks.saturating_sub(tainted),
-            sample: taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect(),
-        });
-    let story = format!("{}\n{}", the_lie(ledger, job, taint), the_cost(job, taint));
-    Taint { worker: taint.worker, story, stages: stages.collect(), confirmed: taint.spared }
+    let stages: Vec<_> =
+        (0..).zip(&job.pipeline.stages).map(|(at, stage)| stage_taint(taint, at, stage)).collect();
+    let story = format!("{}\n{}", the_lie(ledger, job, taint), the_cost(job, &stages, taint.spared));
+    Taint { worker: taint.worker, story, stages, confirmed: taint.spared }
+}
+
+/// The ledger counts a task each time that one cascade reaches it. Repeats are taken out as far as its sample shows.
+fn stage_taint(taint: &ledger::Taint, at: u8, stage: &Stage) -> StageTaint {
+    let sampled = || taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
+    let distinct: BTreeSet<u32> = sampled().collect();
+    let repeats = (sampled().count() - distinct.len()) as u32;
+    let tainted = taint.tainted[usize::from(at)].saturating_sub(repeats).min(stage.tasks);
+    StageTaint {
+        stage: stage.name.clone(),
+        tainted,
+        spared: stage.tasks - tainted,
+        sample: Vec::from_iter(distinct),
+    }
 }
 
 fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
@@ -107,16 +118,59 @@ fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
     )
 }
 
-fn the_cost(job: &Job, taint: &ledger::Taint) -> String {
-    let touched = job.pipeline.stages.iter().zip(&taint.tainted).filter(|&(_, &tainted)| tainted > 0);
-    let shares: Vec<String> = touched.map(|(stage, &tainted)| share(tainted, stage)).collect();
-    let spared = job.progress.tasks.saturating_sub(taint.tainted.iter().map(|&tasks| u64::from(tasks)).sum());
+fn the_cost(job: &Job, stages: &[StageTaint], confirmed: u32) -> String {
+    let touched = job.pipeline.stages.iter().zip(stages).filter(|(_, cost)| cost.tainted > 0);
+    let shares: Vec<String> = touched.map(|(stage, cost)| share(cost.tainted, stage)).collect();
+    let spared: u32 = stages.iter().map(|cost| cost.spared).sum();
     let cost = match shares.as_slice() {
         [] => "It tainted no task of this job.".into(),
         _ => format!("It tainted {}, and spared the other {spared}.", shares.join(", ")),
     };
-    match taint.spared {
+    match confirmed {
         0 => cost,
         own => format!("{cost} Of the account's own outputs, {own} stood, having been confirmed by others."),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commit::NodeId;
+    use assay_dataflow::{Edge, TaskId};
+
+    use super::*;
+
+    fn shuffle() -> Stage {
+        let (edge, cover) = (Edge::AllToAll, Cover::Seal);
+        Stage { name: "shuffle".into(), tasks: 10, edge, extras: vec![], output_bytes_max: 0, cover }
+    }
+
+    #[test]
+    fn each_thing_that_holds_a_stage_back_gets_a_sentence() {
+        let now = StageActivity {
+            standing: 7,
+            proven: 4,
+            auditing: 2,
+            disputed: 1,
+            broken_seals: 1,
+            ..Default::default()
+        };
+        let expected = [
+            "1 of 10 shuffle tasks is not committed yet.",
+            "2 of 10 shuffle tasks are tainted by a lie, and being recomputed.",
+            "1 of 10 shuffle tasks is in dispute, for a notary to settle.",
+            "1 of 10 shuffle tasks is under a broken seal, while a notary finds the cause.",
+            "2 of 10 shuffle tasks are waiting for an auditor's answer.",
+            "3 of 10 shuffle tasks are committed, but not yet sealed by a notary.",
+        ];
+        assert_eq!(stage_obstacles(&shuffle(), 9, now).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn a_task_that_one_cascade_reached_twice_counts_once() {
+        let sample = [(0, 4), (1, 7), (1, 2), (1, 7)].map(|(stage, index)| TaskId::new(stage, index)).into();
+        let worker = NodeId::from_bytes([0; 32]);
+        let taint = ledger::Taint { conviction: 0, worker, tainted: vec![1, 3], sample, spared: 0 };
+        let cost = stage_taint(&taint, 1, &shuffle());
+        assert_eq!((cost.tainted, cost.spared, cost.sample), (2, 8, vec![2, 7]));
     }
 }
