@@ -1,0 +1,115 @@
+//! No lie reaches a result. `assay lab liars` runs every kind in every stage; these are a sample, and the controls.
+
+use std::collections::BTreeSet;
+
+use assay_api::Phase;
+use assay_lab::{Liar, Trial};
+
+use crate::{Reads, assay, cluster};
+
+const WIDTHS: &str = "--mappers 8 --reducers 8 --graph-tasks 16";
+
+/// A trial checks the root, and that no honest worker is convicted.
+macro_rules! trials {
+    ($($name:ident: $liar:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            let liar: Liar = $liar.parse().unwrap();
+            let trial = Trial::of(&assay(), &liar, 2).unwrap();
+            assert!(!trial.lies.is_empty(), "no lie was told");
+            assert_eq!(trial.status.convicted.is_empty(), !liar.kind.is_provable(), "{:?}", trial.lies);
+        }
+    )*};
+}
+
+trials! {
+    lying_always: "always@count",
+    lying_after_good_behaviour: "sleeper@graph",
+    vouching_for_a_friend: "voucher@count",
+    auditing_without_computing: "lazy@count",
+    accusing_honest_producers: "accuser@count",
+    serving_other_bytes: "corrupt@count",
+    withholding: "withhold@shuffle",
+    committing_to_garbage: "malformed@count",
+    committing_to_a_huge_output: "huge@graph",
+    claiming_a_rejection: "reject@shuffle",
+    lying_and_leaving: "leave@shuffle",
+    lying_under_many_identities: "sybil@count",
+}
+
+/// Every worker is ready to lie about the summary, since there is only one.
+fn one_lie_in(stage: &str) -> String {
+    format!("--workers 4 --liars once@{stage}={}", if stage == "summarize" { 4 } else { 1 })
+}
+
+fn one_lie_is_caught_without_audits_and_spoils_an_unchecked_result(stage: &str) {
+    let reads = Reads::new("500K", 1);
+    let sealed = cluster(&format!("{} --audit-rate 0", one_lie_in(stage)));
+    let status = reads.expect_result(&sealed, reads.submit(&sealed, WIDTHS));
+    let [lie] = &sealed.lies().unwrap()[..] else { panic!("not one lie: {:?}", sealed.lies()) };
+    assert_eq!((lie.stage.as_str(), &status.convicted[..]), (stage, &[lie.worker][..]));
+    assert_eq!(status.progress.audits, 0);
+    drop(sealed);
+
+    let unchecked = cluster(&format!("{} --assurance none", one_lie_in(stage)));
+    let status = unchecked.wait(reads.submit(&unchecked, WIDTHS)).unwrap();
+    assert_eq!((status.phase, unchecked.lies().unwrap().len()), (Phase::Finalized, 1));
+    assert_ne!(status.root, Some(reads.root));
+}
+
+#[test]
+fn one_miscount_by_a_mapper() {
+    one_lie_is_caught_without_audits_and_spoils_an_unchecked_result("count");
+}
+
+#[test]
+fn one_miscount_by_a_reducer() {
+    one_lie_is_caught_without_audits_and_spoils_an_unchecked_result("shuffle");
+}
+
+#[test]
+fn one_miscount_in_the_graph() {
+    one_lie_is_caught_without_audits_and_spoils_an_unchecked_result("graph");
+}
+
+#[test]
+fn one_miscount_in_the_summary() {
+    one_lie_is_caught_without_audits_and_spoils_an_unchecked_result("summarize");
+}
+
+/// At 3%, four or more of eight lies are caught about once in 20,000 runs.
+#[test]
+fn sampling_alone_lets_most_single_lies_through() {
+    let reads = Reads::new("500K", 1);
+    let is_spoiled = |(seed, stage): &(usize, &str)| {
+        let cluster =
+            cluster(&format!("{} --assurance sampled --audit-rate 0.03 --seed {seed}", one_lie_in(stage)));
+        let status = cluster.wait(reads.submit(&cluster, WIDTHS)).unwrap();
+        assert_eq!(status.phase, Phase::Finalized);
+        status.root != Some(reads.root)
+    };
+    let stages = ["count", "shuffle", "graph", "summarize"].repeat(2);
+    assert!(stages.into_iter().enumerate().filter(is_spoiled).count() > 4);
+}
+
+#[test]
+fn half_of_the_accounts_collude_in_vain() {
+    let cluster = cluster("--workers 12 --liars always=2,once@count=1,once@shuffle=1,once@graph=1,voucher=1");
+    let reads = Reads::new("1M", 2);
+    let job = reads.submit(&cluster, "--mappers 24 --reducers 24");
+    let status = reads.expect_result(&cluster, job);
+    let liars: BTreeSet<_> = cluster.lies().unwrap().into_iter().map(|lie| lie.worker).collect();
+    assert!(liars.len() >= 4 && !status.convicted.is_empty(), "{liars:?}");
+}
+
+#[test]
+fn a_fleet_of_nothing_but_liars_finalizes_nothing_wrong() {
+    let (mut cluster, reads) = (cluster("--workers 4 --liars always=4"), Reads::new("500K", 3));
+    let job = reads.submit(&cluster, WIDTHS);
+    let status = cluster.wait_until(job, |status| status.convicted.len() == 4).unwrap();
+    assert!(status.root.is_none_or(|root| root == reads.root));
+
+    // Having no workers is a wait, and not a failure.
+    cluster.add_workers(&[None, None]).unwrap();
+    reads.expect_result(&cluster, job);
+}

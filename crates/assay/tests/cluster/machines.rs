@@ -1,0 +1,145 @@
+//! Workers and notaries that fail cost time, and nothing else.
+//!
+//! Slow uplinks stretch the shuffle to several seconds, so that a fault lands in the middle of it.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    process::Stdio,
+    time::Duration,
+};
+
+use assay_api::Acknowledged;
+use assay_dataflow::JobId;
+use assay_lab::{Cluster, Role, waiting::until};
+
+use crate::{Reads, cluster, fetch, files_in};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Five workers, each with about 700 kB to send at 125 kB/s.
+fn in_mid_shuffle(flags: &str) -> (Cluster, Reads, JobId) {
+    let (cluster, reads) = (cluster(&format!("--workers 5 --link 100/1 {flags}")), Reads::new("5M", 1));
+    let job = reads.submit(&cluster, "--mappers 10 --reducers 10");
+    let status = cluster.wait_until(job, |status| status.stages[0].committed == 10).unwrap();
+    assert!(status.stages[1].committed < 10, "the shuffle is over already");
+    (cluster, reads, job)
+}
+
+#[test]
+fn the_whole_fleet_is_replaced() {
+    let (mut cluster, reads, job) = in_mid_shuffle("");
+    cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
+    cluster.add_workers(&vec![None; 5]).unwrap();
+    let progress = reads.expect_result(&cluster, job).progress;
+    assert!(progress.regenerated >= 10 && progress.recomputed == 0, "{progress:?}");
+}
+
+#[test]
+fn two_fifths_of_the_workers_vanish_at_once() {
+    let (mut cluster, reads, job) = in_mid_shuffle("--audit-rate 0");
+    let vanishing = cluster.draw_workers(2);
+    cluster.remove_workers(&vanishing).unwrap();
+    let progress = reads.expect_result(&cluster, job).progress;
+    assert!((1..10).contains(&progress.regenerated) && progress.recomputed == 0, "{progress:?}");
+}
+
+#[test]
+fn a_paused_worker_is_worked_around_and_comes_back_harmlessly() {
+    let (mut cluster, reads, job) = in_mid_shuffle("");
+    cluster.pause("worker-0").unwrap();
+    cluster.wait_until(job, |status| status.stages[1].committed == 10).unwrap();
+    cluster.resume("worker-0").unwrap();
+    reads.expect_result(&cluster, job);
+    cluster.await_workers(5).unwrap();
+}
+
+#[test]
+fn a_restarted_worker_offers_what_it_still_holds() {
+    let (mut cluster, reads, job) = in_mid_shuffle("--audit-rate 0");
+    // With all of them away, nobody is there to regenerate anything, however long the restart takes. Whoever
+    // is back first could, so the coordinators are back last, and hear from everybody at once.
+    let (workers, coordinators) = (cluster.names(Role::Worker), cluster.names(Role::Coordinator));
+    coordinators.iter().chain(&workers).for_each(|name| cluster.kill(name));
+    workers.iter().chain(&coordinators).for_each(|name| cluster.restart(name).unwrap());
+    let progress = reads.expect_result(&cluster, job).progress;
+    assert!(progress.regenerated < 10, "every mapper ran again: {progress:?}");
+}
+
+#[test]
+fn rotten_files_are_never_used_and_convict_nobody() {
+    let (mut cluster, reads, job) = in_mid_shuffle("--audit-rate 0");
+    for name in ["worker-0", "worker-1"] {
+        cluster.kill(name);
+        let shelf = files_in(&cluster.node(name).unwrap().dir.join("shelf"));
+        assert!(!shelf.is_empty());
+        shelf.iter().for_each(rot);
+        cluster.restart(name).unwrap();
+    }
+    assert!(reads.expect_result(&cluster, job).progress.regenerated > 0);
+}
+
+/// Changes a byte in every 4 KiB, but for the ends, where a file keeps its labels.
+fn rot(path: &PathBuf) {
+    let (bytes, file) = (fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
+    for at in (4096..bytes.len().saturating_sub(4096)).step_by(4096) {
+        file.write_all_at(&[!bytes[at]], at as u64).unwrap();
+    }
+}
+
+fn stored(cluster: &Cluster, notary: &str) -> BTreeSet<PathBuf> {
+    let store = cluster.node(notary).unwrap().dir.join("store");
+    files_in(&store).iter().map(|path| path.strip_prefix(&store).unwrap().into()).collect()
+}
+
+#[test]
+fn a_notary_is_lost_with_its_disk_during_an_upload() {
+    let (mut cluster, reads) = (cluster("--workers 3"), Reads::new("20M", 2));
+    let mut submit = cluster.command(["job", "submit", "--json"]);
+    let submit =
+        submit.args(reads.args("--mappers 500 --reducers 4")).stdout(Stdio::piped()).spawn().unwrap();
+    until("the first part", PATIENCE, || Ok(stored(&cluster, "notary-0").pop_first())).unwrap();
+    cluster.destroy("notary-0").unwrap();
+
+    let job = serde_json::from_slice::<Acknowledged>(&submit.wait_with_output().unwrap().stdout).unwrap().id;
+    reads.expect_result(&cluster, job);
+    fetch(&cluster, job);
+}
+
+#[test]
+fn a_notary_is_lost_with_its_disk_amid_seals_and_disputes() {
+    let (mut cluster, reads, job) = in_mid_shuffle("--liars once@shuffle=1,once@graph=1");
+    let status = cluster.wait_until(job, |status| status.stages[1].committed >= 5).unwrap();
+    assert!(!status.phase.is_final());
+    cluster.destroy("notary-1").unwrap();
+    assert!(!reads.expect_result(&cluster, job).convicted.is_empty());
+    fetch(&cluster, job);
+}
+
+#[test]
+fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
+    let (mut cluster, reads) = (cluster("--workers 0"), Reads::new("1M", 3));
+    let job = reads.submit(&cluster, "--mappers 6 --reducers 6");
+    let lose_each_disk = |cluster: &mut Cluster| {
+        let notaries = cluster.names(Role::Notary);
+        let all_alike = |cluster: &Cluster| {
+            let mut disks: BTreeSet<_> = notaries.iter().map(|name| stored(cluster, name)).collect();
+            Ok(disks.pop_first().filter(|files| disks.is_empty() && !files.is_empty()))
+        };
+        for name in &notaries {
+            until("three copies of everything", PATIENCE, || all_alike(cluster)).unwrap();
+            cluster.destroy(name).unwrap();
+            cluster.restart(name).unwrap();
+        }
+        cluster.await_trusted().unwrap();
+    };
+
+    lose_each_disk(&mut cluster);
+    cluster.add_workers(&[None, None]).unwrap();
+    reads.expect_result(&cluster, job);
+    cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
+    lose_each_disk(&mut cluster);
+    fetch(&cluster, job);
+}
