@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -21,6 +22,7 @@ use crate::{
     Error, Listener, Relay,
     error::with_causes,
     listen::{self, Routes},
+    moved::OpenConnections,
 };
 
 /// The most addresses that a node advertises, or is dialled at.
@@ -81,6 +83,7 @@ struct Inner {
     iroh: iroh::Endpoint,
     relay: Option<Relay>,
     routes: Arc<Routes>,
+    open: Arc<OpenConnections>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -99,9 +102,9 @@ impl Endpoint {
         }
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
-        let routes = Arc::new(Routes::default());
-        let accepting = AbortOnDropHandle::new(tokio::spawn(listen::accept(iroh.clone(), routes.clone())));
-        Ok(Self(Arc::new(Inner { iroh, relay, routes, _accepting: accepting })))
+        let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
+        let accepting = tokio::spawn(listen::accept(iroh.clone(), routes.clone(), open.clone()));
+        Ok(Self(Arc::new(Inner { iroh, relay, routes, open, _accepting: AbortOnDropHandle::new(accepting) })))
     }
 
     pub fn id(&self) -> NodeId {
@@ -125,10 +128,18 @@ impl Endpoint {
         if let Some(relay) = &self.0.relay {
             address = address.with_relay_url(relay.url.clone());
         }
-        match tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)).await {
+        let mut dial = pin!(tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)));
+        let dialled = tokio::select! {
+            biased;
+            dialled = &mut dial => dialled,
+            () = self.0.open.clear_the_way(peer) => dial.await,
+        };
+        match dialled {
             Ok(Ok(connection)) => {
-                connection.set_receive_window(CONNECTION_WINDOW_BYTES.into());
-                Ok(Connection(connection))
+                let connection = Connection(connection);
+                connection.set_receive_window(CONNECTION_WINDOW_BYTES);
+                tokio::spawn(self.0.open.clone().track(&connection));
+                Ok(connection)
             }
             Ok(Err(why)) => Err(unreachable(with_causes(&why))),
             Err(_) => Err(unreachable(format!("no answer within {DIAL_TIMEOUT:?}"))),

@@ -10,6 +10,7 @@ mod error;
 mod frame;
 mod limiter;
 mod listen;
+mod moved;
 mod relay;
 mod request;
 

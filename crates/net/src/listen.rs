@@ -13,7 +13,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{Connection, endpoint::CONNECTION_WINDOW_BYTES};
+use crate::{Connection, endpoint::CONNECTION_WINDOW_BYTES, moved::OpenConnections};
 
 /// At about 1,300 handshakes a CPU-second, this is under two seconds of work. More are refused, and dial again.
 const HANDSHAKES_MAX: usize = 2048;
@@ -91,7 +91,7 @@ impl Routes {
     }
 }
 
-pub(crate) async fn accept(iroh: iroh::Endpoint, routes: Arc<Routes>) {
+pub(crate) async fn accept(iroh: iroh::Endpoint, routes: Arc<Routes>, open: Arc<OpenConnections>) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
     while let Some(incoming) = iroh.accept().await {
         // Under pressure, packets with forged source addresses must not hold the remaining places.
@@ -100,20 +100,24 @@ pub(crate) async fn accept(iroh: iroh::Endpoint, routes: Arc<Routes>) {
             continue;
         }
         match handshakes.clone().try_acquire_owned() {
-            Ok(turn) => drop(tokio::spawn(admit(incoming, turn, routes.clone()))),
+            Ok(turn) => drop(tokio::spawn(admit(incoming, turn, routes.clone(), open.clone()))),
             Err(_) => incoming.refuse(),
         }
     }
     routes.0.lock().unwrap().clear();
 }
 
-async fn admit(incoming: Incoming, turn: OwnedSemaphorePermit, routes: Arc<Routes>) {
+async fn admit(
+    incoming: Incoming,
+    turn: OwnedSemaphorePermit,
+    routes: Arc<Routes>,
+    open: Arc<OpenConnections>,
+) {
     let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming));
     let Ok(Ok(connection)) = handshake.await else { return };
-    let closed = connection.weak_handle().closed();
-    let place = routes.deliver(Connection(connection));
+    let connection = Connection(connection);
+    let closed = open.track(&connection);
+    let _place = routes.deliver(connection);
     drop((turn, routes));
-    if place.is_some() {
-        closed.await;
-    }
+    closed.await;
 }

@@ -97,3 +97,22 @@ async fn a_forgotten_connection_is_closed_only_if_its_peer_is_dead() {
     tokio::time::sleep(Duration::from_millis(500)).await;
     assert!(!to_slow.is_closed());
 }
+
+#[tokio::test]
+async fn a_peer_that_restarted_at_another_address_can_be_dialled() {
+    let server = endpoint(1).await;
+    echo(server.listen(ECHO, 8));
+    let at = server.peer();
+    let crash = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let pool = Pool::new(runtime.block_on(endpoint(2)), ECHO);
+        runtime.block_on(pool.request::<u32, u32>(&at, &7, 16, PATIENCE)).unwrap();
+        std::mem::forget((runtime, pool));
+    };
+    tokio::task::spawn_blocking(|| std::thread::spawn(crash).join().unwrap()).await.unwrap();
+
+    let successor = endpoint(2).await;
+    echo(successor.listen(ECHO, 8));
+    let _keeps_the_old_path_chosen = successor.connect(&server.peer(), ECHO).await.unwrap();
+    assert!(is_answered(&Pool::new(server, ECHO), &successor).await);
+}

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::Acknowledged;
+use assay_api::{Acknowledged, Progress};
 use assay_dataflow::JobId;
 use assay_lab::{Cluster, Role, waiting::until};
 
@@ -28,13 +28,24 @@ fn in_mid_shuffle(flags: &str) -> (Cluster, Reads, JobId) {
     (cluster, reads, job)
 }
 
-#[test]
-fn the_whole_fleet_is_replaced() {
-    let (mut cluster, reads, job) = in_mid_shuffle("");
+fn replace_the_whole_fleet(flags: &str) -> Progress {
+    let (mut cluster, reads, job) = in_mid_shuffle(flags);
     cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
     cluster.add_workers(&vec![None; 5]).unwrap();
-    let progress = reads.expect_result(&cluster, job).progress;
+    reads.expect_result(&cluster, job).progress
+}
+
+#[test]
+fn the_whole_fleet_is_replaced() {
+    let progress = replace_the_whole_fleet("--audit-rate 0");
     assert!(progress.regenerated >= 10 && progress.recomputed == 0, "{progress:?}");
+}
+
+/// An audit that was open brings a lost output back too, and is not counted as a regeneration.
+#[test]
+fn the_whole_fleet_is_replaced_while_audits_are_open() {
+    let progress = replace_the_whole_fleet("");
+    assert!(progress.runs >= progress.tasks + 10 && progress.recomputed == 0, "{progress:?}");
 }
 
 #[test]
