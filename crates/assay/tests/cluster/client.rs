@@ -32,7 +32,10 @@ fn jobs(cluster: &Cluster) -> Vec<JobStatus> {
 fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
     let (cluster, reads) = (cluster("--workers 4 --liars always=1"), Reads::new("2M", 1));
     let job = reads.submit(&cluster, "--mappers 8 --reducers 8");
-    assert_eq!(says(&cluster, &format!("job wait {job}")), format!("Job {job} is finalized.\nroot {}\n", reads.root));
+    assert_eq!(
+        says(&cluster, &format!("job wait {job}")),
+        format!("Job {job} is finalized.\nroot {}\n", reads.root)
+    );
     let liar = cluster.lies().unwrap()[0].worker;
     assert_eq!(reads.expect_result(&cluster, job).convicted, [liar]);
     let explanation = says(&cluster, &format!("job explain {job}"));
@@ -123,7 +126,10 @@ fn a_token_is_held_to_its_scope_and_revoked_at_every_coordinator() {
         command
     };
     reader("job list").succeed().unwrap();
-    assert!(refusal(reader("job submit").arg(&reads.file)).contains("has scope \"read\", but this needs \"submit\""));
+    assert!(
+        refusal(reader("job submit").arg(&reads.file))
+            .contains("has scope \"read\", but this needs \"submit\"")
+    );
     assert!(refusal(&mut reader("job list --token guess")).contains("does not know the token"));
     assert!(refusal(&mut reader("job wait 0123456789abcdef")).contains("there is no job 0123456789abcdef"));
 

@@ -4,6 +4,7 @@
 
 #![cfg(feature = "lab")]
 
+mod client;
 mod jobs;
 mod lab;
 mod liars;
