@@ -50,6 +50,12 @@ pub(crate) struct Job {
 }
 
 impl Job {
+    pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
+        let mut sorted_parts = parts.to_vec();
+        sorted_parts.sort();
+        Self { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }
+    }
+
     pub fn has_part(&self, name: PieceRef) -> bool {
         self.sorted_parts.binary_search(&name).is_ok()
     }
@@ -76,9 +82,7 @@ impl Notary {
             let JobState::Running { pipeline, parts } = self.job_state(id).await? else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
-            let mut sorted_parts = parts.to_vec();
-            sorted_parts.sort();
-            Ok(Arc::new(Job { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }))
+            Ok(Arc::new(Job::new(id, pipeline, parts)))
         };
         self.jobs.get(id, (), load).await
     }

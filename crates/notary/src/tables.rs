@@ -85,3 +85,47 @@ fn admit(job: &Job, ticket: &Ticket, table: &PieceTable, root: Root) -> Result<(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use assay_commit::{Hash, NodeId, PieceRef};
+    use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
+    use assay_protocol::{AttemptId, Duty, Grant};
+
+    use super::*;
+
+    /// One task, which writes five pieces and at most 100 bytes.
+    fn job() -> Job {
+        let (extras, cover) = (vec![Extra::Witness; 5], Cover::NotaryRun);
+        let stage =
+            Stage { name: "s".into(), tasks: 1, edge: Edge::FanIn, extras, output_bytes_max: 100, cover };
+        let program = ProgramRef { name: "p".into(), version: 1, params: "{}".into(), attachments: vec![] };
+        let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
+        Job::new(JobId(1), pipeline.into(), Arc::default())
+    }
+
+    fn is_admitted(job: &Job, attempt: u64, index: u32, sizes: &[u64]) -> bool {
+        let (task, attempt, bearer) =
+            (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
+        let ticket = Ticket { job: job.id, task, attempt, duty: Duty::Produce, bearer, grant: Grant::Output };
+        let table = PieceTable(sizes.iter().map(|&bytes| PieceRef { hash: Hash([0; 32]), bytes }).collect());
+        admit(job, &ticket, &table, table.root()).is_ok()
+    }
+
+    #[test]
+    fn a_table_must_fit_its_task() {
+        assert!(is_admitted(&job(), 0, 0, &[20; 5]));
+        assert!(!is_admitted(&job(), 0, 1, &[20; 5]));
+        for sizes in [&[1; 4][..], &[1; 6], &[21, 20, 20, 20, 20], &[u64::MAX, 1, 0, 0, 0]] {
+            assert!(!is_admitted(&job(), 0, 0, sizes), "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn one_ticket_cannot_fill_the_store_but_may_repeat_itself() {
+        let job = job();
+        let admitted = (0..20).filter(|&bytes| is_admitted(&job, 0, 0, &[bytes; 5]));
+        assert_eq!(admitted.count(), TABLES_PER_ATTEMPT_MAX);
+        assert!(is_admitted(&job, 0, 0, &[0; 5]) && is_admitted(&job, 1, 0, &[19; 5]));
+    }
+}
