@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
     GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{Error, Key, Kind, Object};
 
@@ -22,11 +22,15 @@ use crate::{Error, Key, Kind, Object};
 const UPLOAD_PART_BYTES: u64 = 8 << 20;
 const UPLOAD_PARTS_MAX: u64 = 10_000;
 const UPLOAD_PARTS_AT_ONCE: usize = 2;
+/// Creating a file locks its folder. More writers than this only spin on that lock, each on a thread of its own.
+const DISK_WRITES_AT_ONCE: usize = 8;
+const BUCKET_WRITES_AT_ONCE: usize = 256;
 
 pub(crate) struct Volume {
     objects: Arc<dyn ObjectStore>,
     /// `None` for a bucket.
     dir: Option<PathBuf>,
+    writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     rotten: Mutex<BTreeSet<Key>>,
     /// Ended jobs with no garbage here. A late write takes its job out again.
@@ -45,18 +49,31 @@ impl Volume {
         remove_unfinished(&dir)?;
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
-        Ok(Self { dir: Some(dir), ..Self::in_bucket(Arc::new(objects)) })
+        Ok(Self {
+            dir: Some(dir),
+            writes: Semaphore::new(DISK_WRITES_AT_ONCE),
+            ..Self::in_bucket(Arc::new(objects))
+        })
     }
 
     pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
         let (rotten, tidy, synced, damaged) = Default::default();
-        Self { objects, dir: None, rotten, tidy, synced, damaged }
+        Self {
+            objects,
+            dir: None,
+            writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
+            rotten,
+            tidy,
+            synced,
+            damaged,
+        }
     }
 
     /// Stores an object durably. If its stream fails, nothing is left.
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
         if object.bytes <= UPLOAD_PART_BYTES {
             let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
+            let _turn = self.writes.acquire().await;
             self.objects.put(&key.path(), payload).await?;
         } else {
             self.put_in_parts(key, object).await?;
