@@ -112,7 +112,13 @@ impl Notary {
     async fn implied_by_task(&self, vault: &Vault, task: TaskId) -> Result<Arc<[Tally]>, Error> {
         let load = async {
             let key = Kind::Tally.key(vault.job, vault.name(Subject::Implied(task)));
-            let tallies = vault.decrypt(Subject::Implied(task), &self.store.load(key).await?);
+            let stored = self.store.load(key).await.map_err(|why| match why {
+                assay_store::Error::Missing(_) => Error::Local(format!(
+                    "no tallies of task {task:?} are stored: do all notaries have the same tally_secret?"
+                )),
+                other => other.into(),
+            })?;
+            let tallies = vault.decrypt(Subject::Implied(task), &stored);
             Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
         };
         self.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await

@@ -78,7 +78,7 @@ fn installed() -> PathBuf {
     }
     if !built.exists() {
         let mut install = Command::new(env!("CARGO"));
-        install.args(["install", "garage", "--version", "2.5.0", "--locked", "--debug", "--root"]).arg(root);
+        install.args(["install", "garage", "--version", "2.5.0", "--locked", "--root"]).arg(root);
         assert!(install.status().unwrap().success(), "cannot install Garage");
     }
     built
