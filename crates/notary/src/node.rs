@@ -32,20 +32,20 @@ impl Node {
         let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let endpoint = Endpoint::bind(&net, &config.key).await?;
         let store = Arc::new(open_store(&config, &endpoint).await?);
+        let mut services = JoinSet::new();
+        services.spawn(links::serve(&endpoint, roster, store.clone()));
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
 
         let asker =
             Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));
-        let notary = Arc::new(Notary::new(&config, store.clone(), asker, catalog.clone()));
+        let notary = Arc::new(Notary::new(&config, store, asker, catalog.clone()));
         let role = Role::Notary { roster: roster.clone(), office: notary.clone() };
         let mut setup = Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), catalog, role);
         setup.limits.cores = config.cores();
         (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
         let runner = Runner::start(setup).await.with_context(unusable)?;
 
-        let mut services = JoinSet::new();
-        services.spawn(links::serve(&endpoint, roster, store));
         services.spawn(server.serve(http::router(notary.clone(), roster.grid_key, buckets)));
         services.spawn(async move {
             tokio::join!(notary.store.maintain(&*notary), notary.keep_sweeping());

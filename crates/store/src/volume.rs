@@ -89,8 +89,11 @@ impl Volume {
 
     async fn put_in_parts(&self, key: Key, mut object: Object) -> Result<(), Error> {
         let part_bytes = UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX));
+        // Opening an upload makes its folders, and a mere claim of a size should leave no trace.
+        let first = object.chunks.try_next().await?;
         let upload = self.objects.put_multipart(&key.path()).await?;
         let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
+        upload.put(first.unwrap_or_default());
         let sent = async {
             while let Some(chunk) = object.chunks.try_next().await? {
                 upload.wait_for_capacity(UPLOAD_PARTS_AT_ONCE).await?;

@@ -1,0 +1,65 @@
+# The store
+
+Inputs and results cannot be recomputed, so they must outlast any one notary and its disk. All figures here are
+from one 32-core machine that other builds kept at a load of 70 to 130. They show proportions, not best times.
+
+## Two synced copies, and repair by pulling
+
+Objects never change and are named by their hash, so copies cannot conflict and there is nothing to agree on.
+A save goes to the three notaries that rendezvous hashing picks, and returns when two have it.
+
+`object_store`'s local backend syncs nothing by default. With `with_fsync(true)`, `strace` shows the file synced,
+renamed, and its folder synced. Reading its source showed two gaps, which we close ourselves: a writer that finds
+a folder just made by another does not wait for that folder's sync, and a crash leaves `NAME#1` files that no
+listing shows. No test cuts the power, so the syncs rest on that trace.
+
+Each notary lists what the others hold, and pulls what it owns and lacks. That makes one case of an empty disk, an
+old one, a rotten file and a missed write. Hinted handoff would have needed this anyway, for the empty disk.
+Repair asks the ledger first what the job still needs, and copies nothing if it gets no answer. Without that, two
+notaries that collect garbage at different moments would hand it back and forth.
+
+A rotten copy is overwritten, never deleted. A deletion could land just after a fresh save had counted that copy.
+
+## A wrong guess: leave silent notaries out
+
+Pings tell which notaries are silent, so that no save has to wait on a frozen one. At first a save left them out
+whenever two others seemed to answer. The test that destroys a notary in mid-upload then failed in one run of
+five. One notary still took a second for silent, having pinged it before it was up, and still took the dead third
+for alive. So it tried only the dead one. What we know of others is stale in both directions: silence now only
+moves a notary to the back, and it is tried when another fails or takes a second. That case has its own test,
+which failed before the change.
+
+## Many small shards
+
+`examples/shards.rs` runs three stores in one process. On one ext4 disk, with 5,000 shards of 256 bytes, a third of
+the CPU went on threads spinning for the folder's lock. Two runs of each remedy, alternately:
+
+| | Save, s | Refill an empty disk, s | System CPU in all, s |
+|---|---|---|---|
+| No bound | 3.3, 5.4 | 5.3, 4.8 | 20, 34 |
+| 16 subfolders | 3.4, 4.9 | 2.5, 2.1 | 24, 19 |
+| At most 8 writers (chosen) | 2.9, 3.6 | 1.9, 3.1 | 13, 22 |
+
+That is about 1,500 shards a second, with all three copies and their six syncs on the same disk. A full-size job
+makes 400,000 over hours, so it is ample there. A benchmark that makes them as fast as it can will be limited by
+it, at over four minutes. Packing small objects into shared files is the remedy, and has not been tried.
+
+We ran 400,000 shards on tmpfs only, once, in a development build:
+77 s to save, 29 s to read, 10 s for a garbage collection, 35 s for a repair that finds nothing to do, 24 s to
+discard one copy and 125 s to refill it. The three stores and the shards together peaked at 452 MB.
+
+## A full disk
+
+With all three notaries on a 30 MB tmpfs, submitting 450 Mbases ended in "a notary's disk is full: free some space
+on it, or add notaries". There was no job, no unfinished file, and afterwards nothing on the disk. This was by
+hand, since a test cannot mount without privileges.
+
+## Do the tests bite?
+
+We made five faults at once, and saw the test for each fail: one synced copy, a hash check that always passes,
+repair that ignores the ledger, no sweep of unfinished files, and "missing" outranking "unavailable". The tests
+that destroy a notary in mid-upload still passed with one synced copy, because the other copies are so quick. It
+is `one_copy_is_saved_only_where_there_is_one_notary` that guards the number.
+
+Fuzzing the requests between notaries found that one which claimed a large size, and then sent nothing, left empty
+folders behind. An upload now opens only once its first chunk has come.
