@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use assay_api::StageProof;
 use assay_commit::Hash;
-use assay_dataflow::{Edge, JobId, Stage, TaskId};
+use assay_dataflow::{Cover, Edge, JobId, Stage, TaskId};
 use assay_ledger::{
     Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
 };
@@ -81,16 +81,18 @@ impl JobView {
             Some(Ending::Finalized { root, at, .. }) => (Some(*at), Some(*root), None),
             Some(Ending::Failed { reason, at }) => (Some(*at), None, Some(reason.clone())),
         };
-        let mut tasks = job.tasks().map(|(_, task)| Cell::of(task));
-        let stage = |(stage, counts): (&Stage, &StageCounts)| StageView {
+        let mut tasks = job
+            .tasks()
+            .map(|(id, task)| if is_covered(job, id.stage) { Cell::Proven } else { Cell::of(task) });
+        let stage = |(stage, counts): (&Stage, StageCounts)| StageView {
             name: stage.name.clone(),
             tasks: stage.tasks,
             edge: stage.edge,
             proven_by: StageProof::describe(stage.cover),
-            counts: *counts,
+            counts,
             cells: match job.ending {
                 None => cells(stage.tasks, &mut tasks),
-                Some(_) => cells(stage.tasks, &mut (0..).map(|index| Cell::by_counts(counts, index))),
+                Some(_) => cells(stage.tasks, &mut (0..).map(|index| Cell::by_counts(&counts, index))),
             },
         };
         Self {
@@ -105,7 +107,7 @@ impl JobView {
             input_files: job.inputs.len(),
             input_bytes: job.inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
             progress: job.progress,
-            stages: job.pipeline.stages.iter().zip(&job.stages).map(stage).collect(),
+            stages: job.pipeline.stages.iter().zip(counts(job)).map(stage).collect(),
             taints: job
                 .taints
                 .iter()
@@ -116,6 +118,18 @@ impl JobView {
             taints_total: job.taints.len(),
         }
     }
+}
+
+/// The ledger never proves a stage that the next one's seal covers. Once that is proven, it is shown as proven too.
+fn is_covered(job: &Job, stage: u8) -> bool {
+    job.pipeline.stage(stage).cover == Cover::NextSeal && job.stage_proven(stage + 1)
+}
+
+pub(crate) fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {
+    (0..).zip(&job.stages).map(|(at, &counts)| match is_covered(job, at) {
+        true => StageCounts { proven: job.pipeline.stage(at).tasks, ..counts },
+        false => counts,
+    })
 }
 
 fn cell_of(index: u32, width: u32) -> u32 {

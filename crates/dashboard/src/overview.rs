@@ -6,6 +6,8 @@ use assay_dataflow::JobId;
 use assay_ledger::{CaughtBy, Conviction, Job, Ledger, Phase, UnixTime};
 use serde::Serialize;
 
+use crate::job::counts;
+
 const JOBS_MAX: usize = 30;
 const LEADERS_MAX: usize = 8;
 const CONVICTIONS_MAX: usize = 6;
@@ -93,7 +95,7 @@ impl JobRow {
             submitted_at: job.submitted,
             tasks: job.progress.tasks,
             committed: job.progress.committed,
-            proven: job.stages.iter().map(|stage| u64::from(stage.proven)).sum(),
+            proven: counts(job).map(|stage| u64::from(stage.proven)).sum(),
         }
     }
 }

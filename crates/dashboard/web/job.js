@@ -56,7 +56,7 @@ function stage(stage) {
   const scale = Math.round(stage.tasks / stage.cells.length);
   return html(".stage",
     html(".line", html("h3", stage.name), html("span", html("b", count(stage.proven)), ` / ${count(stage.tasks)}`)),
-    html(`.cells.${stage.cells.length <= 24 ? "few" : ""}`,
+    html(`.cells.${stage.cells.length <= 24 ? "few" : stage.cells.length <= 60 ? "some" : ""}`,
       { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
       stage.cells.map((state) => html(`i.${state}`))),
     html("p", news.filter(Boolean).join(" · ")),

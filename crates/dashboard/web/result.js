@@ -4,7 +4,7 @@ import { get, resultFile } from "./api.js";
 import { compact, count, html, svg, title } from "./dom.js";
 
 const RETRY_MS = 5000;
-const WIDTH = 520, HEIGHT = 270, LEFT = 42, RIGHT = 512, TOP = 14, BOTTOM = 228;
+const WIDTH = 520, HEIGHT = 310, LEFT = 42, RIGHT = 512, TOP = 14, BOTTOM = 268;
 /** One repeat can have a count in the billions. The plot ends where this share of the k-mers is behind it. */
 const SHOWN_SHARE = 0.999, COUNT_MAX = 400;
 

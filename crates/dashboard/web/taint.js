@@ -34,16 +34,23 @@ function story(job, it, cost) {
     `and was caught by ${CAUGHT_BY[it.caught_by]}. `,
     cost ? html("b", `${plural(cost, "task")} had to be made again, and ${count(job.progress.tasks - cost)} did not.`)
       : html("b", "Nothing had to be made again."),
-    it.spared > 0 && ` ${count(it.spared)} of the account's own outputs stood, as others had confirmed them.`);
+    cost > 0 && " That counts any output which rested on this account's word alone.",
+    it.spared > 0 && ` ${count(it.spared)} of its outputs stood, as others had confirmed them.`);
 }
 
 function picture(job, it) {
   const rows = job.stages.map((stage, at) => layOut(stage, it.stages[at], at));
-  const lie = it.job === job.id && rows.find((row) => row.name === it.stage);
+  const origin = it.job === job.id && rows.find((row) => row.name === it.stage);
+  const lie = origin && Math.floor((it.task * origin.size) / origin.tasks);
+  // The account's other outputs may have been true, so red threads run only from the lie that was proven.
+  rows.forEach((row, at) => {
+    const descends = (cell) => at > 0 && rows[at - 1].lineage.some((it) => joined(rows[at - 1], it, row, cell));
+    row.lineage = row === origin ? [lie].filter((cell) => row.hit.has(cell)) : [...row.hit].filter(descends);
+  });
   return svg("svg.lineage", { viewBox: `0 0 ${WIDTH} ${rows.at(-1).y + CELL_HEIGHT + 14}`, role: "img" },
     rows.slice(1).map((row, above) => threads(rows[above], row)),
     rows.map(drawRow),
-    lie && svg("text.lie", { x: lie.x(Math.floor((it.task * lie.size) / lie.tasks)), y: lie.y - 7 }, "the lie"));
+    origin && svg("text.lie", { x: origin.x(lie), y: origin.y - 7 }, "the lie"));
 }
 
 function layOut(stage, taint, at) {
@@ -68,18 +75,21 @@ function drawRow(row) {
   ];
 }
 
-/** The edges between two stages: all of them faintly, and in red those that join two tainted cells. */
+/** Whether cell `b` of one row reads cell `a` of the row above. */
+const joined = (from, a, to, b) =>
+  to.edge === "all-to-all" || (a * to.size < (b + 1) * from.size && b * from.size < (a + 1) * to.size);
+
+/** The edges between two stages: all of them faintly, and in red those that the lie ran along. */
 function threads(from, to) {
-  const joined = (a, b) =>
-    to.edge === "all-to-all" || (a * to.size < (b + 1) * from.size && b * from.size < (a + 1) * to.size);
   const [top, bottom] = [from.y + CELL_HEIGHT, to.y];
   const middle = (top + bottom) / 2;
   const curve = ([a, b]) => `M${from.x(a)} ${top}C${from.x(a)} ${middle} ${to.x(b)} ${middle} ${to.x(b)} ${bottom}`;
   const path = (kind, producers, consumers) => {
-    const pairs = producers.flatMap((a) => consumers.filter((b) => joined(a, b)).map((b) => [a, b]));
-    const stride = Math.ceil(pairs.length / THREADS_MAX);
-    return svg(`path.${kind}`, { d: pairs.filter((_, at) => at % stride === 0).map(curve).join("") });
+    const pairs = producers.flatMap((a) => consumers.filter((b) => joined(from, a, to, b)).map((b) => [a, b]));
+    // Sampled by the golden ratio, since an even stride would keep landing on the same few consumers.
+    const kept = pairs.filter((_, at) => (at * 0.618034) % 1 < THREADS_MAX / pairs.length);
+    return svg(`path.${kind}`, { d: kept.map(curve).join("") });
   };
   const all = (row) => [...Array(row.size).keys()];
-  return [path("thread", all(from), all(to)), path("tainted-thread", [...from.hit], [...to.hit])];
+  return [path("thread", all(from), all(to)), path("tainted-thread", from.lineage, to.lineage)];
 }
