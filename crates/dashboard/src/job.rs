@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use assay_api::StageProof;
 use assay_commit::Hash;
-use assay_dataflow::{Cover, Edge, JobId, Stage, TaskId};
+use assay_dataflow::{Cover, Edge, JobId, Stage};
 use assay_ledger::{
     Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
 };
@@ -175,10 +175,14 @@ impl Cell {
 
 impl TaintView {
     fn of(ledger: &Ledger, job: &Job, taint: &Taint) -> Self {
-        let stage = |(at, &tainted): (u8, &u32)| {
-            let located = taint.sample.iter().filter(|task| task.stage == at);
-            let cell = |task: &TaskId| cell_of(task.index, job.pipeline.stage(at).tasks);
-            StageTaint { tainted, located: located.clone().count(), cells: located.map(cell).collect() }
+        let stage = |(at, &times): (u8, &u32)| {
+            let width = job.pipeline.stage(at).tasks;
+            let sample = taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
+            // The ledger counts a task again each time that one cascade reaches it. The picture counts it once.
+            let located: BTreeSet<u32> = sample.clone().collect();
+            let tainted = (times - (sample.count() - located.len()) as u32).min(width);
+            let cells = located.iter().map(|&index| cell_of(index, width)).collect();
+            StageTaint { tainted, located: located.len(), cells }
         };
         let stages = (0..).zip(&taint.tainted).map(stage).collect();
         Self { verdict: Verdict::of(ledger, taint.conviction), spared: taint.spared, stages }
