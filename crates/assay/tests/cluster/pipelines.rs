@@ -1,0 +1,128 @@
+//! Users' own pipelines: the example, modules that misbehave, and workers who lie about them.
+
+use std::{env, process::Command};
+
+use assay_lab::waiting::block_on;
+
+use super::*;
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pipeline");
+
+/// The example, built in a folder of its own, with some text to count.
+struct Words(TempDir);
+
+impl Words {
+    fn new() -> Self {
+        Self::with("")
+    }
+
+    /// With `mischief` at the start of the `merge` kernel, which is given little fuel and room.
+    fn with(mischief: &str) -> Self {
+        let words = Self(tempfile::tempdir().unwrap());
+        let copy = |name: &str, after: &str, more: &str| {
+            let original = fs::read_to_string(Path::new(EXAMPLE).join(name)).unwrap();
+            assert!(original.contains(after));
+            fs::write(words.path(name), original.replace(after, &format!("{after}{more}"))).unwrap();
+        };
+        copy("words.c", "KERNEL(merge) {", mischief);
+        copy("words.toml", "name = \"merge\"", "\nfuel = 500_000_000\noutput_mib = 4");
+        Command::new(Path::new(EXAMPLE).join("build")).arg(words.path("words.c")).succeed().unwrap();
+        fs::write(words.path("text"), include_str!("../../../../Cargo.lock").repeat(4)).unwrap();
+        words
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn args(&self, flags: &str) -> Vec<OsString> {
+        let files = ["--pipeline".into(), self.path("words.toml").into(), self.path("text").into()];
+        flags.split_whitespace().map(OsString::from).chain(files).collect()
+    }
+
+    /// Runs jobs until a lie is told in one. Each must come out right, and only liars may be convicted.
+    fn run_until_lied_in(&self, cluster: &Cluster, flags: &str) -> JobStatus {
+        let reference = assay().reference(self.args("")).unwrap();
+        for _ in 0..50 {
+            let status = cluster.wait(cluster.submit(self.args(flags)).unwrap()).unwrap();
+            assert_eq!((status.failure.as_deref(), status.root), (None, Some(reference)));
+            assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
+            if !cluster.lies().unwrap().is_empty() {
+                return status;
+            }
+        }
+        panic!("the liars were never given a task");
+    }
+}
+
+#[test]
+fn the_example_runs_as_its_script_says() {
+    Command::new(Path::new(EXAMPLE).join("run")).env("ASSAY", assay().path()).succeed().unwrap();
+}
+
+#[test]
+fn the_price_is_told_first_and_the_receipt_states_the_terms() {
+    let (cluster, words) = (cluster("--workers 6"), Words::new());
+    let terms = words.args("--risk 0.02 --hostile-share 0.1");
+    let submitted = cluster.command(["job", "submit"]).args(terms).output().unwrap();
+    assert!(String::from_utf8_lossy(&submitted.stderr).starts_with("Each task will cost 3 runs"));
+    let job = String::from_utf8(submitted.stdout).unwrap().trim().parse().unwrap();
+    let status = cluster.wait(job).unwrap();
+    assert!(status.progress.audits >= 2 * status.progress.tasks, "{status:?}");
+
+    let out = words.path("result");
+    cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
+    assay().command(["result", "verify"]).arg(&out).succeed().unwrap();
+    let risk = block_on(cluster.client().receipt(job)).unwrap().receipt.risk;
+    assert!((risk.collusion - 13.0 * 0.001).abs() < 1e-12, "{risk:?}");
+    assert!(risk.assumptions.concat().contains("10.0%"), "{risk:?}");
+}
+
+#[test]
+fn a_module_that_traps_loops_or_floods_fails_its_job_and_convicts_nobody() {
+    let cluster = cluster("--workers 6");
+    for (mischief, reason) in [
+        ("if (task == 2) __builtin_trap();", "trapped"),
+        ("for (volatile int ever = 1; ever;) {}", "fuel"),
+        ("for (;;) assay_write(0, table, 65536);", "wrote over 4194304 bytes"),
+        ("__builtin_wasm_memory_grow(0, 60000);", "memory"),
+    ] {
+        let words = Words::with(mischief);
+        let failure = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap().failure.unwrap();
+        assert!(failure.contains("stage \"merge\"") && failure.contains(reason), "{failure}");
+    }
+    assert_eq!(block_on(cluster.client().convictions()).unwrap(), []);
+
+    let words = Words::new();
+    let status = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap();
+    assert_eq!(status.root, Some(assay().reference(words.args("")).unwrap()));
+    assert_eq!((status.activity.workers_online, cluster.panicked()), (6, vec![]));
+}
+
+#[test]
+fn a_false_claim_of_a_trap_convicts_its_maker_and_cannot_fail_the_job() {
+    let status = Words::new().run_until_lied_in(&cluster("--workers 8 --liars reject=2"), "");
+    assert_ne!(status.convicted, []);
+}
+
+/// `examples/pipeline/liars` makes it 100 jobs.
+#[test]
+fn colluding_liars_who_each_lie_once_are_caught() {
+    let jobs = env::var("ASSAY_PIPELINE_JOBS").map_or(3, |jobs| jobs.parse().unwrap());
+    let words = Words::new();
+    for (seed, stage) in (1..=jobs).zip(["count", "merge", "rank"].iter().cycle()) {
+        let cluster = cluster(&format!("--workers 15 --seed {seed} --liars once@{stage}=3"));
+        let status = words.run_until_lied_in(&cluster, "--hostile-share 0.2");
+        let (lies, convicted) = (cluster.lies().unwrap(), &status.convicted);
+        println!("job {seed}: {} false answers in {stage}, {} convicted", lies.len(), convicted.len());
+        assert_ne!(*convicted, [], "{lies:?}");
+    }
+}
+
+/// The control: it is the audits that keep these lies out of the result.
+#[test]
+fn without_audits_the_same_liars_spoil_the_result() {
+    let (cluster, words) = (cluster("--workers 2 --liars once@rank=2 --assurance none"), Words::new());
+    let root = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap().root;
+    assert_ne!(root.unwrap(), assay().reference(words.args("")).unwrap());
+}

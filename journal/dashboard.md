@@ -1,0 +1,25 @@
+# A dashboard that does not grow with the job
+
+**The problem.** The page must show 400,000 tasks and 25,000 volunteers, live, from a coordinator that has better
+things to do. A row for each task was out of the question, and counts alone would hide the one task in dispute.
+
+**What we did.** The coordinator folds each stage into at most 96 cells. A cell shows its tasks' commonest state, but
+one task in doubt colours the whole cell. On a ledger of full size, filled by a test, the two replies of a poll come
+to 6.6 kB. The overview takes 0.8 ms to make. The job's view visits every task and takes 57 ms (a development build,
+on a busy machine), which was more than we had guessed. So views take turns on one core, and the page rests 20 times
+as long as it waited, from 1 s to 10 s. Counts by cell in the ledger would be faster, but would put a matter of
+display into replicated state.
+
+**The spectrum** comes from a notary, since no job data passes through a coordinator. The browser could have read
+the listing to find it, but that names 400,000 files, so the notary looks up the path. Under TLS the browser has to
+trust the notaries' certificates, and the page says so if it cannot reach one.
+
+**Strangers' text.** There is no escaping to forget: text enters the page only as text nodes, and the page's policy
+makes the browser refuse markup built from a string. The test names an account `<img src=x onerror=alert(1)>`. It
+failed, as it should, when we made the page insert strings as markup.
+
+**What only looking at it showed,** on a live grid with liars:
+- A finalized job was "84% proven". The ledger never proves a mapper, as the next stage's seal covers it.
+- Red threads ran from a liar's honest outputs, which a conviction voids too. They now run only from the proven lie.
+- Drawing every 12th edge of a shuffle made it look like a fan-in to four tasks.
+- A stage had "2 of 1" tasks tainted, because one cascade had reached the same task twice.

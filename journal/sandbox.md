@@ -1,0 +1,45 @@
+# A sandbox whose outcome is the same everywhere
+
+**The problem.** A differing answer convicts. So it is not enough that a user's module cannot hurt a volunteer's PC:
+it must be unable to tell one honest PC from another, or its author could frame whoever runs it. wasmtime with floats
+off and fuel on gets most of the way. We went through what is left, one leak at a time.
+
+| Leak | Options | Chosen |
+|---|---|---|
+| Native stack: frames differ in size by processor | Refuse recursion (rules out ordinary sorts); treat overflow as a local fault (the job then never says why); count frames in the module | Count, by rewriting each call. The native stack is 64 MiB, and its overflow is still only a local fault |
+| `memory.grow` returns -1 when the host refuses | | It never returns -1. Over the job's limit is a rejection; over the machine's is a local fault |
+| Short reads show where the host's buffers end | | A read is always whole. Its price depends on its arguments and on which input was read last |
+| Instantiation may copy or map memory, by operating system | Turn mapping off; start the meter afterwards | The meter starts afterwards, and start functions are refused |
+| The size of input parts is visible to a kernel | | The pipeline file fixes it, and not the planner |
+| A new wasmtime may count fuel differently | | The version is pinned, and a test holds one module's fuel to the unit |
+
+Only a list of known traps becomes a signed rejection. Any other error is the machine's, and is not signed.
+All of this is by reasoning and by tests on x86-64 Linux. No second architecture or operating system was tried.
+
+**A wrong guess: that bounding a module's size bounds its compilation.** Compiling burns no fuel. With modules held
+to 1 MiB, functions to 128 KiB, and locals × blocks to 2²⁰, we wrote modules to be expensive (busy machine):
+
+| Module | Then | Largest now admitted |
+|---|---|---|
+| Empty functions | 14.6 s, 1.45 GB | 0.7 s, 60 MB |
+| Nested loops | stopped at 40 s | 0.2 s, 33 MB |
+| Calls in a row | stopped at 40 s | 0.5 s, 53 MB |
+| Values kept across calls | stopped at 40 s | 2.0 s, 86 MB |
+| `memory.fill` in a row | 31 s, 344 MB | 7.3 s, 115 MB |
+
+The cost grows faster than a function's blocks do, and calls and bulk operations make blocks too. Admission now
+bounds the number of functions, and the sum of blocks × (blocks + 8 × locals). This is a bound on the attacks we
+thought of. Compiling in a child process with limits of its own would be a bound on all of them.
+
+**What it costs.** `examples/pipeline/overhead` counts the words of 256 MB with the same C kernel. Medians of 9 runs,
+in wall time on a busy machine: 1.104 s with `clang -O2 -march=native`, and 1.131 s in the sandbox, compilation
+included, which is 1.02 times. The outputs are equal. That is one kernel, ruled by branches and a hash table; a tight
+vector loop would pay more for its fuel. Jobs with no module never start wasmtime.
+
+**Liars.** `examples/pipeline/liars` ran 100 jobs with a lie in each, on fresh grids where 3 of 15 volunteers
+collude. All 100 had the reference's root and convicted a liar: 287 false answers, 236 convictions, none of an honest
+worker. As the control, with no audits the same kind of lie spoils the root. That control also found a bug: the
+client submitted the draft that the grid had weakened, in place of its own.
+
+**Tests seen to fail** when we broke what they guard: no frame counting (3 tests), no limit of the machine's own (1),
+free switching of inputs (1), floats admitted (2), and one byte of slack in the output limit (1).
