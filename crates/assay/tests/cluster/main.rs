@@ -5,11 +5,13 @@
 #![cfg(feature = "lab")]
 
 mod client;
+mod dashboard;
 mod jobs;
 mod lab;
 mod liars;
 mod lineage;
 mod machines;
+mod pipelines;
 
 use std::{
     ffi::OsString,
