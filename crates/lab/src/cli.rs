@@ -56,6 +56,8 @@ pub enum Lab {
     Bench(bench::Args),
     /// Run jobs against every kind of liar in every stage, and check each root and each conviction
     Liars(campaign::Args),
+    /// Run jobs under random faults, and check all that clients saw against the grid's promises
+    Torture(Box<assay_torture::cli::Args>),
     /// Run a worker that lies
     Worker(Box<worker::Args>),
     #[command(hide = true)]
@@ -84,6 +86,7 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
         Lab::Down { dir } => supervisor::down(&dir),
         Lab::Bench(args) => interruptible(move || bench::run(&assay, args)).await,
         Lab::Liars(args) => interruptible(move || campaign::run(&assay, &args)).await,
+        Lab::Torture(args) => assay_torture::cli::run(*args).await,
         Lab::Worker(args) => worker::run(&args, catalog).await,
         Lab::Host { dir } => bench::host::run(&dir, catalog).await,
         Lab::Guard { dir } => scratch::guard(&dir),

@@ -1,0 +1,197 @@
+//! The promises about a job's life: it is made once, never lost, and ends with the right result.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Findings, Promise};
+use crate::record::{Entry, Event, Fetched, Phase, Reply, Status, Time};
+
+/// The record, sorted by key and by job.
+#[derive(Default)]
+pub struct History<'a> {
+    pub jobs: BTreeMap<&'a str, Job<'a>>,
+    keys: BTreeMap<&'a str, Key<'a>>,
+    lists: Vec<(&'a Entry, BTreeSet<&'a str>)>,
+    older_jobs: BTreeSet<&'a str>,
+    coordinators: usize,
+    settled: Option<Time>,
+}
+
+#[derive(Default)]
+struct Key<'a> {
+    at: Time,
+    root: &'a str,
+    jobs: BTreeSet<&'a str>,
+}
+
+#[derive(Default)]
+pub struct Job<'a> {
+    pub statuses: Vec<(&'a Entry, &'a Status)>,
+    keys: BTreeSet<&'a str>,
+    acknowledged: Option<Time>,
+    denials: Vec<&'a Entry>,
+    cancels: Vec<&'a Entry>,
+    fetches: Vec<(&'a Entry, &'a Fetched)>,
+}
+
+impl<'a> History<'a> {
+    pub fn of(record: &'a [Entry]) -> Self {
+        let mut history = Self::default();
+        record.iter().for_each(|entry| history.file(entry));
+        history.jobs.retain(|id, _| !history.older_jobs.contains(id));
+        history
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = (&'a Entry, &'a Status)> {
+        self.jobs.values().flat_map(|job| job.statuses.iter().copied())
+    }
+
+    fn job(&mut self, id: &'a str) -> &mut Job<'a> {
+        self.jobs.entry(id).or_default()
+    }
+
+    fn file(&mut self, entry: &'a Entry) {
+        match &entry.event {
+            Event::Began { coordinators, jobs } => {
+                self.coordinators = *coordinators;
+                self.older_jobs.extend(jobs.iter().map(String::as_str));
+            }
+            Event::Settled => self.settled = Some(entry.end),
+            Event::Intent { key, root } => {
+                let key = self.keys.entry(key).or_default();
+                (key.at, key.root) = (entry.start, root);
+            }
+            Event::Submit { key, reply: Reply::Ok(id) } => {
+                self.keys.entry(key).or_default().jobs.insert(id);
+                let job = self.job(id);
+                job.keys.insert(key);
+                job.acknowledged = Some(job.acknowledged.map_or(entry.end, |at| at.min(entry.end)));
+            }
+            Event::Status { job, reply, .. } => self.job(job).answered(entry, reply),
+            Event::Cancel { job, reply, .. } => {
+                self.job(job).cancels.push(entry);
+                self.job(job).answered(entry, reply);
+            }
+            Event::List { reply: Reply::Ok(statuses), .. } => {
+                statuses.iter().for_each(|status| self.job(&status.id).statuses.push((entry, status)));
+                self.lists.push((entry, statuses.iter().map(|status| &*status.id).collect()));
+            }
+            Event::Fetch { job, reply: Reply::Ok(fetched) } => self.job(job).fetches.push((entry, fetched)),
+            _ => {}
+        }
+    }
+
+    pub(super) fn check(&self, found: &mut Findings) {
+        if self.coordinators == 0 || self.settled.is_none() || self.keys.is_empty() {
+            found.add(Promise::RecordComplete, 0, "the record", "lacks a beginning, a job or a last look");
+        }
+        self.check_keys(found);
+        for (id, job) in &self.jobs {
+            self.check_kept(id, job, found);
+            job.check_failure(id, found);
+            if let Some(key) = job.keys.first() {
+                job.check_result(id, self.keys[key].root, found);
+                self.check_last_look(id, job, found);
+            }
+        }
+    }
+
+    fn check_keys(&self, found: &mut Findings) {
+        for (name, key) in &self.keys {
+            match key.jobs.len() {
+                0 => found.add(Promise::Finishes, key.at, name, "never acknowledged, for all its retries"),
+                1 => {}
+                _ => found.add(Promise::OneJobPerKey, key.at, name, format!("made jobs {:?}", key.jobs)),
+            }
+        }
+        // A key whose every acknowledgement was lost on the way may account for one job.
+        let unanswered = self.keys.values().filter(|key| key.jobs.is_empty()).count();
+        for (id, job) in self.jobs.iter().filter(|(_, job)| job.keys.is_empty()).skip(unanswered) {
+            let at = job.statuses.first().map_or(0, |(entry, _)| entry.start);
+            found.add(Promise::OneJobPerKey, at, id, "exists, but was acknowledged to nobody");
+        }
+        for (id, job) in self.jobs.iter().filter(|(_, job)| job.keys.len() > 1) {
+            found.add(Promise::OneJobPerKey, 0, id, format!("acknowledged for keys {:?}", job.keys));
+        }
+    }
+
+    /// Once any client has been told of a job, no later answer may leave it out.
+    fn check_kept(&self, id: &str, job: &Job, found: &mut Findings) {
+        let sightings = job.statuses.iter().map(|(entry, _)| entry.end);
+        let Some(known) = sightings.chain(job.acknowledged).min() else { return };
+        let omissions = self.lists.iter().filter(|(_, ids)| !ids.contains(id)).map(|(entry, _)| entry);
+        if let Some(entry) = job.denials.iter().chain(omissions).find(|entry| entry.start > known) {
+            found.add(Promise::NeverLost, entry.start, id, format!("known since {known}, and now denied"));
+        }
+    }
+
+    /// After the faults, every coordinator shows the job as ended, and its result can be had.
+    fn check_last_look(&self, id: &str, job: &Job, found: &mut Findings) {
+        let Some(settled) = self.settled else { return };
+        let mut ended_at = BTreeSet::new();
+        for (entry, status) in job.statuses.iter().filter(|(entry, _)| entry.start >= settled) {
+            if let (Event::Status { via, .. }, true) = (&entry.event, status.phase.is_final()) {
+                ended_at.insert(*via);
+            }
+        }
+        if let Some(via) = (0..self.coordinators).find(|via| !ended_at.contains(via)) {
+            found.add(Promise::Finishes, settled, id, format!("coordinator {via} does not show it as ended"));
+        }
+        let finalized = job.in_phase(Phase::Finalized).next().is_some();
+        if finalized && !job.fetches.iter().any(|(entry, _)| entry.start >= settled) {
+            found.add(Promise::ResultKept, settled, id, "finalized, but its result cannot be fetched");
+        }
+    }
+}
+
+impl<'a> Job<'a> {
+    fn answered(&mut self, entry: &'a Entry, reply: &'a Reply<Status>) {
+        match reply {
+            Reply::Ok(status) => self.statuses.push((entry, status)),
+            Reply::Missing => self.denials.push(entry),
+            _ => {}
+        }
+    }
+
+    fn in_phase(&self, phase: Phase) -> impl Iterator<Item = &(&'a Entry, &'a Status)> {
+        self.statuses.iter().filter(move |(_, status)| status.phase == phase)
+    }
+
+    fn check_failure(&self, id: &str, found: &mut Findings) {
+        for (entry, status) in self.in_phase(Phase::Failed) {
+            let cancelled = self.cancels.iter().any(|cancel| cancel.start <= entry.end);
+            let why = status.failure.as_deref().unwrap_or_default();
+            if !cancelled || !why.contains("cancel") {
+                found.add(Promise::Finishes, entry.start, id, format!("failed: {why}"));
+            }
+        }
+        for entry in &self.cancels {
+            if let Event::Cancel { reply: Reply::Ok(status), .. } = &entry.event
+                && !status.phase.is_final()
+            {
+                found.add(
+                    Promise::CancelHolds,
+                    entry.start,
+                    id,
+                    format!("cancelled, yet {:?}", status.phase),
+                );
+            }
+        }
+    }
+
+    fn check_result(&self, id: &str, reference: &str, found: &mut Findings) {
+        for (entry, status) in self.in_phase(Phase::Finalized) {
+            if status.root.as_deref() != Some(reference) {
+                let what = format!("has root {:?}, and the reference {reference}", status.root);
+                found.add(Promise::RightResult, entry.start, id, what);
+            }
+        }
+        for (entry, fetched) in &self.fetches {
+            if fetched.verified_root.as_deref() != Some(reference) || !fetched.same_files {
+                found.add(Promise::RightResult, entry.start, id, format!("fetched {fetched:?}"));
+            }
+            if fetched.signature != self.fetches[0].1.signature {
+                found.add(Promise::ResultKept, entry.start, id, "its receipt changed");
+            }
+        }
+    }
+}

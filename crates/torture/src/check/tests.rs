@@ -1,0 +1,214 @@
+//! A faultless record passes, and each way of doctoring it breaks just the promise that it should.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+
+use super::{Promise::*, *};
+
+fn status(phase: &str, runs: u64) -> Value {
+    let done = u64::from(phase == "finalized");
+    json!({
+        "id": "job", "phase": phase, "root": (done == 1).then_some("right"),
+        "failure": (phase == "failed").then_some("cancelled"), "progress": {"runs": runs}, "convicted": ["liar"],
+        "stages": [{"tasks": 1, "committed": 1, "recomputed": 0, "convictions": 1}],
+        "activity": {"stages": [{"proven": done, "auditing": 0, "disputed": 0}]},
+    })
+}
+
+fn poll(via: usize, status: Value) -> Value {
+    json!({"event": "status", "via": via, "job": "job", "reply": {"ok": status}})
+}
+
+fn fetch() -> Value {
+    let fetched = json!({"verified_root": "right", "same_files": true, "signature": "signed"});
+    json!({"event": "fetch", "job": "job", "reply": {"ok": fetched}})
+}
+
+fn submit(key: &str, reply: Value) -> Value {
+    json!({"event": "submit", "key": key, "reply": reply})
+}
+
+/// Entries by the second at which they start and end.
+struct Record(BTreeMap<(u64, u64), Value>);
+
+impl Record {
+    fn faultless() -> Self {
+        Self(BTreeMap::from([
+            ((0, 0), json!({"event": "began", "coordinators": 2, "jobs": []})),
+            ((1, 1), json!({"event": "lied", "worker": "liar"})),
+            ((2, 2), json!({"event": "intent", "key": "key", "root": "right"})),
+            ((20, 21), submit("key", json!({"ok": "job"}))),
+            ((30, 31), poll(0, status("running", 2))),
+            ((40, 41), poll(1, status("verifying", 4))),
+            ((42, 43), json!({"event": "convictions", "via": 0, "reply": {"ok": ["liar"]}})),
+            ((50, 51), poll(0, status("finalized", 5))),
+            ((52, 53), fetch()),
+            ((60, 60), json!({"event": "settled"})),
+            ((61, 62), poll(0, status("finalized", 5))),
+            ((63, 64), poll(1, status("finalized", 5))),
+            ((65, 66), fetch()),
+        ]))
+    }
+
+    fn with(mut self, start: u64, end: u64, event: Value) -> Self {
+        self.0.insert((start, end), event);
+        self
+    }
+
+    fn without(mut self, start: u64) -> Self {
+        self.0.retain(|times, _| times.0 != start);
+        self
+    }
+
+    /// Changes every successful reply from `start` on that has such a field.
+    fn set(mut self, start: u64, field: &str, value: Value) -> Self {
+        for (_, event) in self.0.range_mut((start, 0)..) {
+            if let Some(place) = event.pointer_mut(&format!("/reply/ok/{field}")) {
+                *place = value.clone();
+            }
+        }
+        self
+    }
+
+    #[track_caller]
+    fn breaks(self, expected: &[Promise]) {
+        let entry = |((start, end), event)| Entry {
+            start: start * SECOND,
+            end: end * SECOND,
+            event: serde_json::from_value(event).unwrap(),
+        };
+        let violations = check(&self.0.into_iter().map(entry).collect::<Vec<_>>());
+        let broken: BTreeSet<_> = violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(broken, expected.iter().copied().collect(), "{violations:#?}");
+    }
+}
+
+#[test]
+fn a_faultless_record_passes_and_an_empty_one_does_not() {
+    Record::faultless().breaks(&[]);
+    Record::faultless().without(60).breaks(&[RecordComplete]);
+    Record(BTreeMap::new()).breaks(&[RecordComplete]);
+}
+
+#[test]
+fn a_job_may_be_denied_only_until_it_is_acknowledged() {
+    let denial = json!({"event": "status", "via": 1, "job": "job", "reply": "missing"});
+    let empty_list = json!({"event": "list", "via": 1, "reply": {"ok": []}});
+    for answer in [denial, empty_list] {
+        Record::faultless().with(20, 25, answer.clone()).breaks(&[]);
+        Record::faultless().with(22, 25, answer).breaks(&[NeverLost]);
+    }
+}
+
+#[test]
+fn a_slow_answer_may_be_old_but_a_later_one_may_not() {
+    Record::faultless().with(35, 55, poll(1, status("running", 3))).breaks(&[]);
+    Record::faultless().with(44, 45, poll(0, status("running", 4))).breaks(&[NeverBackward]);
+    Record::faultless().with(44, 45, poll(0, status("verifying", 3))).breaks(&[NeverBackward]);
+    Record::faultless().set(50, "convicted", json!([])).breaks(&[NeverBackward]);
+    Record::faultless().set(50, "stages/0/convictions", json!(0)).breaks(&[NeverBackward]);
+}
+
+#[test]
+fn the_result_is_the_references_and_stays() {
+    Record::faultless().set(50, "root", json!("wrong")).breaks(&[RightResult]);
+    Record::faultless().set(63, "root", json!("wrong")).breaks(&[RightResult, NeverBackward]);
+    Record::faultless().set(65, "verified_root", Value::Null).breaks(&[RightResult]);
+    Record::faultless().set(65, "same_files", json!(false)).breaks(&[RightResult]);
+    Record::faultless().set(65, "signature", json!("other")).breaks(&[ResultKept]);
+    Record::faultless().without(65).breaks(&[ResultKept]);
+}
+
+#[test]
+fn finalizing_with_anything_open_is_early() {
+    for (figure, value) in [("proven", 0), ("auditing", 1), ("disputed", 1)] {
+        Record::faultless()
+            .set(50, &format!("activity/stages/0/{figure}"), json!(value))
+            .breaks(&[NeverEarly]);
+    }
+    Record::faultless().set(40, "root", json!("right")).breaks(&[WellFormed]);
+}
+
+#[test]
+fn a_job_ends_everywhere_and_fails_only_if_cancelled() {
+    Record::faultless().without(63).breaks(&[Finishes]);
+    Record::faultless().with(3, 3, json!({"event": "intent", "key": "2", "root": "r"})).breaks(&[Finishes]);
+
+    let failed = || {
+        let record = Record::faultless().without(50).without(52).without(65);
+        record.with(61, 62, poll(0, status("failed", 5))).with(63, 64, poll(1, status("failed", 5)))
+    };
+    let cancel = |reply| json!({"event": "cancel", "via": 0, "job": "job", "reply": reply});
+    failed().breaks(&[Finishes]);
+    failed().with(45, 46, cancel(json!("abandoned"))).breaks(&[]);
+    failed()
+        .with(45, 46, cancel(json!("abandoned")))
+        .set(50, "failure", json!("no input"))
+        .breaks(&[Finishes]);
+    Record::faultless().with(45, 46, cancel(json!({"ok": status("failed", 5)}))).breaks(&[NeverBackward]);
+    Record::faultless().with(45, 46, cancel(json!({"ok": status("verifying", 5)}))).breaks(&[CancelHolds]);
+}
+
+#[test]
+fn a_key_makes_one_job() {
+    Record::faultless().with(22, 23, submit("key", json!({"ok": "job"}))).breaks(&[]);
+    Record::faultless().with(22, 23, submit("key", json!({"ok": "twin"}))).breaks(&[OneJobPerKey, Finishes]);
+
+    let mut twin = status("running", 0);
+    twin["id"] = json!("twin");
+    let list = json!({"event": "list", "via": 0, "reply": {"ok": [status("running", 2), twin]}});
+    Record::faultless().with(32, 33, list.clone()).breaks(&[OneJobPerKey]);
+    let began = json!({"event": "began", "coordinators": 2, "jobs": ["twin"]});
+    Record::faultless().with(32, 33, list).with(0, 0, began).breaks(&[]);
+}
+
+#[test]
+fn convictions_are_of_liars_and_for_good() {
+    let list = |workers: &[&str]| json!({"event": "convictions", "via": 1, "reply": {"ok": workers}});
+    Record::faultless().without(1).without(42).breaks(&[HonestNeverConvicted]);
+    Record::faultless().with(44, 45, list(&["liar", "saint"])).breaks(&[HonestNeverConvicted]);
+    Record::faultless().with(44, 45, list(&[])).breaks(&[ConvictionsPermanent]);
+}
+
+#[test]
+fn without_a_majority_submissions_are_refused_promptly() {
+    let outage = |start, end| Record::faultless().with(start, end, json!({"event": "no_majority"}));
+    let refused = submit("key", json!({"error": "no majority"}));
+    outage(19, 22).breaks(&[RefusedWithoutMajority]);
+    outage(19, 22).with(10, 11, submit("key", json!("abandoned"))).breaks(&[]);
+    outage(3, 19).with(4, 13, refused.clone()).breaks(&[]);
+    outage(3, 19).with(4, 15, refused.clone()).breaks(&[RefusedPromptly]);
+    outage(3, 9).with(4, 15, refused).breaks(&[]);
+}
+
+#[test]
+fn single_entries_can_break_promises() {
+    for (event, promise) in [
+        (json!({"event": "awaited", "what": "rejoin", "done": false}), HealsItself),
+        (json!({"event": "awaited", "what": "drain", "done": false}), Finishes),
+        (json!({"event": "exited", "node": "notary-0", "status": "signal 6"}), StaysUp),
+        (json!({"event": "trespass", "via": 0, "code": 200}), NeedsToken),
+        (json!({"event": "list", "via": 0, "reply": {"garbled": "no phase"}}), WellFormed),
+    ] {
+        Record::faultless().with(5, 6, event).breaks(&[promise]);
+    }
+}
+
+#[test]
+fn the_pairs_that_are_skipped_hide_nothing() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..5_000 {
+        let entries: Vec<_> = (0..8)
+            .map(|_| rng.random_range(0..30))
+            .collect::<Vec<Time>>()
+            .into_iter()
+            .map(|start| Entry { start, end: start + rng.random_range(0..10), event: Event::Settled })
+            .collect();
+        let calls: Vec<_> =
+            entries.iter().map(|entry| (entry, entry.start + rng.random_range(0..12))).collect();
+        let naive = calls.iter().any(|a| calls.iter().any(|b| a.0.end < b.0.start && a.1 > b.1));
+        let mut fell = false;
+        for_ordered_pairs(&calls, |a, b| fell |= a.1 > b.1);
+        assert_eq!(fell, naive);
+    }
+}

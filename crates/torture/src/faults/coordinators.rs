@@ -1,0 +1,140 @@
+//! Faults of the coordinators.
+//!
+//! Any number may be killed, paused or cut off, but only a minority may lose their disks, and that counts until they
+//! have caught up. So each episode ends by waiting for all to be ready.
+
+use anyhow::Result;
+use futures::future::{join_all, select_all};
+use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
+use tokio::time::Instant;
+
+use super::{Faults, Harm, Wound, linger, ports, rules};
+use crate::{
+    grid::{COMMAND_WAIT_MAX, until},
+    lab::Node,
+    network::Rule,
+    record::{Event, Recovery},
+};
+
+impl Faults<'_> {
+    pub(super) async fn harm_coordinators(&self, end: Instant, mut rng: StdRng) -> Result<bool> {
+        let (nodes, rng) = (&mut *self.coordinators.lock().await, &mut rng);
+        while Instant::now() < end {
+            linger(rng, 4.0).await;
+            let mut seats: Vec<_> = (0..nodes.len()).collect();
+            seats.shuffle(rng);
+            // The first seats are the victims, and the leader is the one that matters most.
+            if let Some(leader) = self.grid.leader(seats[0]).await.filter(|_| rng.random_bool(0.7)) {
+                seats.sort_by_key(|seat| *seat != leader);
+            }
+            match rng.random_range(0..12) {
+                0 => self.lose_majority(nodes, &seats, rng).await?,
+                1 => self.lose_all(nodes, &seats, rng).await?,
+                2 | 3 if self.network.is_some() => self.split(nodes, &seats, rng).await?,
+                _ => self.lose_minority(nodes, &seats, rng).await?,
+            }
+            nodes.iter_mut().try_for_each(|node| self.revive(node))?;
+            let ready = seats.iter().map(|&seat| until(move || self.grid.is_ready(seat)));
+            if !self.grid.expect(Recovery::Rejoin, join_all(ready)).await {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn lose_minority(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let (victims, survivors) = seats.split_at(rng.random_range(1..=seats.len() / 2));
+        let mut wounds = Vec::new();
+        for &seat in victims {
+            let harm = self.any_harm(rng, |_| true);
+            wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
+            self.note(&format!("coordinator {harm:?}"), [&nodes[seat]]);
+        }
+        // The rest are healed in the thick of the election.
+        if rng.random_bool(0.7) {
+            self.expect_failover(survivors).await;
+        }
+        self.heal(nodes, wounds, rng).await
+    }
+
+    /// Cuts a minority off together, or cuts it from just one other coordinator, so that the rest see both.
+    async fn split(&self, nodes: &[Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let (victims, survivors) = seats.split_at(seats.len() / 2);
+        let side = || victims.iter().map(|&seat| &nodes[seat]);
+        let (near, far) = (ports(side()), ports([&nodes[survivors[0]]]));
+        let link = |from: &Vec<u16>, to: &Vec<u16>| Rule { from: from.clone(), to: to.clone(), percent: 100 };
+        let (kind, rules) = match rng.random_range(0..3) {
+            0 => ("coordinators split", rules(Harm::Isolate, &near)),
+            1 => ("coordinators' link cut", vec![link(&near, &far), link(&far, &near)]),
+            _ => ("coordinators' link cut one way", vec![link(&near, &far)]),
+        };
+        let cut = network.cut(&rules).await?;
+        self.note(kind, side());
+        self.expect_failover(survivors).await;
+        linger(rng, 8.0).await;
+        cut.heal().await
+    }
+
+    async fn lose_majority(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        // Counted from the far end, so that it is often the leader that is left alone.
+        let victims = &seats[seats.len() / 2..];
+        let mut wounds = Vec::new();
+        for &seat in victims {
+            let harm = self.any_harm(rng, |harm| matches!(harm, Harm::Kill | Harm::Pause | Harm::Isolate));
+            wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
+        }
+        self.note("majority lost", victims.iter().map(|&seat| &nodes[seat]));
+
+        let start = self.grid.record.now();
+        let order = self.clients.order(rng);
+        self.clients.try_submit(&order, rng.random_range(0..seats.len()), COMMAND_WAIT_MAX).await;
+        self.refused.borrow_mut().push(order);
+        self.grid.record.since(start, Event::NoMajority);
+        self.heal(nodes, wounds, rng).await
+    }
+
+    /// Kills all, and a minority may come back without their disks.
+    async fn lose_all(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let mut wounds = Vec::new();
+        for (place, &seat) in seats.iter().enumerate() {
+            let may_lose_disk = place < seats.len() / 2;
+            let harm = self.any_harm(rng, |harm| harm == Harm::Kill || may_lose_disk && harm.loses_disk());
+            wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
+        }
+        self.note("all coordinators killed", &*nodes);
+        let start = self.grid.record.now();
+        linger(rng, 2.0).await;
+        self.grid.record.since(start, Event::NoMajority);
+        self.heal(nodes, wounds, rng).await
+    }
+
+    async fn expect_failover(&self, survivors: &[usize]) {
+        let write = async |seat| self.grid.invite(seat, ["probe".to_owned()]).await.ok().is_some();
+        let writes = survivors.iter().map(|&seat| Box::pin(until(move || write(seat))));
+        self.grid.expect(Recovery::Failover, select_all(writes)).await;
+    }
+
+    /// Heals one by one, in any order. Some crash again while they rejoin.
+    async fn heal(
+        &self,
+        nodes: &mut [Node],
+        mut wounds: Vec<(usize, Wound)>,
+        rng: &mut StdRng,
+    ) -> Result<()> {
+        wounds.shuffle(rng);
+        let seconds_max = 6.0 / wounds.len() as f64;
+        for (seat, wound) in wounds {
+            let node = &mut nodes[seat];
+            linger(rng, seconds_max).await;
+            let again = matches!(wound, Wound::Dead) && rng.random_bool(0.25);
+            wound.heal(node).await?;
+            if again {
+                linger(rng, 1.0).await;
+                self.inflict(node, Harm::Kill, rng).await?.heal(node).await?;
+                self.note("coordinator killed while rejoining", [&*node]);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! Faults of the notaries.
+//!
+//! Any number may be down, but only one may be short of its copies. We watch its folder to know when it has them back.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rand::{RngExt, rngs::StdRng};
+use tokio::time::Instant;
+
+use super::{Faults, Harm, linger};
+use crate::{
+    grid::until,
+    lab::{Node, files},
+    record::Recovery,
+};
+
+/// The folder, within a notary's, of the files that must not be lost.
+const STORE: &str = "store";
+
+pub(super) struct Notaries {
+    pub nodes: Vec<Node>,
+    /// The notary that last lost its disk, and the files that the others had when it came back.
+    debt: Option<(usize, Vec<PathBuf>)>,
+}
+
+impl Notaries {
+    pub fn new(nodes: Vec<Node>) -> Self {
+        Self { nodes, debt: None }
+    }
+
+    /// The notary that still lacks a file which another has.
+    fn debtor(&self) -> Option<usize> {
+        let (debtor, owed) = self.debt.as_ref()?;
+        let has = |node: &Node, file| node.dir.join(STORE).join(file).exists();
+        let lacks = |file| !has(&self.nodes[*debtor], file) && self.nodes.iter().any(|node| has(node, file));
+        owed.iter().any(lacks).then_some(*debtor)
+    }
+}
+
+impl Faults<'_> {
+    pub(super) async fn harm_notaries(&self, end: Instant, mut rng: StdRng) -> Result<()> {
+        let (notaries, rng) = (&mut *self.notaries.lock().await, &mut rng);
+        while Instant::now() < end {
+            linger(rng, 8.0).await;
+            if rng.random_bool(0.08) {
+                self.kill_notaries(&mut notaries.nodes, rng).await?;
+            } else {
+                self.harm_notary(notaries, rng).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn harm_notary(&self, notaries: &mut Notaries, rng: &mut StdRng) -> Result<()> {
+        let victim = rng.random_range(0..notaries.nodes.len());
+        let may_lose_disk = notaries.debtor().is_none_or(|debtor| debtor == victim);
+        let harm = self.any_harm(rng, |harm| may_lose_disk || !harm.loses_disk());
+        let wound = self.inflict(&mut notaries.nodes[victim], harm, rng).await?;
+        self.note(&format!("notary {harm:?}"), [&notaries.nodes[victim]]);
+        linger(rng, 8.0).await;
+        wound.heal(&mut notaries.nodes[victim]).await?;
+        if harm.loses_disk() {
+            // A save that had counted the lost copy has landed its other one by then.
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            let owed = notaries.nodes.iter().flat_map(|node| files(&node.dir.join(STORE))).collect();
+            notaries.debt = Some((victim, owed));
+        }
+        Ok(())
+    }
+
+    async fn kill_notaries(&self, nodes: &mut [Node], rng: &mut StdRng) -> Result<()> {
+        let mut wounds = Vec::new();
+        for node in nodes.iter_mut() {
+            wounds.push(self.inflict(node, Harm::Kill, rng).await?);
+        }
+        self.note("all notaries killed", &*nodes);
+        for (node, wound) in nodes.iter_mut().zip(wounds) {
+            linger(rng, 2.0).await;
+            wound.heal(node).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn expect_repair(&self) -> bool {
+        let notaries = self.notaries.lock().await;
+        self.grid.expect(Recovery::Repair, until(|| async { notaries.debtor().is_none() })).await
+    }
+}

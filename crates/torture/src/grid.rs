@@ -1,0 +1,231 @@
+//! The grid as a client sees it. Every call is written to the record, whatever came of it.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::{
+    process::Command,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::record::{Event, Fetched, Recorder, Recovery, Reply, Status};
+
+/// Longer than a pause, so that a paused coordinator gets to give whatever stale answer it has.
+const HTTP_WAIT_MAX: Duration = Duration::from_secs(15);
+pub const COMMAND_WAIT_MAX: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, clap::Args)]
+pub struct Access {
+    /// The coordinators' URLs, comma-separated
+    #[arg(long, env = "ASSAY_API", value_delimiter = ',', required = true)]
+    pub api: Vec<String>,
+    /// A token that may submit, cancel and list convictions
+    #[arg(long, env = "ASSAY_TOKEN", hide_env_values = true)]
+    pub token: String,
+    /// The grid's certificate authority (PEM)
+    #[arg(long, env = "ASSAY_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+}
+
+pub struct Grid {
+    access: Access,
+    http: reqwest::Client,
+    pub record: Recorder,
+    /// Folder for inputs and fetched results.
+    pub scratch: PathBuf,
+    /// How long the grid gets for what it must do by itself. It tells a stall from slowness, and no more.
+    pub patience: Duration,
+}
+
+/// A command of the executable that we are part of.
+pub fn assay(words: &str) -> Command {
+    let mut command = Command::new(std::env::current_exe().expect("a process has an executable"));
+    command.args(words.split_whitespace()).stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+pub async fn output(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output().await.with_context(|| format!("cannot run {:?}", command.as_std()))?;
+    if !output.status.success() {
+        bail!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status);
+    }
+    Ok(output.stdout)
+}
+
+/// Runs a command that prints JSON, and returns one text field of it.
+pub async fn field(command: &mut Command, name: &str, wait_max: Duration) -> Reply<String> {
+    match timeout(wait_max, output(command)).await {
+        Ok(Ok(printed)) => parse::<Value>(&printed).and_then(|value| match value[name].as_str() {
+            Some(text) => Reply::Ok(text.to_owned()),
+            None => Reply::Garbled(format!("no `{name}` in {value}")),
+        }),
+        Ok(Err(error)) => Reply::Error(format!("{error:#}")),
+        Err(_) => Reply::Abandoned,
+    }
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Reply<T> {
+    serde_json::from_slice(bytes).map_or_else(|error| Reply::Garbled(error.to_string()), Reply::Ok)
+}
+
+async fn send<T: DeserializeOwned>(request: RequestBuilder) -> Reply<T> {
+    let exchange = async {
+        let response = request.send().await?;
+        Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+    };
+    match exchange.await {
+        Ok((StatusCode::OK, body)) => parse(&body),
+        Ok((StatusCode::NOT_FOUND, _)) => Reply::Missing,
+        Ok((StatusCode::UNAUTHORIZED, _)) => Reply::Garbled("a good token was refused".into()),
+        Ok((code, body)) => Reply::Error(format!("{code} {}", String::from_utf8_lossy(&body))),
+        Err(error) if error.is_timeout() => Reply::Abandoned,
+        Err(_) => Reply::Error("unreachable".into()),
+    }
+}
+
+impl Grid {
+    pub fn new(access: Access, record: Recorder, scratch: &Path, patience: Duration) -> Result<Self> {
+        let pem = access.ca.as_ref().map(fs::read).transpose().context("cannot read the authority")?;
+        let authorities = reqwest::Certificate::from_pem_bundle(&pem.unwrap_or_default())?;
+        let http = reqwest::Client::builder().no_proxy().timeout(HTTP_WAIT_MAX).tls_certs_only(authorities);
+        Ok(Self { access, http: http.build()?, record, scratch: scratch.to_owned(), patience })
+    }
+
+    pub fn coordinators(&self) -> usize {
+        self.access.api.len()
+    }
+
+    fn request(&self, method: Method, via: usize, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.access.api[via])).bearer_auth(&self.access.token)
+    }
+
+    /// A client's command, which tries coordinator `first` before the others.
+    fn command(&self, first: usize, words: &str) -> Command {
+        let mut api = self.access.api.clone();
+        api.rotate_left(first);
+        let mut command = assay(words);
+        command.env("ASSAY_API", api.join(",")).env("ASSAY_TOKEN", &self.access.token);
+        command.envs(self.access.ca.iter().map(|ca| ("ASSAY_CA", ca)));
+        command
+    }
+
+    async fn recorded<T: Clone>(
+        &self,
+        call: impl Future<Output = Reply<T>>,
+        event: impl FnOnce(Reply<T>) -> Event,
+    ) -> Reply<T> {
+        let start = self.record.now();
+        let reply = call.await;
+        self.record.since(start, event(reply.clone()));
+        reply
+    }
+
+    /// The client is killed if it takes longer than `wait_max`.
+    pub async fn submit(&self, via: usize, key: &str, args: &[String], wait_max: Duration) -> Reply<String> {
+        let mut command = self.command(via, "job submit --json --key");
+        let call = field(command.arg(key).args(args), "id", wait_max);
+        self.recorded(call, |reply| Event::Submit { key: key.into(), reply }).await
+    }
+
+    pub async fn status(&self, via: usize, job: &str) -> Reply<Status> {
+        let call = send(self.request(Method::GET, via, &format!("/v1/jobs/{job}")));
+        self.recorded(call, |reply| Event::Status { via, job: job.into(), reply }).await
+    }
+
+    pub async fn cancel(&self, via: usize, job: &str) {
+        // A cancel may work even if we never see it end, so the record learns of it beforehand too.
+        self.record.note(Event::Cancel { via, job: job.into(), reply: Reply::Abandoned });
+        let call = send(self.request(Method::POST, via, &format!("/v1/jobs/{job}/cancel")));
+        self.recorded(call, |reply| Event::Cancel { via, job: job.into(), reply }).await;
+    }
+
+    pub async fn list(&self, via: usize) -> Reply<Vec<Status>> {
+        let call = send(self.request(Method::GET, via, "/v1/jobs"));
+        self.recorded(call, |reply| Event::List { via, reply }).await
+    }
+
+    pub async fn convictions(&self, via: usize) -> Reply<Vec<String>> {
+        let call = async {
+            let list = send::<Vec<Value>>(self.request(Method::GET, via, "/v1/convictions")).await;
+            list.and_then(|list| Reply::Ok(texts(&list, "worker")))
+        };
+        self.recorded(call, |reply| Event::Convictions { via, reply }).await
+    }
+
+    pub async fn trespass(&self, via: usize) {
+        let request = self.http.get(format!("{}/v1/jobs", self.access.api[via])).bearer_auth("0".repeat(64));
+        if let Ok(response) = request.send().await {
+            self.record.note(Event::Trespass { via, code: response.status().as_u16() });
+        }
+    }
+
+    /// Fetches a result, verifies it offline, and compares it with the files in `reference`.
+    pub async fn fetch(&self, via: usize, job: &str, reference: &Path) -> Reply<Fetched> {
+        let call = async {
+            let folder = tempfile::tempdir_in(&self.scratch).expect("the scratch folder can be written");
+            let dir = folder.path().join("result");
+            let mut fetch = self.command(via, "job fetch --json --out");
+            let fetched = field(fetch.arg(&dir).arg(job), "root", COMMAND_WAIT_MAX).await;
+            let verified = field(assay("result verify --json").arg(&dir), "root", self.patience).await;
+            let same = |name| fs::read(dir.join(name)).ok() == fs::read(reference.join(name)).ok();
+            let receipt =
+                fetched.and_then(|_| parse(&fs::read(dir.join("receipt.json")).unwrap_or_default()));
+            receipt.and_then(|receipt: Value| {
+                Reply::Ok(Fetched {
+                    verified_root: verified.ok().cloned(),
+                    same_files: same("spectrum.histo") && same("summary.json"),
+                    signature: receipt["signature"].to_string(),
+                })
+            })
+        };
+        self.recorded(call, |reply| Event::Fetch { job: job.into(), reply }).await
+    }
+
+    /// An invitation for each account. It is also the smallest write that the ledger takes.
+    pub async fn invite(&self, via: usize, accounts: impl IntoIterator<Item = String>) -> Reply<Vec<String>> {
+        let body: Vec<_> = accounts.into_iter().map(|account| json!({"account": account})).collect();
+        let issued = send::<Vec<Value>>(self.request(Method::POST, via, "/v1/invitations").json(&body)).await;
+        issued.and_then(|issued| Reply::Ok(texts(&issued, "invitation")))
+    }
+
+    pub async fn is_ready(&self, via: usize) -> bool {
+        let response = self.request(Method::GET, via, "/healthz").send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Who leads, in the opinion of coordinator `via`.
+    pub async fn leader(&self, via: usize) -> Option<usize> {
+        let cluster = send::<Value>(self.request(Method::GET, via, "/v1/cluster")).await;
+        cluster.ok()?["coordinators"].as_array()?.iter().position(|node| node["state"] == "leader")
+    }
+
+    /// Waits for the grid to recover, and records whether it did.
+    pub async fn expect(&self, what: Recovery, recovery: impl Future) -> bool {
+        let start = self.record.now();
+        let done = timeout(self.patience, recovery).await.is_ok();
+        self.record.since(start, Event::Awaited { what, done });
+        done
+    }
+}
+
+fn texts(objects: &[Value], name: &str) -> Vec<String> {
+    objects.iter().map(|object| object[name].as_str().unwrap_or_default().to_owned()).collect()
+}
+
+/// Asks until the answer is yes. The caller bounds the wait.
+pub async fn until<F: Future<Output = bool>>(mut ask: impl FnMut() -> F) {
+    let began = Instant::now();
+    while !ask().await {
+        sleep(RETRY_PAUSE + began.elapsed() / 50).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! The processes and folders of a local grid.
+//!
+//! `lab up` founds it. Then it is stopped, and every node is started again from its `argv` as a child of ours, so
+//! that we learn of each exit and leave no process behind.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    process::{ExitStatus, Stdio},
+};
+
+use anyhow::{Context, Result};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde::Deserialize;
+use tokio::process::{Child, Command};
+use walkdir::WalkDir;
+
+use crate::grid::{assay, output};
+
+/// `cluster.json`.
+#[derive(Deserialize)]
+pub struct Lab {
+    pub api: Vec<String>,
+    pub token: String,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub dir: PathBuf,
+    pub liar: Option<String>,
+    argv: Vec<String>,
+    #[serde(skip)]
+    log: PathBuf,
+    #[serde(skip)]
+    child: Option<Child>,
+}
+
+impl Lab {
+    pub async fn start(dir: &Path, options: &str) -> Result<Self> {
+        output(assay(&format!("lab up {options}")).arg(dir)).await.context("lab up failed")?;
+        output(assay("lab down").arg(dir)).await.context("lab down failed")?;
+        let mut lab: Self = serde_json::from_slice(&fs::read(dir.join("cluster.json"))?)?;
+        for node in &mut lab.nodes {
+            node.log = dir.join("logs").join(format!("{}.log", node.name));
+            node.back_up()?;
+            node.start()?;
+        }
+        Ok(lab)
+    }
+}
+
+impl Node {
+    pub fn start(&mut self) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(&self.argv[0]);
+        command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.child =
+            Some(command.kill_on_drop(true).spawn().with_context(|| format!("{} won't start", self.name))?);
+        Ok(())
+    }
+
+    pub async fn kill(&mut self) -> Result<()> {
+        if let Some(mut child) = self.child.take() {
+            child.kill().await?;
+        }
+        Ok(())
+    }
+
+    /// How the process ended, if it did so by itself. It is told once.
+    pub fn exited(&mut self) -> Option<ExitStatus> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        Some(status)
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.child.as_ref()?.id()
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.pid().map_or(Ok(()), |pid| kill(Pid::from_raw(pid as i32), signal))?)
+    }
+
+    /// The value of one of the node's command-line options.
+    pub fn option(&mut self, name: &str) -> Result<&mut String> {
+        let value = self.argv.iter_mut().skip_while(|word| *word != name).nth(1);
+        value.with_context(|| format!("{} is started without {name}", self.name))
+    }
+
+    /// Every file in the node's folder, by its path within it.
+    pub fn files(&self) -> Vec<PathBuf> {
+        files(&self.dir)
+    }
+
+    pub fn wipe(&self) -> Result<()> {
+        Ok(empty(&self.dir)?)
+    }
+
+    /// Copies the folder of a stopped node, for [`Self::restore`].
+    pub fn back_up(&self) -> Result<()> {
+        Ok(mirror(&self.dir, &self.dir.with_extension("backup"))?)
+    }
+
+    pub fn restore(&self) -> Result<()> {
+        Ok(mirror(&self.dir.with_extension("backup"), &self.dir)?)
+    }
+}
+
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    // A running node deletes files as we walk, so errors are expected.
+    let found = WalkDir::new(dir).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    found.filter_map(|entry| Some(entry.path().strip_prefix(dir).ok()?.to_owned())).collect()
+}
+
+fn empty(dir: &Path) -> io::Result<()> {
+    if dir.exists() {
+        fs::remove_dir_all(dir)?;
+    }
+    fs::create_dir_all(dir)
+}
+
+fn mirror(from: &Path, to: &Path) -> io::Result<()> {
+    empty(to)?;
+    for file in files(from) {
+        fs::create_dir_all(to.join(file.parent().unwrap_or(Path::new(""))))?;
+        fs::copy(from.join(&file), to.join(&file))?;
+    }
+    Ok(())
+}

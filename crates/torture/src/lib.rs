@@ -1,0 +1,20 @@
+//! Real processes under random faults, and a checker of what their clients saw.
+//!
+//! This crate was written from the promises, without reading the code that keeps them, and it depends on no other
+//! crate of the grid. It knows the executable's commands, the HTTP API, `cluster.json` and `lies.jsonl`. So it
+//! cannot inherit a mistake from what it checks.
+//!
+//! Its three parts meet only in the [`record`]: `clients` use the grid and write down all that they send and get
+//! back, `faults` harm it and write down how, and [`check`] holds the record against each promise. The first and the
+//! last also work alone, against a grid on other machines.
+
+pub mod check;
+pub mod cli;
+mod clients;
+mod faults;
+mod grid;
+mod lab;
+mod network;
+pub mod record;
+mod run;
+mod summary;

@@ -1,0 +1,250 @@
+//! The record: everything that was asked of the grid or done to it, with its answer and its times.
+//!
+//! It is kept as JSON lines, so that records of several programs can be joined, and so that a violation can be
+//! looked up with `grep`.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    sync::Mutex,
+    time::{Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Microseconds of Unix time.
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000;
+
+/// Something that began no earlier than `start` and was over by `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub start: Time,
+    pub end: Time,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A client means to run a job under `key`. One honest machine gets `root` for it.
+    Intent {
+        key: String,
+        root: String,
+    },
+    /// One try at submitting, and the job that was acknowledged.
+    Submit {
+        key: String,
+        reply: Reply<String>,
+    },
+    Status {
+        via: usize,
+        job: String,
+        reply: Reply<Status>,
+    },
+    Cancel {
+        via: usize,
+        job: String,
+        reply: Reply<Status>,
+    },
+    List {
+        via: usize,
+        reply: Reply<Vec<Status>>,
+    },
+    Convictions {
+        via: usize,
+        reply: Reply<Vec<String>>,
+    },
+    Fetch {
+        job: String,
+        reply: Reply<Fetched>,
+    },
+    /// The HTTP status that a request with a made-up token got.
+    Trespass {
+        via: usize,
+        code: u16,
+    },
+    /// The jobs that the grid had before the record began.
+    Began {
+        coordinators: usize,
+        jobs: Vec<String>,
+    },
+    /// All faults are healed, for good, and the last look at every job follows.
+    Settled,
+    Fault {
+        kind: String,
+        nodes: Vec<String>,
+    },
+    /// Throughout this entry, no majority of the coordinators could talk to each other.
+    NoMajority,
+    /// How long the grid took to do what it must do by itself, or how long we waited in vain.
+    Awaited {
+        what: Recovery,
+        done: bool,
+    },
+    /// An honest node ended, and no fault had told it to.
+    Exited {
+        node: String,
+        status: String,
+    },
+    Lied {
+        worker: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Recovery {
+    /// The majority takes a write while a minority is down.
+    Failover,
+    /// Every coordinator is ready again.
+    Rejoin,
+    /// A notary has its lost copies back.
+    Repair,
+    /// With no more faults coming, every job ends.
+    Drain,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply<T> {
+    Ok(T),
+    /// The grid says that there is no such thing.
+    Missing,
+    /// A refusal, or a failure to connect.
+    Error(String),
+    /// An answer that the interface does not allow.
+    Garbled(String),
+    /// We stopped waiting.
+    Abandoned,
+}
+
+impl<T> Reply<T> {
+    pub fn ok(&self) -> Option<&T> {
+        if let Self::Ok(value) = self { Some(value) } else { None }
+    }
+
+    pub fn and_then<U>(self, next: impl FnOnce(T) -> Reply<U>) -> Reply<U> {
+        match self {
+            Self::Ok(value) => next(value),
+            Self::Missing => Reply::Missing,
+            Self::Error(why) => Reply::Error(why),
+            Self::Garbled(why) => Reply::Garbled(why),
+            Self::Abandoned => Reply::Abandoned,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: String,
+    pub phase: Phase,
+    pub root: Option<String>,
+    pub failure: Option<String>,
+    pub progress: BTreeMap<String, u64>,
+    pub stages: Vec<StageProgress>,
+    pub convicted: Vec<String>,
+    pub activity: Activity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Accepted,
+    Running,
+    Verifying,
+    Finalized,
+    Failed,
+}
+
+impl Phase {
+    pub fn is_final(self) -> bool {
+        self >= Self::Finalized
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageProgress {
+    pub tasks: u64,
+    pub committed: u64,
+    pub recomputed: u64,
+    pub convictions: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    pub stages: Vec<StageActivity>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageActivity {
+    pub proven: u64,
+    pub auditing: u64,
+    pub disputed: u64,
+}
+
+/// A result on the client's disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The root that `result verify` vouched for, if it did.
+    pub verified_root: Option<String>,
+    /// Whether the spectrum and the summary are the reference's, byte for byte.
+    pub same_files: bool,
+    /// The signature on its receipt.
+    pub signature: String,
+}
+
+/// Appends entries to a file, on a clock that never steps.
+pub struct Recorder {
+    file: Mutex<File>,
+    origin: (Instant, Time),
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let unix = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Time;
+        Ok(Self { file: Mutex::new(file), origin: (Instant::now(), unix) })
+    }
+
+    pub fn now(&self) -> Time {
+        self.origin.1 + self.origin.0.elapsed().as_micros() as Time
+    }
+
+    /// Records something that lasted from `start` until now.
+    pub fn since(&self, start: Time, event: Event) {
+        let mut line =
+            serde_json::to_vec(&Entry { start, end: self.now(), event }).expect("entries are JSON");
+        line.push(b'\n');
+        // A record with a hole would prove nothing, so there is no going on.
+        self.file.lock().expect("no writer panicked").write_all(&line).expect("the record can be written");
+    }
+
+    pub fn note(&self, event: Event) {
+        self.since(self.now(), event);
+    }
+}
+
+pub fn read(path: &Path) -> Result<Vec<Entry>> {
+    json_lines(path)
+}
+
+/// Reads a lab's `lies.jsonl`, which has no times.
+pub fn read_lies(path: &Path) -> Result<Vec<Entry>> {
+    #[derive(Deserialize)]
+    struct Lie {
+        worker: String,
+    }
+    let entry = |Lie { worker }| Entry { start: 0, end: 0, event: Event::Lied { worker } };
+    Ok(json_lines(path)?.into_iter().map(entry).collect())
+}
+
+fn json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let values = serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>();
+    values.with_context(|| format!("{} is damaged", path.display()))
+}

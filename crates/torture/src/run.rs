@@ -1,0 +1,102 @@
+//! The course of a run.
+//!
+//! Storms of faults alternate with calms, in which every job must end. Without the calms a stuck job would go
+//! unnoticed, because the next failover or restart would shake it loose.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{
+    cli::{Cluster, Load},
+    clients::Clients,
+    faults::Faults,
+    grid::{Access, Grid, until},
+    lab::Lab,
+    network::Network,
+    record::{Recorder, Recovery},
+};
+
+const STORM: Duration = Duration::from_secs(30);
+
+/// Runs a local grid in `dir` under faults, and writes `record`.
+pub async fn torture(
+    dir: &Path,
+    record: &Path,
+    cluster: &Cluster,
+    load: &Load,
+    network: Option<Network>,
+) -> Result<()> {
+    let rng = &mut StdRng::seed_from_u64(load.seed);
+    let Lab { api, token, nodes } = Lab::start(dir, &cluster.options(load.seed)).await?;
+    let scratch = dir.join("clients");
+    fs::create_dir(&scratch)?;
+    let grid =
+        &Grid::new(Access { api, token, ca: None }, Recorder::create(record)?, &scratch, load.patience())?;
+    let clients = &begin(grid, load, rng).await?;
+    let faults = Faults::new(clients, grid, nodes, network).await?;
+
+    let mut left = Duration::from_secs(load.seconds);
+    let mut healthy = true;
+    while healthy && !left.is_zero() {
+        let length = left.min(STORM);
+        left -= length;
+        let (end, mut storm_rng) = (Instant::now() + length, StdRng::from_rng(rng));
+        healthy = round(grid, clients, load, end, rng, faults.storm(end, &mut storm_rng)).await?;
+        for order in faults.refused.take() {
+            healthy = healthy && grid.expect(Recovery::Drain, clients.see_through(order, rng)).await;
+        }
+        faults.roll_call().await?;
+        eprintln!("{} of {} s of faults are done", load.seconds - left.as_secs(), load.seconds);
+    }
+    faults.expect_repair().await;
+    clients.last_look().await;
+    faults.roll_call().await
+}
+
+/// Loads a grid that somebody else harms. They must have healed it soon after the load's time is up.
+pub async fn observe(grid: &Grid, load: &Load) -> Result<()> {
+    let rng = &mut StdRng::seed_from_u64(load.seed);
+    let clients = begin(grid, load, rng).await?;
+    let end = Instant::now() + Duration::from_secs(load.seconds);
+    let storm = async {
+        sleep_until(end).await;
+        Ok(grid.expect(Recovery::Rejoin, all_ready(grid)).await)
+    };
+    round(grid, &clients, load, end, rng, storm).await?;
+    clients.last_look().await;
+    Ok(())
+}
+
+async fn all_ready(grid: &Grid) {
+    join_all((0..grid.coordinators()).map(|via| until(move || grid.is_ready(via)))).await;
+}
+
+async fn begin<'a>(grid: &'a Grid, load: &Load, rng: &mut StdRng) -> Result<Clients<'a>> {
+    ensure!(timeout(grid.patience, all_ready(grid)).await.is_ok(), "not every coordinator is ready");
+    Clients::prepare(grid, load.bases, rng).await
+}
+
+/// Clients start jobs until `end`, and must be done some time after the storm is. Returns whether all went well.
+async fn round(
+    grid: &Grid,
+    clients: &Clients<'_>,
+    load: &Load,
+    end: Instant,
+    rng: &mut StdRng,
+    storm: impl Future<Output = Result<bool>>,
+) -> Result<bool> {
+    let (done, drained) = tokio::sync::oneshot::channel();
+    let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
+    let work = async {
+        work.await;
+        done.send(())
+    };
+    tokio::select! {
+        healthy = async { Ok(storm.await? && grid.expect(Recovery::Drain, drained).await) } => healthy,
+        _ = async { tokio::join!(work, clients.browse()) } => unreachable!("onlookers never tire"),
+    }
+}

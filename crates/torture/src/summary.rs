@@ -1,0 +1,95 @@
+//! The verdict on a record, with the figures that say how much it is worth.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use serde::Serialize;
+
+use crate::{
+    check::{Violation, check},
+    record::{Entry, Event, Phase, Recovery, Reply, SECOND, Time},
+};
+
+#[derive(Default, Serialize)]
+pub struct Summary {
+    jobs: usize,
+    faults: usize,
+    pub violations: Vec<Violation>,
+    finalized: usize,
+    calls: usize,
+    lies: usize,
+    convictions: usize,
+    faults_by_kind: BTreeMap<String, usize>,
+    recoveries: BTreeMap<Recovery, Times>,
+}
+
+#[derive(Serialize)]
+struct Times {
+    count: usize,
+    median_s: f64,
+    max_s: f64,
+}
+
+impl Summary {
+    pub fn of(record: &[Entry]) -> Self {
+        let mut summary = Self { violations: check(record), ..Self::default() };
+        let (mut jobs, mut finalized) = (BTreeSet::new(), BTreeSet::new());
+        let mut waits = BTreeMap::<_, Vec<_>>::new();
+        for entry in record {
+            match &entry.event {
+                Event::Submit { reply: Reply::Ok(job), .. } => _ = jobs.insert(job),
+                Event::Status { job, reply: Reply::Ok(status), .. } if status.phase == Phase::Finalized => {
+                    finalized.insert(job);
+                }
+                Event::Convictions { reply: Reply::Ok(workers), .. } => {
+                    summary.convictions = summary.convictions.max(workers.len());
+                }
+                Event::Fault { kind, .. } => *summary.faults_by_kind.entry(kind.clone()).or_default() += 1,
+                Event::Awaited { what, .. } => waits.entry(*what).or_default().push(entry.end - entry.start),
+                Event::Lied { .. } => summary.lies += 1,
+                _ => {}
+            }
+            summary.calls += usize::from(is_call(&entry.event));
+        }
+        (summary.jobs, summary.finalized) = (jobs.len(), finalized.len());
+        summary.faults = summary.faults_by_kind.values().sum();
+        summary.recoveries = waits.into_iter().map(|(what, waits)| (what, Times::of(waits))).collect();
+        summary
+    }
+}
+
+fn is_call(event: &Event) -> bool {
+    use Event::*;
+    matches!(event, Submit { .. } | Status { .. } | List { .. } | Convictions { .. } | Fetch { .. })
+}
+
+impl Times {
+    fn of(mut waits: Vec<Time>) -> Self {
+        waits.sort_unstable();
+        let seconds = |index: usize| (waits[index] as f64 / SECOND as f64 * 100.0).round() / 100.0;
+        Self { count: waits.len(), median_s: seconds(waits.len() / 2), max_s: seconds(waits.len() - 1) }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { jobs, finalized, calls, faults, lies, convictions, .. } = self;
+        writeln!(
+            out,
+            "{jobs} jobs ({finalized} finalized), {calls} calls, {lies} lies, {convictions} convictions"
+        )?;
+        writeln!(out, "{faults} faults")?;
+        for (kind, count) in &self.faults_by_kind {
+            writeln!(out, "{count:>7} {kind}")?;
+        }
+        for (what, Times { count, median_s, max_s }) in &self.recoveries {
+            writeln!(out, "{what:?}: {count} times, median {median_s} s, longest {max_s} s")?;
+        }
+        for Violation { promise, at, what } in &self.violations {
+            writeln!(out, "VIOLATED {promise:?} at {at}: {what}")?;
+        }
+        write!(out, "{} violations", self.violations.len())
+    }
+}
