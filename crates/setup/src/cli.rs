@@ -1,4 +1,4 @@
-//! `assay init` and `assay replace-host`.
+//! `assay init`, `assay reconfigure` and `assay replace-host`.
 
 use std::path::PathBuf;
 
@@ -11,6 +11,12 @@ use crate::{
 pub enum Command {
     /// Found a grid: write the keys, certificates, configuration and services of its 3 or 5 hosts
     Init(Init),
+    /// Rewrite the hosts' folders after an edit to grid.toml
+    Reconfigure {
+        /// The folder that `assay init` wrote
+        #[arg(long, default_value = "grid")]
+        dir: PathBuf,
+    },
     /// Give a dead host's place in the grid to a new one
     ReplaceHost(ReplaceHost),
 }
@@ -42,6 +48,13 @@ pub struct ReplaceHost {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run(),
+        Command::Reconfigure { dir } => {
+            Folder(dir).reconfigure()?;
+            println!(
+                "Copy each host's folder to it, and there run as root, one host at a time: sh install.sh"
+            );
+            Ok(())
+        }
         Command::ReplaceHost(replace) => replace.run(),
     }
 }

@@ -1,7 +1,7 @@
 //! The operator's folder.
 //!
 //! ```text
-//! grid.toml, ca.key   every secret of the grid; needed again only to replace a host
+//! grid.toml, ca.key   every secret and setting of the grid, from which the rest is written
 //! client.toml, ca.crt what the operator's own client needs
 //! HOST/               what to install on that host
 //! ```
@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use assay_api::server::Tls;
 use assay_commit::NodeId;
 use serde::Serialize;
@@ -66,7 +66,7 @@ impl Folder {
     /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The relay
     /// keeps its key, which every invitation names.
     pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
-        let mut grid: Grid = toml::from_str(&self.read("grid.toml")?).context("grid.toml is damaged")?;
+        let mut grid = self.read_grid()?;
         let is_old = |node: &&mut Node| folder_of(node) == old;
         ensure!(grid.coordinators.iter_mut().any(|node| is_old(&node)), "this grid has no host {old}");
         for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
@@ -86,6 +86,17 @@ impl Folder {
         Ok(grid)
     }
 
+    /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
+    pub fn reconfigure(&self) -> Result<()> {
+        self.write_grid(&self.read_grid()?)
+    }
+
+    fn read_grid(&self) -> Result<Grid> {
+        // Only the message: the whole error quotes a line, which may hold a secret.
+        toml::from_str(&self.read("grid.toml")?)
+            .map_err(|why| anyhow!("grid.toml is wrong: {}", why.message()))
+    }
+
     fn certify(&self, authority: &Authority, host: &Host) -> Result<()> {
         let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
         self.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
@@ -93,6 +104,7 @@ impl Folder {
     }
 
     fn write_grid(&self, grid: &Grid) -> Result<()> {
+        grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
         self.write("grid.toml", &toml::to_string(grid)?)?;
         let api = grid.coordinators.iter().map(Node::url).collect();
         let client = ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.grid_key.id() };
@@ -120,15 +132,17 @@ impl Folder {
         })
     }
 
-    /// For the owner's eyes only.
+    /// For the owner's eyes only, and all or nothing: there may be no other copy of a key.
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
+        let draft = path.with_added_extension("new");
         let mut options = OpenOptions::new();
         #[cfg(unix)]
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         fs::create_dir_all(path.with_file_name(""))
-            .and_then(|()| options.write(true).create(true).truncate(true).open(&path))
-            .and_then(|mut file| file.write_all(text.as_bytes()))
+            .and_then(|()| options.write(true).create(true).truncate(true).open(&draft))
+            .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+            .and_then(|()| fs::rename(&draft, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

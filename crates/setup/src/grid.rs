@@ -8,6 +8,7 @@ use std::{
 use assay_api::server::Tls;
 use assay_commit::{Hash, SecretKey};
 use assay_protocol::{Member, Peer, Roster};
+use assay_store::Bucket;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,6 +20,11 @@ pub struct Grid {
     pub coordinators: Vec<Node>,
     pub notaries: Vec<Node>,
     pub relay: Option<Node>,
+    /// Keeps the store in this bucket, and not on the notaries' disks.
+    pub store: Option<Bucket>,
+    /// The buckets that clients may name in `s3://` URLs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub imports: Vec<Bucket>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,6 +51,8 @@ impl Grid {
             coordinators,
             notaries,
             relay,
+            store: None,
+            imports: Vec::new(),
         }
     }
 
@@ -74,7 +82,12 @@ impl Grid {
     pub fn notary_config(&self, node: &Node) -> assay_notary::Config {
         let (key, dir, bind) = (node.key.clone(), node.dir.clone(), node.bind());
         let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster());
-        assay_notary::Config { tls: node.tls.clone(), ..config }
+        assay_notary::Config {
+            tls: node.tls.clone(),
+            store: self.store.clone(),
+            imports: self.imports.clone(),
+            ..config
+        }
     }
 
     pub fn relay_config(&self, node: &Node) -> assay_relay::Config {

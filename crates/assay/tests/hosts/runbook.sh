@@ -23,11 +23,15 @@ expect_result "$first" first.fa
 assay job list --config /dev/null --api https://198.51.100.1:7400 --token x 2>refused.out && fail "trusted a stranger"
 grep -qi certificate refused.out || fail "an unknown authority was not the reason: $(cat refused.out)"
 
-say "upgrade one host at a time"
+say "change a setting, and install one host at a time, as for an upgrade"
+old_token=$(sed -n 's/^root_token = "\(.*\)"/\1/p' grid/grid.toml)
+sed -i "s/$old_token/a-new-root-token-for-this-test/" grid/grid.toml
+assay reconfigure >/dev/null
 for n in 1 2 3; do
     on "h$n" sh "grid/198.51.100.$n/install.sh"
     eventually all_ready
 done
+assay job list --token "$old_token" 2>/dev/null && fail "the old root token still works"
 still_works
 
 say "take a backup, go on working, and restore it on one host"
@@ -43,6 +47,12 @@ on h2 systemctl start $UNITS
 eventually all_ready
 says finalized job status --api https://198.51.100.2:7400 "$later" >/dev/null || fail "the old disk forgot a job"
 
+say "restore the whole grid"
+for n in 1 2 3; do restore $n; done
+for n in 1 2 3; do on "h$n" systemctl start $UNITS; done
+eventually all_ready
+still_works
+
 say "lose a disk"
 on h3 sh -c "systemctl kill $UNITS && rm -rf /var/lib/assay/* && systemctl start $UNITS"
 eventually all_ready
@@ -52,7 +62,7 @@ say "a power cut, after which one host stays dead"
 for n in 1 2 3; do on "h$n" systemctl kill $UNITS; done
 for n in 1 2; do on "h$n" systemctl start $UNITS; done
 eventually says "force recovery" cluster status
-assay cluster recover --accept-data-loss >/dev/null
+assay cluster recover --accept-data-loss >/dev/null 2>&1
 eventually assay cluster status
 still_works
 
