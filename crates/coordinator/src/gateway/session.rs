@@ -32,8 +32,11 @@ use crate::link::{SessionId, Up};
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
-/// Frames up to this size are read without asking: 25,000 of them are 400 MB at worst.
+/// Frames up to this size must arrive within the patience for a beat.
 const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
+/// Workers' frames beyond this size wait for room, which liars can hog. So it is above any ordinary inventory: 5,000
+/// outputs. It is what QUIC buffers for a session anyway, and 500 liars make it 130 MB.
+const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
 /// An inventory of 200,000 outputs for a worker, and of two million for a notary.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
@@ -231,7 +234,8 @@ impl Session {
         let content = if bytes <= SHORT_FRAME_BYTES_MAX {
             pulse.within(patience, read_content(from, bytes)).await
         } else {
-            let _room = gateway.long_frames.acquire_many(if self.is_notary { 0 } else { bytes as u32 }).await;
+            let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
+            let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
             pulse.within(|| TRANSFER_TIMEOUT, read_content(from, bytes)).await
         };
         Ok((decode(&content.ok_or_else(silent)??)?, bytes))
