@@ -16,7 +16,7 @@ fn play(script: &str) {
     if !probe.is_ok_and(|probe| probe.status.success()) {
         // Straight to the terminal, since the test harness hides what a passing test prints.
         let why = "it needs root, network namespaces, overlayfs, iproute2 and nftables";
-        return writeln!(io::stderr(), "SKIPPED {script}: {why}").unwrap();
+        return io::stderr().write_all(format!("SKIPPED {script}: {why}\n").as_bytes()).unwrap();
     }
     let played = Command::new("unshare")
         .args(ISOLATION)
