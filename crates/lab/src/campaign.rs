@@ -53,7 +53,7 @@ pub struct Trial {
 
 impl Trial {
     /// Runs jobs on a new cluster until a lie is told in one. A broken promise is an error.
-    pub fn run(assay: &Assay, spec: &Spec) -> Result<Self> {
+    fn run(assay: &Assay, spec: &Spec, kind: Kind) -> Result<Self> {
         let cluster = Cluster::start(assay, spec)?;
         let reads = cluster.dir().join("reads.fq");
         assay.reads(BASES, "genome", spec.seed, &reads)?;
@@ -69,7 +69,8 @@ impl Trial {
             ensure!(framed.is_empty(), "honest workers were convicted: {framed:?}");
             ensure!(cluster.panicked().is_empty(), "these nodes panicked: {:?}", cluster.panicked());
 
-            let lies: Vec<_> = cluster.lies()?.into_iter().filter(|lie| lie.job == job).collect();
+            let counts = |lie: &Lie| lie.job == job && lie.signed == kind.is_provable();
+            let lies: Vec<_> = cluster.lies()?.into_iter().filter(counts).collect();
             if !lies.is_empty() || jobs_run == JOBS_PER_TRIAL_MAX {
                 return Ok(Self { status, lies, jobs_run });
             }
@@ -86,7 +87,7 @@ impl Trial {
             _ if seed.is_multiple_of(3) => format!("--liars {liar}={count} --audit-rate 0"),
             _ => format!("--liars {liar}={count}"),
         };
-        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {company}").parse()?)
+        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {company}").parse()?, liar.kind)
     }
 }
 
@@ -108,7 +109,11 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
         let stage = Some(stage.to_owned());
         Kind::value_variants().iter().map(move |&kind| Liar { kind, stage: stage.clone() })
     };
-    let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).collect();
+    // Only a mapper has pieces enough for these two to differ from `once`.
+    let is_distinct = |liar: &Liar| {
+        !matches!(liar.kind, Kind::Three | Kind::Everywhere) || liar.stage.as_deref() == Some(STAGES[0])
+    };
+    let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).filter(is_distinct).collect();
     let (tally, trials) = (Mutex::new(Tally::default()), AtomicU64::new(0));
     let keep_trying = || {
         while pause(Duration::ZERO).is_ok() && !tally.lock().unwrap().is_enough(args.jobs, liars.len()) {

@@ -119,7 +119,7 @@ impl Story<'_> {
     fn sum_up(&self, status: &JobStatus) -> Result<()> {
         println!("\nHow the liars were caught:");
         for taint in block_on(self.cluster.client().explain(self.job))?.convictions {
-            println!("  {}: {}", self.name(taint.worker), taint.story);
+            println!("  {}", taint.story.replace('\n', "\n    "));
         }
         let progress = status.progress;
         let redone = status.stages.iter().map(|stage| format!("{} {}", stage.recomputed, stage.name));

@@ -22,6 +22,7 @@ use crate::{
 
 /// How often the job is looked at. That costs the coordinators a little, and is counted against them.
 const WATCH: Duration = Duration::from_millis(100);
+const STORIES_MAX: usize = 5;
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -160,7 +161,9 @@ impl Timed {
         timeline.see(&status);
         timeline.print(&status);
         let explanation = block_on(cluster.client().explain(job))?;
-        explanation.convictions.iter().for_each(|taint| eprintln!("  {}", taint.story));
+        for taint in explanation.convictions.iter().take(STORIES_MAX) {
+            eprintln!("  {}", taint.story.replace('\n', "\n    "));
+        }
         let cpu = Cpu { coordinators, notaries, workers, client: client.as_secs_f64() };
         latencies.sort();
         let status_p99_ms =

@@ -52,10 +52,11 @@ impl Cluster {
         Cabal::of(&self.dir).lies()
     }
 
-    /// The convicted workers, in any job, who never told a lie. There must be none.
+    /// The convicted workers, in any job, who never signed a lie. There must be none.
     pub fn wrongly_convicted(&self) -> Result<BTreeSet<NodeId>> {
         let convicted = block_on(self.client.convictions())?.into_iter().map(|conviction| conviction.worker);
-        let liars: BTreeSet<_> = self.lies()?.into_iter().map(|lie| lie.worker).collect();
+        let liars: BTreeSet<_> =
+            self.lies()?.into_iter().filter(|lie| lie.signed).map(|lie| lie.worker).collect();
         Ok(convicted.filter(|worker| !liars.contains(worker)).collect())
     }
 }

@@ -20,7 +20,9 @@ pub struct Lie {
     pub job: JobId,
     pub stage: String,
     pub task: u32,
-    /// In a forged output, the pieces that differ from the truth.
+    /// Whether it is a false root under the liar's signature, and so can convict.
+    pub signed: bool,
+    /// The pieces that it is about, if any in particular.
     pub pieces: Vec<u32>,
 }
 

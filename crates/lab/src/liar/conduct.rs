@@ -32,8 +32,14 @@ pub struct Conduct {
     runs: AtomicUsize,
     /// The tasks in which it has started a lie. Held while one is told, so that `once` means once.
     started: tokio::sync::Mutex<BTreeSet<(JobId, TaskId)>>,
-    logged: Mutex<BTreeSet<(JobId, TaskId)>>,
+    logged: Mutex<BTreeSet<(JobId, TaskId, Form)>>,
     done: Notify,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Form {
+    Signed,
+    Unprovable,
 }
 
 #[async_trait]
@@ -64,7 +70,8 @@ impl Mischief for Conduct {
             Kind::Stall => Serving::Stall,
             _ => return Serving::Honest,
         };
-        let is_told = self.aims_at(job, task) && self.confess(job, task, vec![piece]).is_ok();
+        let is_told =
+            self.aims_at(job, task) && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
         if is_told { serving } else { Serving::Honest }
     }
 }
@@ -166,21 +173,23 @@ impl Conduct {
                 attempt.claim(inputs.manifest, table.root(), shown)
             }
         };
-        self.confess(job, task, false_pieces)?;
+        self.confess(job, task, Form::Signed, false_pieces)?;
         Ok(answer)
     }
 
     /// An auditor is not told the root that it checks, so all that it can do without computing is guess.
     async fn guess(&self, attempt: &mut Attempt) -> io::Result<Answer> {
         let manifest = attempt.manifest().await;
-        self.confess(attempt.assignment().job, attempt.assignment().task, Vec::new())?;
+        self.confess(attempt.assignment().job, attempt.assignment().task, Form::Signed, Vec::new())?;
         Ok(attempt.claim(manifest, Root(Hash(rand::random())), Table::Omitted))
     }
 
     fn complain(&self, attempt: &Attempt, assignment: &Assignment) {
         let holders = assignment.sources.iter().flat_map(|source| &source.holders).map(|holder| holder.id);
         let holders: Vec<_> = holders.filter(|&id| id != self.id).take(COMPLAINT_HOLDERS_MAX).collect();
-        if !holders.is_empty() && self.confess(assignment.job, assignment.task, Vec::new()).is_ok() {
+        if !holders.is_empty()
+            && self.confess(assignment.job, assignment.task, Form::Unprovable, Vec::new()).is_ok()
+        {
             attempt.report(Report::Complaint { attempt: assignment.attempt, holders });
         }
     }
@@ -194,10 +203,11 @@ impl Conduct {
     }
 
     /// Logs a lie, once for each task however often it is repeated.
-    fn confess(&self, job: JobId, task: TaskId, pieces: Vec<u32>) -> io::Result<()> {
+    fn confess(&self, job: JobId, task: TaskId, form: Form, pieces: Vec<u32>) -> io::Result<()> {
         let stage = self.stage_name(job, task).ok_or(io::ErrorKind::NotFound)?;
-        if self.logged.lock().unwrap().insert((job, task)) {
-            self.cabal.confess(&Lie { worker: self.id, job, stage, task: task.index, pieces })?;
+        if self.logged.lock().unwrap().insert((job, task, form)) {
+            let signed = form == Form::Signed;
+            self.cabal.confess(&Lie { worker: self.id, job, stage, task: task.index, signed, pieces })?;
         }
         Ok(())
     }
