@@ -61,7 +61,7 @@ pub enum Lab {
     /// Run a worker that lies
     Worker(Box<worker::Args>),
     #[command(hide = true)]
-    Host { dir: PathBuf },
+    Host { dir: PathBuf, turns: usize },
     #[command(hide = true)]
     Guard { dir: PathBuf },
 }
@@ -88,7 +88,7 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
         Lab::Liars(args) => interruptible(move || campaign::run(&assay, &args)).await,
         Lab::Torture(args) => assay_torture::cli::run(*args).await,
         Lab::Worker(args) => worker::run(&args, catalog).await,
-        Lab::Host { dir } => bench::host::run(&dir, catalog).await,
+        Lab::Host { dir, turns } => bench::host::run(&dir, turns, catalog).await,
         Lab::Guard { dir } => scratch::guard(&dir),
     }
 }

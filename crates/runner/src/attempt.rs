@@ -101,11 +101,7 @@ impl Attempt {
             return outcome;
         }
         match self.assignment.duty {
-            Duty::Produce | Duty::Audit | Duty::Restore => {
-                let inputs = self.inputs().await?;
-                let outcome = self.run(&inputs).await?;
-                Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
-            }
+            Duty::Produce | Duty::Audit | Duty::Restore => self.run_and_answer().await,
             Duty::Copy => {
                 let Fetched { root, pieces, .. } = self.output().await?;
                 self.shelve(pieces).await?;
@@ -125,6 +121,13 @@ impl Attempt {
             stash.drop_unreadable(|output, error| node.note_unreadable(output, error));
         })
         .await;
+    }
+
+    /// All of a worker's duties that run the kernel.
+    pub async fn run_and_answer(&mut self) -> io::Result<Report> {
+        let inputs = self.inputs().await?;
+        let outcome = self.run(&inputs).await?;
+        Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
     }
 
     pub fn assignment(&self) -> &Assignment {

@@ -11,12 +11,18 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_commit::SecretKey;
+use assay_commit::{NodeId, SecretKey};
+use assay_dataflow::{JobId, STAGES_MAX, TaskId};
 use assay_kernel::Catalog;
+use assay_protocol::{Assignment, Report, Ticket};
+use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
 use assay_worker::{Config, Worker};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    sync::Semaphore,
+};
 
 use crate::{
     Cluster, Liar, Role,
@@ -27,8 +33,8 @@ use crate::{
     worker::Hooks,
 };
 
-/// A worker keeps two descriptors, and opens files besides. A thousand stay well under a limit of 20,000.
-const WORKERS_PER_HOST: usize = 1_000;
+/// A worker keeps two descriptors, and opens files besides. These stay far under a limit of 20,000.
+const WORKERS_PER_HOST: usize = 250;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
 /// On 25,000 PCs a reducer may keep hundreds of connections. Here all of them share one machine's memory, at
@@ -58,11 +64,11 @@ pub(super) struct Swarm {
 
 impl Swarm {
     /// Returns when all have joined.
-    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>]) -> Result<Self> {
+    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>], turns: u32) -> Result<Self> {
         let mut host = |number: usize| -> Result<_> {
             let (orders, sender) = io::pipe()?;
             let mut command = cluster.assay().command(["lab", "host"]);
-            command.arg(cluster.dir()).args(Census::of(cluster.dir()).flag());
+            command.arg(cluster.dir()).arg(turns.to_string()).args(Census::of(cluster.dir()).flag());
             command.env("TOKIO_WORKER_THREADS", THREADS_PER_HOST).stdin(orders);
             cluster.spawn(&format!("host-{number}"), Role::Worker, &mut command)?;
             Ok(sender)
@@ -103,8 +109,9 @@ impl Swarm {
 }
 
 /// A host's whole life, which ends with its input.
-pub async fn run(lab: &Path, catalog: Arc<dyn Catalog>) -> Result<()> {
+pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
     let (meter, mut workers) = (Meter::start(lab)?, BTreeMap::new());
+    let turns: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(turns)).collect();
     let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
     let mut orders = BufReader::new(tokio::io::stdin()).lines();
     while let Some(order) = orders.next_line().await? {
@@ -114,8 +121,8 @@ pub async fn run(lab: &Path, catalog: Arc<dyn Catalog>) -> Result<()> {
                 let conduct =
                     liar.map(|liar| Arc::new(Conduct::new(liar, key.id(), number as u64, Cabal::of(lab))));
                 let mut config = Config::new(invitation.parse()?, disk(number));
-                config.mischief =
-                    Some(Arc::new(Hooks { conduct, meter: Some(meter.clone()), audit_hold: None }));
+                let hooks = Hooks { conduct, meter: Some(meter.clone()), audit_hold: None };
+                config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
                 (config.key, config.limits.transfers, config.limits.linger) = (Some(key), TRANSFERS, LINGER);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
@@ -126,4 +133,34 @@ pub async fn run(lab: &Path, catalog: Arc<dyn Catalog>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// One worker of a host. It takes turns with the others at starting attempts.
+///
+/// They share a runtime, as separate PCs do not. With all their attempts under way at once, a session's beat queued
+/// for seconds behind other workers' handshakes, and most of a calm fleet was taken for gone. Each stage has turns
+/// of its own, so that readers who wait never keep their producers out.
+struct Tenant {
+    hooks: Hooks,
+    turns: Arc<[Semaphore]>,
+}
+
+#[async_trait]
+impl Mischief for Tenant {
+    async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
+        let Assignment { task, duty, .. } = *attempt.assignment();
+        let _turn = self.turns[usize::from(task.stage)].acquire().await;
+        match self.hooks.perform(attempt).await {
+            None if duty.runs_kernel() => Some(attempt.run_and_answer().await),
+            outcome => outcome,
+        }
+    }
+
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+        self.hooks.serve(job, task, piece)
+    }
+
+    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+        self.hooks.moved(ticket, peer, direction, bytes);
+    }
 }

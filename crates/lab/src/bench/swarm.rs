@@ -42,6 +42,9 @@ pub struct Options {
     coordinators: u8,
     #[arg(long, default_value_t = 3)]
     notaries: u8,
+    /// How many attempts of one stage the 250 workers of a process have under way at once
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
+    turns: u32,
     #[arg(long, value_delimiter = ',', default_value = "calm,rough,storm")]
     legs: Vec<Leg>,
     /// The calm leg's time from an earlier run, if it is left out
@@ -103,6 +106,7 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         "workers": options.workers,
         "tasks": main.timed.status.progress.tasks,
         "pieces": pieces,
+        "turns": options.turns,
         "seconds": main.timed.seconds,
         "coordinator_rss_mb": all().map(|leg| leg.coordinator_rss_mb).fold(0.0, f64::max),
         "status_p99_ms": main.timed.status_p99_ms,
@@ -119,12 +123,12 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
 impl Bench<'_> {
     fn leg(&self, leg: Leg, t: Option<f64>) -> Result<Outcome> {
         eprintln!("{leg:?}:");
-        let Options { workers, coordinators, notaries, .. } = *self.options;
+        let Options { workers, coordinators, notaries, turns, .. } = *self.options;
         let workers = workers as usize;
         let spec =
             format!("--workers 0 --coordinators {coordinators} --notaries {notaries} --seed {}", self.seed);
         let mut cluster = Cluster::start(self.assay, &spec.parse()?)?;
-        let mut swarm = Swarm::start(&mut cluster, &fleet(workers, leg == Leg::Rough)?.roles()?)?;
+        let mut swarm = Swarm::start(&mut cluster, &fleet(workers, leg == Leg::Rough)?.roles()?, turns)?;
         let mut churn = match (leg, t) {
             (Leg::Rough, t) => {
                 let period =
