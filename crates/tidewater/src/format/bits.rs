@@ -149,7 +149,11 @@ impl<'a> BitReader<'a> {
 
 #[inline(never)]
 fn last_word(bytes: &[u8], at: usize) -> u64 {
-    bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    match bytes.last_chunk() {
+        _ if at >= bytes.len() => 0,
+        Some(&last) => u64::from_le_bytes(last) >> (8 * (at + 8 - bytes.len())),
+        None => bytes[at..].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
 }
 
 #[cfg(test)]

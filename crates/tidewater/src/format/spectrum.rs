@@ -9,6 +9,7 @@ use super::{
     frame::{END, get_varint, put_varint},
     require,
 };
+use crate::kmer::Counted;
 
 /// Bounds memory, at about 120 MB. So many different counts add up to nine trillion k-mers, and only if the reads
 /// were made for the purpose.
@@ -29,6 +30,15 @@ impl Spectrum {
             Some(line) => add(*line, halves).map(|sum| *line = sum),
             None => self.add_new_or_rare(count, halves),
         }
+    }
+
+    #[inline(always)]
+    pub fn add_all(&mut self, all: &Counted) -> Result<(), Fault> {
+        // Three k-mers in four are errors that were seen once, and their blocks are summed by vectors.
+        if all.counts.iter().fold(true, |once, &count| once & (count == 1)) {
+            return self.add(1, all.kmers.iter().map(|kmer| kmer.halves()).sum());
+        }
+        all.iter().try_for_each(|(kmer, count)| self.add(count, kmer.halves()))
     }
 
     #[cold]

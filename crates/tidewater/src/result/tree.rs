@@ -7,28 +7,25 @@ use std::ops::Range;
 
 use assay_commit::Hash;
 
-const LEAF_KEY: &[u8; 32] = b"assay tidewater 1: graph bucket ";
+const LEAF_KEY: &[u8; 32] = b"....assay tidewater graph bucket";
 const PARENT_KEY: &[u8; 32] = b"assay tidewater 1: graph parent ";
 
-/// The hash of one bucket: its number, and then its blocks.
+/// The hash of one bucket: a chain over its blocks, that starts from its number.
+#[derive(Clone, Copy)]
 pub struct Leaf {
     pub bucket: u32,
-    hasher: blake3::Hasher,
+    pub hash: Hash,
 }
 
 impl Leaf {
     pub fn new(bucket: u32) -> Self {
-        let mut hasher = blake3::Hasher::new_keyed(LEAF_KEY);
-        hasher.update(&bucket.to_le_bytes());
-        Self { bucket, hasher }
+        let mut start = *LEAF_KEY;
+        start[..4].copy_from_slice(&bucket.to_le_bytes());
+        Self { bucket, hash: Hash(start) }
     }
 
     pub fn add_block(&mut self, block: &[u8]) {
-        self.hasher.update(&(block.len() as u32).to_le_bytes()).update(block);
-    }
-
-    pub fn hash(&self) -> Hash {
-        self.hasher.finalize().into()
+        self.hash = blake3::keyed_hash(&self.hash.0, block).into();
     }
 }
 

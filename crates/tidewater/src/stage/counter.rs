@@ -130,8 +130,17 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         let (kmers, min_count) = (numbering.keys(), self.min_count);
         let counts = &totals[1..=kmers.len()];
         let [solid, weak] = &mut self.classes;
-        select(kmers, counts, solid, |count| count >= min_count);
-        select(kmers, counts, weak, |count| count < min_count);
+        // Blocks that are counted again for a seal come with the solid k-mers first, and need only be cut in two.
+        let solids = counts.iter().filter(|&&count| count >= min_count).count();
+        if counts[..solids].iter().fold(true, |all, &count| all & (count >= min_count)) {
+            for (class, range) in [(solid, 0..solids), (weak, solids..counts.len())] {
+                class.kmers.extend(kmers[range.clone()].iter().map(|&kmer| Kmer(kmer)));
+                class.counts.extend(&counts[range]);
+            }
+        } else {
+            select(kmers, counts, solid, |count| count >= min_count);
+            select(kmers, counts, weak, |count| count < min_count);
+        }
         require(!overflowed, "a count passes 64 bits")
     }
 

@@ -98,10 +98,9 @@ impl<'a> Shard<'a> {
     }
 
     fn end_bucket(&mut self) -> Result<(), Fault> {
-        if let Some(leaf) = &self.leaf {
-            self.digest.forest.push(leaf.bucket, leaf.hash());
+        if let Some(leaf) = self.leaf.take() {
+            self.digest.forest.push(leaf.bucket, leaf.hash);
         }
-        self.leaf = None;
         self.ends.drain(|junction| {
             let [left, right] = junction.degrees();
             self.digest.degrees[left][right] += 1;
@@ -113,7 +112,7 @@ impl<'a> Shard<'a> {
 
 impl BlockSink for Shard<'_> {
     fn take(&mut self, block: Block) -> Result<(), Fault> {
-        if self.leaf.as_ref().is_some_and(|leaf| leaf.bucket != block.bucket) {
+        if self.leaf.is_some_and(|leaf| leaf.bucket != block.bucket) {
             self.end_bucket()?;
         }
         let (linker, writer) = (&mut self.linker, &mut self.writer);

@@ -109,7 +109,10 @@ impl BlockSink for Table<'_> {
         while block.bucket >= self.pieces[self.piece].end {
             self.end_piece()?;
         }
-        block.kmers.iter().try_for_each(|(kmer, count)| self.spectrum.add(count, kmer.halves()))?;
+        cpu::fastest(
+            #[inline(always)]
+            || self.spectrum.add_all(block.kmers),
+        )?;
         let (piece, (writer, frames), solid) = match (block.class, &mut self.weak) {
             (Class::Solid, _) => {
                 self.solid_bucket = Some(block.bucket);

@@ -35,6 +35,7 @@ pub struct Scanner {
 }
 
 /// Positions count from the start of the margin in the two strands, and from the first base elsewhere.
+#[repr(C, align(64))]
 struct Work {
     forward: [u8; PADDED_BASES / 4],
     backward: [u8; PADDED_BASES / 4],
