@@ -82,6 +82,11 @@ impl Job {
         of(producers.start).start..of(producers.end - 1).end
     }
 
+    /// At least twice the k-mer copies that the input can hold, since the planner allows 64 bytes a base.
+    pub fn kmers_max(&self) -> u64 {
+        self.pipeline.stage(SHUFFLE).output_bytes_max / 16
+    }
+
     pub fn is_last(&self, task: TaskId) -> bool {
         usize::from(task.stage) + 1 == self.pipeline.stages.len()
     }

@@ -120,7 +120,7 @@ impl Job {
         room: &Room,
     ) -> Result<Tallied, Fault> {
         let mut tallier = Tallier::new(key, 1);
-        let mut shard = Shard::start(self.params, self.graph_buckets(index), again, room)?;
+        let mut shard = Shard::start(self.params, self.graph_buckets(index), self.kmers_max(), again, room)?;
         let mut source = output[SHARD_PIECE as usize].reader();
         Header::read(&mut source)?;
         let mut blocks = BlockReader::new(source, self.graph_buckets(index), self.params, Class::Solid)?;

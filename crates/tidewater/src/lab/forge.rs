@@ -206,7 +206,8 @@ impl Contents {
             kmers.try_for_each(|(kmer, count)| table.add_segment(kmer, count))?;
             table.finish()?.finish()?;
         } else {
-            let mut shard = Shard::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
+            let mut shard =
+                Shard::start(job.params, job.graph_buckets(task.index), u64::MAX, &mut output, &room)?;
             kmers.try_for_each(|(kmer, count)| shard.add_segment(kmer, count))?;
             shard.finish()?.finish(self.spectrum)?;
         }

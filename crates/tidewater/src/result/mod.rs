@@ -43,7 +43,7 @@ pub fn root_of(result: &Path) -> Result<Hash, Error> {
     folder.each_shard(|path, header, blocks| {
         let mut again = SameShard { shard: BufReader::new(File::open(path)?), digest: Vec::new() };
         let room = local_room(&std::env::temp_dir());
-        let mut shard = Shard::start(header.params, header.buckets.clone(), &mut again, &room)?;
+        let mut shard = Shard::start(header.params, header.buckets.clone(), u64::MAX, &mut again, &room)?;
         graph::feed(&mut shard, header.params, blocks, header.buckets)?;
         shard.finish()?.finish(Spectrum::default())?;
         require(at_end(&mut again.shard)?, NOT_CANONICAL)?;

@@ -41,12 +41,14 @@ pub struct Counter<'a, S> {
     classes: [Counted; 2],
     overflow: Sorter<'a>,
     has_overflowed: bool,
+    /// How many more k-mers may overflow. A few hostile bytes can stand for many.
+    allowance: u64,
     sink: S,
 }
 
 impl<'a, S: BlockSink> Counter<'a, S> {
-    /// Takes a quarter of the room.
-    pub fn new(params: Params, room: &'a Room, sink: S) -> Self {
+    /// Takes a quarter of the room. It rejects its input rather than spill more than `kmers_max` k-mers.
+    pub fn new(params: Params, kmers_max: u64, room: &'a Room, sink: S) -> Self {
         Self {
             geometry: Geometry::new(params.k),
             min_count: params.min_count,
@@ -57,6 +59,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
             classes: Default::default(),
             overflow: Sorter::new(room.memory_bytes / 4, &room.scratch),
             has_overflowed: false,
+            allowance: kmers_max,
             sink,
         }
     }
@@ -149,6 +152,8 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         self.has_overflowed = true;
         self.count_pending()?;
         for class in &mut self.classes {
+            require(class.len() as u64 <= self.allowance, "it has more k-mers than the whole input")?;
+            self.allowance -= class.len() as u64;
             for (kmer, count) in class.iter() {
                 let key = u128::from(neighbourhood(kmer, self.geometry)) << Kmer::BITS | u128::from(kmer.0);
                 self.overflow.push(key, count)?;

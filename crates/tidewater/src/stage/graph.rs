@@ -32,7 +32,7 @@ pub const DIGEST_PIECE: u32 = 0;
 pub const SHARD_PIECE: u32 = 1;
 
 pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut shard = Shard::start(job.params, job.graph_buckets(index), output, room)?;
+    let mut shard = Shard::start(job.params, job.graph_buckets(index), job.kmers_max(), output, room)?;
     let mut spectrum = Spectrum::default();
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
         let mut rest = feed(&mut shard, job.params, table.reader(), buckets)?;
@@ -73,6 +73,7 @@ impl<'a> Shard<'a> {
     pub fn start(
         params: Params,
         buckets: Range<u32>,
+        kmers_max: u64,
         output: &'a mut dyn Sink,
         room: &'a Room,
     ) -> Result<Counter<'a, Self>, Fault> {
@@ -88,7 +89,7 @@ impl<'a> Shard<'a> {
             ends: Junctions::new(geometry, room),
             digest: Digest::new(buckets),
         };
-        Ok(Counter::new(params, room, shard))
+        Ok(Counter::new(params, kmers_max, room, shard))
     }
 
     /// The spectrum passes through, since it counts weak k-mers too.

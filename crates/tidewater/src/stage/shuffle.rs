@@ -87,7 +87,7 @@ impl<'a> Table<'a> {
             linker: Linker::new(job.geometry),
             solid_bucket: None,
         };
-        Counter::new(job.params, room, table)
+        Counter::new(job.params, job.kmers_max(), room, table)
     }
 
     pub fn finish(mut self) -> Result<(), Fault> {

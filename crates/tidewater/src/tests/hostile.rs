@@ -8,6 +8,7 @@ use super::*;
 use crate::{
     format::segments::SegmentWriter,
     kmer::{BUCKETS, Kmer, Segment},
+    lab::reads::Random,
     plan::{COUNT, GRAPH},
 };
 
@@ -111,4 +112,24 @@ fn counts_that_overflow_are_rejected_in_any_order_and_any_room() {
             assert!(matches!(outcome, Err(Fault::Rejected(_))));
         }
     }
+}
+
+#[test]
+fn a_flood_of_kmers_is_rejected_before_it_fills_the_disk() {
+    let (grid, table) = (Grid::run(b"", Params::default(), [1, 1, 1]), TaskId::new(SHUFFLE, 0));
+    let mut random = Random(1);
+    let mut flood = || {
+        let head = Kmer::new(0, random.below(1 << 40), [true; 2]);
+        Segment { bucket: 5, head, more: 20, tail: random.below(1 << 40) }
+    };
+    let segments: Vec<_> = (0..grid.job.kmers_max() / 10).map(|_| (flood(), 1)).collect();
+    let inputs = pieces(piece_of(&grid, segments));
+    assert!(matches!(grid.attempt(table, &inputs), Err(Fault::Rejected(_))));
+
+    // The same flood as a faultless table, made under a larger job's limit.
+    let larger = Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
+    assert_eq!(
+        grid.with_output(table, larger.attempt(table, &inputs).unwrap()).verdict(table),
+        Verdict::Malformed
+    );
 }
