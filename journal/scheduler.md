@@ -43,6 +43,8 @@ Each of these was planted in turn, and the tests of `assay-ledger` and `assay-si
 | Any agreeing worker vouches, drawn or not | 1 of the ledger's |
 | A convict's word stands | 3 |
 | Taint every reader of a replaced output | the late-conviction story |
+| Draw by identity instead of account | the fair-draw story |
+| Show an auditor the root | nearly all |
 
 The random seeds miss the rules that the scheduler never tries to break. That is why the ledger has tests of its own,
 with commands that no scheduler would send.
