@@ -72,7 +72,7 @@ impl Sim {
         Self {
             timing,
             now: Duration::ZERO,
-            leader: Leader::new(&mut dice, timing.beat),
+            leader: Leader::new(&mut dice, timing.beat, timing.spare_copies),
             dice,
             nodes: Vec::new(),
             notaries: Vec::new(),
