@@ -19,7 +19,7 @@ use crate::{
 /// Kernels need this much to spill in sensibly large runs.
 const MEMORY_MIN: ByteSize = ByteSize::mb(64);
 const DEFAULT_CORES_MAX: u32 = 4;
-/// On the portable scale of 0 to 99. It is a niceness of 10 on Linux.
+/// On the portable scale of 0 to 99. It is a niceness of 9 on Linux.
 const LOW_PRIORITY: u8 = 24;
 
 #[derive(Subcommand)]

@@ -4,6 +4,7 @@
 //! in the order asked for, each as one byte that says whether it follows, then its bao encoding. That byte is all
 //! that a small piece costs. The queries that only notaries answer come back as one frame.
 
+mod lane;
 mod notaries;
 mod pull;
 mod queue;
@@ -82,8 +83,8 @@ pub struct Peers {
 
 #[derive(Default)]
 struct Link {
-    up: Limiter,
-    down: Limiter,
+    up: lane::Lane,
+    down: lane::Lane,
 }
 
 impl Peers {
@@ -91,7 +92,7 @@ impl Peers {
         let pool = Pool::new(endpoint, ALPN);
         Self {
             pool,
-            metered: Link { up, down },
+            metered: Link { up: up.into(), down: down.into() },
             unmetered: Link::default(),
             part_queue: queue::Queue::new(),
             doubted: Mutex::default(),
@@ -100,7 +101,7 @@ impl Peers {
 
     /// Bytes sent and received.
     pub fn traffic(&self) -> (u64, u64) {
-        (self.metered.up.bytes(), self.metered.down.bytes())
+        (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
     }
 
     pub fn doubt(&self, notary: NodeId) {
@@ -131,7 +132,7 @@ impl Errand<'_> {
     async fn request(self, connection: &Connection, frames: &[u8]) -> Result<RecvStream, Error> {
         let (mut send, receive) = connection.open().await?;
         let request = [&encode_frame(self.ticket)[..], frames].concat();
-        self.node.link_with(connection.remote()).up.write_all(&mut send, &request).await?;
+        self.node.link_with(connection.remote()).up.limiter.write_all(&mut send, &request).await?;
         Ok(receive)
     }
 }

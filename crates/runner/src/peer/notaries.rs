@@ -92,7 +92,7 @@ impl Errand<'_> {
             timeout(patience, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
         };
         let reply = exchange.await.inspect_err(|_| pool.forget(&connection))?;
-        self.node.link_with(notary.id).down.take(reply.len()).await;
+        self.node.link_with(notary.id).down.limiter.take(reply.len()).await;
         Ok(postcard::from_bytes(&reply)?)
     }
 }

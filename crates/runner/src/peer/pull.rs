@@ -10,11 +10,11 @@ use std::{
 };
 
 use assay_commit::Mismatch;
-use assay_net::{Error, Limiter, RecvStream, encode_frame};
+use assay_net::{Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
 use tokio::time::{timeout, timeout_at};
 
-use super::{Errand, PIECE_FOLLOWS, Place, Query, Want};
+use super::{Errand, PIECE_FOLLOWS, Place, Query, Want, lane::Lane};
 use crate::shelf::Stash;
 
 /// A holder sends its streams a packet each in turn. At 2 Mbit/s, a round of 2,000 takes this long.
@@ -137,7 +137,7 @@ impl Errand<'_> {
 /// A stream that must keep coming. Time spent waiting for our own rate limit is not held against it.
 struct Inflow<'a> {
     stream: RecvStream,
-    limiter: &'a Limiter,
+    lane: &'a Lane,
     progress: &'a Progress,
     buffer: Vec<u8>,
     start: usize,
@@ -146,9 +146,9 @@ struct Inflow<'a> {
 }
 
 impl<'a> Inflow<'a> {
-    fn new(stream: RecvStream, limiter: &'a Limiter, progress: &'a Progress, expected: u64) -> Self {
-        let buffer = vec![0; expected.min(READ_BYTES_MAX.min(limiter.quantum()) as u64) as usize];
-        Self { stream, limiter, progress, buffer, start: 0, end: 0, patience: SILENCE_MAX }
+    fn new(stream: RecvStream, lane: &'a Lane, progress: &'a Progress, expected: u64) -> Self {
+        let buffer = vec![0; expected.min(READ_BYTES_MAX.min(lane.limiter.quantum()) as u64) as usize];
+        Self { stream, lane, progress, buffer, start: 0, end: 0, patience: SILENCE_MAX }
     }
 
     async fn byte(&mut self) -> Result<u8, Error> {
@@ -168,7 +168,7 @@ impl<'a> Inflow<'a> {
             SILENCE_MAX.min(deadline.saturating_duration_since(now) + TIME_PER_BYTE * bytes as u32);
         self.progress.add(bytes as u64, now);
         (self.start, self.end) = (0, bytes);
-        self.limiter.take(bytes).await;
+        self.lane.pass(bytes).await;
         Ok(())
     }
 }

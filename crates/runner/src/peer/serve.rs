@@ -123,7 +123,7 @@ async fn read<T: DeserializeOwned>(
 ) -> Result<T, Error> {
     let frame =
         timeout(limit, read_frame_bytes(from, bytes_max)).await.map_err(|_| Error::Timeout(limit))??;
-    node.link_with(caller).down.take(frame.len()).await;
+    node.link_with(caller).down.limiter.take(frame.len()).await;
     Ok(postcard::from_bytes(&frame)?)
 }
 
@@ -156,19 +156,19 @@ impl Request {
         }
     }
 
-    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.node.link_with(self.caller).up.write_all(&mut self.send, bytes).await
-    }
-
     async fn write_in(&mut self, turn: Option<Turn>, bytes: &[u8]) -> io::Result<()> {
-        let Some(turn) = turn else { return self.write(bytes).await };
-        let link = &self.node.link_with(self.caller).up;
-        self.node.peers.part_queue.write_all(link, turn, &mut self.send, bytes).await
+        let up = &self.node.link_with(self.caller).up;
+        match turn {
+            Some(turn) => {
+                self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, bytes).await
+            }
+            None => up.write_pieces(&mut self.send, bytes).await,
+        }
     }
 
     async fn reply(&mut self, answer: io::Result<impl Serialize>) -> Result<(), Error> {
         let frame = encode_frame(&answer.map_err(|error| error.to_string()));
-        Ok(self.write(&frame).await?)
+        Ok(self.node.link_with(self.caller).up.limiter.write_all(&mut self.send, &frame).await?)
     }
 
     fn allows(&self, place: Place) -> bool {
@@ -226,7 +226,7 @@ impl Request {
                 buffer.clear();
             }
         }
-        self.write(&buffer).await
+        self.write_in(None, &buffer).await
     }
 
     fn office(&self) -> io::Result<&dyn Office> {
