@@ -105,13 +105,11 @@ pub struct Start {
 pub struct Policy {
     /// The share of ordinary commitments that is audited.
     pub audit_rate: f64,
-    /// Experiment: keep two holders of each output that feeds a shuffle, by copying it to an idle worker.
-    pub spare_copies: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { audit_rate: 0.03, spare_copies: false }
+        Self { audit_rate: 0.03 }
     }
 }
 

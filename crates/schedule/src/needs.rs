@@ -84,7 +84,7 @@ impl Scheduler {
         let other = if is_last && job.is_complete() && is_settled() {
             Some(Duty::Publish)
         } else {
-            (self.needs_handing_over(job, id) || self.needs_spare(job, id)).then_some(Duty::Copy)
+            self.needs_handing_over(job, id).then_some(Duty::Copy)
         };
         Needs { run, read, other }
     }

@@ -106,16 +106,6 @@ impl Scheduler {
             && (awaits_seal || need_to_read(job, id).is_some() || self.is_wanted(job, id))
     }
 
-    pub(crate) fn needs_spare(&self, job: &Job, id: TaskId) -> bool {
-        self.policy.spare_copies
-            && job.feeds_a_shuffle(id.stage)
-            && self.boards[&job.id].slot(id).available
-            && !job.is_sealed(id)
-            && job.auditors_owed(id).is_none()
-            && job.task(id).auditors.is_empty()
-            && self.holders(job, id).count() < 2
-    }
-
     pub(crate) fn sources_for(&mut self, job: &Job, id: TaskId, duty: Duty) -> Arc<Vec<Source>> {
         if duty == Duty::Publish {
             return Arc::default();

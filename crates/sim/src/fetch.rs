@@ -132,7 +132,7 @@ impl Sim {
                 fetch.is_computing = true;
                 return self.compute(who, id);
             }
-            if fetch.wanted.is_empty() || fetch.transfers >= TRANSFERS_MAX && !self.timing.push {
+            if fetch.wanted.is_empty() || fetch.transfers >= TRANSFERS_MAX {
                 return;
             }
             let at = fetch.wanted.swap_remove(self.dice.random_range(0..fetch.wanted.len()));
@@ -190,7 +190,7 @@ impl Sim {
         let untried = (0..).zip(input.holders).filter(|(nth, _)| input.failed >> nth & 1 == 0);
         untried.filter_map(|(_, holder)| Some(holder? as NodeIndex)).min_by_key(|&holder| {
             match &self.nodes[holder] {
-                _ if holder == who || self.timing.push => Duration::ZERO,
+                _ if holder == who => Duration::ZERO,
                 node => node.up.quote(self.now, seconds(node.machine.up_mbit)),
             }
         })

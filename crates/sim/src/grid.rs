@@ -72,7 +72,7 @@ impl Sim {
         Self {
             timing,
             now: Duration::ZERO,
-            leader: Leader::new(&mut dice, timing.beat, timing.spare_copies),
+            leader: Leader::new(&mut dice, timing.beat),
             dice,
             nodes: Vec::new(),
             notaries: Vec::new(),

@@ -22,10 +22,10 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(dice: &mut StdRng, beat: Duration, spare_copies: bool) -> Self {
+    pub fn new(dice: &mut StdRng, beat: Duration) -> Self {
         let ledger = Ledger::default();
         Self {
-            scheduler: scheduler(1, dice, &ledger, spare_copies),
+            scheduler: scheduler(1, dice, &ledger),
             ledger,
             term: 1,
             elected: Duration::ZERO,
@@ -49,16 +49,8 @@ impl Leader {
     }
 }
 
-fn scheduler(term: u64, dice: &mut StdRng, ledger: &Ledger, spare_copies: bool) -> Scheduler {
-    Scheduler::new(
-        Start {
-            term,
-            seed: dice.random(),
-            unix_time: 0,
-            policy: Policy { spare_copies, ..Policy::default() },
-        },
-        ledger,
-    )
+fn scheduler(term: u64, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
+    Scheduler::new(Start { term, seed: dice.random(), unix_time: 0, policy: Policy::default() }, ledger)
 }
 
 impl Sim {
@@ -71,7 +63,7 @@ impl Sim {
         let leader = &mut self.leader;
         leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
         (leader.term, leader.elected) = (leader.term + 1, self.now);
-        leader.scheduler = scheduler(leader.term, &mut self.dice, &leader.ledger, self.timing.spare_copies);
+        leader.scheduler = scheduler(leader.term, &mut self.dice, &leader.ledger);
         leader.inbox = vec![Event::Beat(self.timing.beat)];
         for who in 0..self.nodes.len() {
             if std::mem::take(&mut self.nodes[who].is_connected) {

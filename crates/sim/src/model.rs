@@ -26,23 +26,12 @@ pub struct Timing {
     pub round_trip: Duration,
     /// The share of pairs of workers that cannot reach each other but through the relay.
     pub relayed_share: f64,
-    /// Experiment: see the scheduler's policy.
-    pub spare_copies: bool,
-    /// Experiment: the first holder sends each piece as soon as it is made, and the reader has no say.
-    pub push: bool,
 }
 
 impl Default for Timing {
     fn default() -> Self {
         let millis = Duration::from_millis;
-        Self {
-            tick: millis(20),
-            beat: millis(400),
-            round_trip: millis(10),
-            relayed_share: 0.0,
-            spare_copies: false,
-            push: false,
-        }
+        Self { tick: millis(20), beat: millis(400), round_trip: millis(10), relayed_share: 0.0 }
     }
 }
 

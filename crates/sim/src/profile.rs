@@ -72,7 +72,6 @@ impl Profile {
                 beat: millis(2500),
                 round_trip: millis(60),
                 relayed_share: 0.2,
-                ..Timing::default()
             },
             workers: 25_000 * scale as usize,
             worker: Machine::HOME,
