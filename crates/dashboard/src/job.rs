@@ -175,12 +175,10 @@ impl Cell {
 
 impl TaintView {
     fn of(ledger: &Ledger, job: &Job, taint: &Taint) -> Self {
-        let stage = |(at, &times): (u8, &u32)| {
+        let stage = |(at, &tainted): (u8, &u32)| {
             let width = job.pipeline.stage(at).tasks;
             let sample = taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
-            // The ledger counts a task again each time that one cascade reaches it. The picture counts it once.
-            let located: BTreeSet<u32> = sample.clone().collect();
-            let tainted = (times - (sample.count() - located.len()) as u32).min(width);
+            let located: BTreeSet<u32> = sample.collect();
             let cells = located.iter().map(|&index| cell_of(index, width)).collect();
             StageTaint { tainted, located: located.len(), cells }
         };

@@ -35,6 +35,8 @@ pub struct Task {
     pub proven: bool,
     /// Which of the job's taints made it stale or void.
     pub(crate) taint: Option<u32>,
+    /// Every taint that has counted it. One cascade may reach a task twice, along paths of different length.
+    pub(crate) counted_by: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

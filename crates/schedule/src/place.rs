@@ -1,6 +1,5 @@
 //! Matching queued needs with runners.
 
-use assay_commit::NodeId;
 use assay_dataflow::{Edge, JobId, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::Duty;
@@ -72,7 +71,7 @@ impl Scheduler {
             board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
         last.into_iter().chain(holders).find(|runner| {
             let is_fit = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
-            is_fit && self.may_take(job, task, duty, runner.peer.id) && !self.has_failed(job, task, runner)
+            is_fit && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
         })
     }
 
@@ -84,15 +83,17 @@ impl Scheduler {
         duty: Duty,
         ranked: impl Iterator<Item = &'a Runner>,
     ) -> Option<&'a Runner> {
-        let mut able = ranked.filter(|runner| self.may_take(job, task, duty, runner.peer.id));
+        let mut able = ranked.filter(|runner| self.may_take(job, task, duty, runner));
         let first = able.next()?;
         std::iter::once(first).chain(able).find(|runner| !self.has_failed(job, task, runner)).or(Some(first))
     }
 
-    fn may_take(&self, job: &Job, task: TaskId, duty: Duty, runner: NodeId) -> bool {
-        let is_at_it =
-            self.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (runner, duty));
-        let adds_a_holder = matches!(duty, Duty::Restore | Duty::Copy);
-        !(is_at_it || adds_a_holder && self.holders(job, task).any(|holder| holder.peer.id == runner))
+    fn may_take(&self, job: &Job, task: TaskId, duty: Duty, runner: &Runner) -> bool {
+        let id = runner.peer.id;
+        let is_at_it = self.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (id, duty));
+        // These duties exist to add a holder that can be counted on.
+        let adds_nothing = matches!(duty, Duty::Restore | Duty::Copy)
+            && (runner.shunned_until.is_some() || self.holders(job, task).any(|holder| holder.peer.id == id));
+        !is_at_it && !adds_nothing
     }
 }

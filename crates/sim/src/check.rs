@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use assay_commit::Hash;
 use assay_dataflow::{Cover, JobId};
-use assay_ledger::{Ending, Job, Phase, Progress};
+use assay_ledger::{Ending, Job, Phase, Progress, Taint};
 use assay_protocol::{Assignment, Duty};
 
 use crate::{NodeIndex, Sim, node::index_of};
@@ -51,6 +51,11 @@ impl Sim {
                 );
             }
             self.checker.seen.insert(id, status);
+            let job = self.job(id);
+            let fits = |taint: &Taint| {
+                taint.tainted.iter().zip(&job.pipeline.stages).all(|(&tainted, stage)| tainted <= stage.tasks)
+            };
+            assert!(job.ending.is_none() || job.taints.iter().all(fits), "a taint counted a task twice");
             self.check_proofs(self.job(id));
         }
         let convictions = self.ledger().convictions();

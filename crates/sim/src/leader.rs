@@ -18,7 +18,7 @@ pub(crate) struct Leader {
     inbox: Vec<Event>,
     uncommitted: Vec<(Proposal, Command)>,
     /// In real time. It is only reported, and steers nothing.
-    pub longest_entry: Duration,
+    pub longest_conviction: Duration,
 }
 
 impl Leader {
@@ -31,7 +31,7 @@ impl Leader {
             elected: Duration::ZERO,
             inbox: vec![Event::Beat(beat)],
             uncommitted: Vec::new(),
-            longest_entry: Duration::ZERO,
+            longest_conviction: Duration::ZERO,
         }
     }
 
@@ -41,9 +41,11 @@ impl Leader {
 
     #[expect(clippy::disallowed_methods, reason = "measures how long the ledger stalls")]
     pub fn append(&mut self, command: Command) -> Outcome {
-        let (mut changes, began) = (Vec::new(), Instant::now());
+        let (mut changes, began, convictions) = (Vec::new(), Instant::now(), self.ledger.convictions().len());
         let outcome = self.ledger.apply(command, &mut changes);
-        self.longest_entry = self.longest_entry.max(began.elapsed());
+        if self.ledger.convictions().len() > convictions {
+            self.longest_conviction = self.longest_conviction.max(began.elapsed());
+        }
         self.inbox.extend(changes.into_iter().map(Event::Changed));
         outcome
     }

@@ -56,8 +56,8 @@ pub struct Run {
     pub redone_for_lies: f64,
     pub messages_to_coordinators: u64,
     pub log_bytes: u64,
-    /// In real time: the longest that one entry held up the ledger.
-    pub longest_entry_ms: f64,
+    /// In real time: the longest that one conviction held up the ledger.
+    pub longest_conviction_ms: f64,
 }
 
 impl Profile {
@@ -97,6 +97,20 @@ impl Profile {
             churn_per_hour: 0.2 * 3600.0 / unchecked_seconds,
             liars: Liars::Listed(vec![Conduct::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
         }
+    }
+
+    /// The time that each stage's bytes need, unchecked, on all of the fleet's or the notaries' links, added up.
+    pub fn floor_seconds(&self) -> f64 {
+        let seconds = |bytes: u64, mbit: f64, links: usize| bytes as f64 * 8e-6 / mbit / links as f64;
+        let shards = self.job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
+        seconds(self.job.input_bytes, self.notary.up_mbit, self.notaries)
+            + seconds(self.job.stages[0].forward_bytes, self.worker.up_mbit, self.workers)
+            + seconds(shards, self.notary.down_mbit, self.notaries)
+    }
+
+    /// How many pieces cross the shuffle.
+    pub fn pieces(&self) -> u64 {
+        u64::from(self.job.stages[0].tasks) * u64::from(self.job.stages[1].tasks)
     }
 
     /// The same job on the same fleet, with no checks, liars or churn.
@@ -177,7 +191,7 @@ impl Profile {
             redone_for_lies: for_lies / once,
             messages_to_coordinators: totals.messages_to_coordinators,
             log_bytes: totals.log_bytes,
-            longest_entry_ms: grid.leader.longest_entry.as_secs_f64() * 1e3,
+            longest_conviction_ms: grid.leader.longest_conviction.as_secs_f64() * 1e3,
         }
     }
 }
@@ -215,7 +229,8 @@ fn wake_next(grid: &mut Sim, sleepers: &mut Vec<NodeIndex>, last: Option<NodeInd
     Some(who)
 }
 
-/// The four stages over this many bases, with sizes and times for each base.
+/// The four stages over this many bases. Bytes for each base are those of the `home` benchmark's reads; times are
+/// about twice those of a server's core.
 pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) -> JobModel {
     let bytes = |per_base: f64| (per_base * bases) as u64;
     let stage = |name, tasks, edge, cover, forward: f64, run_ns: f64| StageModel {
@@ -236,13 +251,8 @@ pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) 
     let digests = |tasks, of: StageModel| StageModel { forward_bytes: u64::from(tasks) * 1000, ..of };
     let shard = Extra::File("graph/{}".into());
     let mut stages = vec![
-        stage("count", mappers, Edge::FanIn, Cover::NextSeal, 0.9, 10.0),
-        sealed(
-            Extra::Witness,
-            0.17,
-            3.0,
-            stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, 0.05, 20.0),
-        ),
+        stage("count", mappers, Edge::FanIn, Cover::NextSeal, 0.6, 10.0),
+        sealed(Extra::Witness, 0.1, 3.0, stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, 0.05, 20.0)),
         sealed(
             shard,
             0.05,

@@ -231,6 +231,16 @@ fn an_account_of_stalling_identities_gets_one_try_at_a_task() {
 }
 
 #[test]
+fn a_lost_output_is_not_restored_on_workers_that_do_not_serve() {
+    let mut grid = grid(13, 0);
+    (0..6).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Withholds));
+    grid.step();
+    let job = grid.submit(tidewater_job(1e8, 12, 12, 12).with_audit_rate(0.0));
+    grid.run_for(Duration::from_secs(15));
+    assert!(grid.job(job).progress.regenerated < 12, "{:?}", grid.job(job).progress);
+}
+
+#[test]
 fn a_small_job_is_not_kept_waiting_by_a_large_one() {
     let mut grid = grid(9, 10);
     let large = grid.submit(tidewater_job(2e10, 2000, 40, 400));

@@ -88,17 +88,15 @@ fn tell(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> Taint {
     Taint { worker: taint.worker, story, stages, confirmed: taint.spared }
 }
 
-/// The ledger counts a task each time that one cascade reaches it. Repeats are taken out as far as its sample shows.
 fn stage_taint(taint: &ledger::Taint, at: u8, stage: &Stage) -> StageTaint {
-    let sampled = || taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
-    let distinct: BTreeSet<u32> = sampled().collect();
-    let repeats = (sampled().count() - distinct.len()) as u32;
-    let tainted = taint.tainted[usize::from(at)].saturating_sub(repeats).min(stage.tasks);
+    let sample: BTreeSet<u32> =
+        taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect();
+    let tainted = taint.tainted[usize::from(at)];
     StageTaint {
         stage: stage.name.clone(),
         tainted,
         spared: stage.tasks - tainted,
-        sample: Vec::from_iter(distinct),
+        sample: Vec::from_iter(sample),
     }
 }
 
@@ -163,14 +161,5 @@ mod tests {
             "3 of 10 shuffle tasks are committed, but not yet sealed by a notary.",
         ];
         assert_eq!(stage_obstacles(&shuffle(), 9, now).collect::<Vec<_>>(), expected);
-    }
-
-    #[test]
-    fn a_task_that_one_cascade_reached_twice_counts_once() {
-        let sample = [(0, 4), (1, 7), (1, 2), (1, 7)].map(|(stage, index)| TaskId::new(stage, index)).into();
-        let worker = NodeId::from_bytes([0; 32]);
-        let taint = ledger::Taint { conviction: 0, worker, tainted: vec![1, 3], sample, spared: 0 };
-        let cost = stage_taint(&taint, 1, &shuffle());
-        assert_eq!((cost.tainted, cost.spared, cost.sample), (2, 8, vec![2, 7]));
     }
 }

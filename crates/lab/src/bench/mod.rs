@@ -8,6 +8,7 @@ pub mod empty;
 mod home;
 pub(crate) mod host;
 mod local;
+mod simulated;
 mod swarm;
 mod timed;
 
@@ -42,6 +43,13 @@ enum Profile {
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
+    /// Simulated: 20 TB on 25,000 home PCs, with the real ledger and scheduler
+    Tidewater(simulated::Options),
+    /// Simulated: four times that
+    #[command(name = "tidewater-4x")]
+    Tidewater4x(simulated::Options),
+    /// Simulated: the set-up of `home`, to measure the simulation's error
+    HomeSimulated,
 }
 
 pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
@@ -50,6 +58,9 @@ pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
         Profile::Home(options) => home::run(assay, seed, &options),
         Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
         Profile::Swarm(options) => swarm::run(assay, seed, &options),
+        Profile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
+        Profile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
+        Profile::HomeSimulated => Ok(simulated::home(seed)),
     }?;
     figures["seed"] = seed.into();
     round(&mut figures);

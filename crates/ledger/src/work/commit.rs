@@ -118,6 +118,7 @@ impl Work<'_> {
                 seal: if is_broken { SealState::Broken } else { SealState::Unchecked },
                 stored: task.stored && is_same,
                 dissenters: std::mem::take(&mut task.dissenters),
+                counted_by: std::mem::take(&mut task.counted_by),
                 disputed: task.disputed,
                 proven: task.proven,
                 ..Task::default()

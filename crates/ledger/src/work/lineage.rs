@@ -55,12 +55,22 @@ impl Work<'_> {
 
     fn discredit(&mut self, id: TaskId, standing: Standing, taint: Option<u32>) {
         self.update(id, |task| {
-            (task.standing, task.taint, task.seal) = (standing, taint, SealState::Unchecked);
+            (task.standing, task.seal) = (standing, SealState::Unchecked);
             task.auditors.clear();
         });
-        if let Some(taint) = taint {
+        taint.into_iter().for_each(|taint| self.blame_on(id, taint));
+    }
+
+    /// Records which conviction a task's output is being replaced for.
+    pub(super) fn blame_on(&mut self, id: TaskId, taint: u32) {
+        let is_new = !self.job.task(id).counted_by.contains(&taint);
+        if is_new {
             self.job.taints[taint as usize].add(id);
         }
+        self.update(id, |task| {
+            task.taint = Some(taint);
+            task.counted_by.extend(is_new.then_some(taint));
+        });
     }
 
     /// The job's record of a conviction, begun if there is none.

@@ -88,8 +88,7 @@ impl Work<'_> {
     fn charge(&mut self, id: TaskId, worker: assay_commit::NodeId, conviction: usize, lie: Root) {
         let taint = self.taint_for(worker, conviction);
         if self.job.task(id).root() == Some(lie) && self.job.task(id).taint.is_none() {
-            self.job.taints[taint as usize].add(id);
-            self.update(id, |task| task.taint = Some(taint));
+            self.blame_on(id, taint);
         }
         let was_besieged = self.job.is_besieged(id.stage);
         self.job.stages[usize::from(id.stage)].convictions += 1;

@@ -1,0 +1,58 @@
+//! The profiles that no machine of ours could run for real. Only their wall time and ledger stall are measured.
+
+use std::{thread, time::Instant};
+
+use assay_sim::profile::{Liars, Profile, Run};
+use serde_json::{Value, json};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The liars act one after another, to delay the job as long as they can
+    #[arg(long)]
+    in_turn: bool,
+    /// A shuffle of another width
+    #[arg(long)]
+    mappers: Option<u32>,
+}
+
+pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
+    let mut profile = Profile::tidewater(scale);
+    if options.in_turn {
+        profile.liars = Liars::InTurn(profile.workers / 50);
+    }
+    if let Some(mappers) = options.mappers {
+        (profile.job.parts, profile.job.stages[0].tasks) = (mappers, mappers);
+    }
+    let began = Instant::now();
+    let (unchecked, sealed) = thread::scope(|scope| {
+        let unchecked = scope.spawn(|| profile.unchecked().run(seed));
+        let sealed = profile.run(seed);
+        (unchecked.join().expect("a promise was broken in the simulation"), sealed)
+    });
+    let name = if scale == 1 { "tidewater".into() } else { format!("tidewater-{scale}x") };
+    figures(&name, &profile, &unchecked, &sealed, began)
+}
+
+pub fn home(seed: u64) -> Value {
+    let began = Instant::now();
+    let unchecked = Profile::home(600, 600, f64::INFINITY).unchecked().run(seed);
+    let profile = Profile::home(600, 600, unchecked.seconds);
+    figures("home-simulated", &profile, &unchecked, &profile.run(seed), began)
+}
+
+fn figures(name: &str, profile: &Profile, unchecked: &Run, sealed: &Run, began: Instant) -> Value {
+    json!({
+        "profile": name,
+        "correct": unchecked.correct && sealed.correct,
+        "simulated": true,
+        "workers": profile.workers,
+        "tasks": sealed.progress.tasks,
+        "pieces": profile.pieces(),
+        "price_of_trust": sealed.seconds / unchecked.seconds,
+        "t_vs_floor": unchecked.seconds / profile.floor_seconds(),
+        "hours": sealed.seconds / 3600.0,
+        "redone_share": sealed.redone_for_churn + sealed.redone_for_lies,
+        "real_seconds": began.elapsed().as_secs_f64(),
+        "legs": { "unchecked": unchecked, "sealed": sealed },
+    })
+}
