@@ -132,8 +132,7 @@ fn the_cost(job: &Job, stages: &[StageTaint], confirmed: u32) -> String {
 
 #[cfg(test)]
 mod tests {
-    use assay_commit::NodeId;
-    use assay_dataflow::{Edge, TaskId};
+    use assay_dataflow::Edge;
 
     use super::*;
 
