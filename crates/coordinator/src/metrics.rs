@@ -23,6 +23,7 @@ pub(crate) struct Metrics {
     pub assignments: Counter,
     pub asks: Counter,
     pub refusals: Counter,
+    pub false_alarms: Counter,
     pub proposals: Counter,
     pub scheduling_microseconds: Counter,
     pub sessions: Gauge,
@@ -59,6 +60,7 @@ impl Metrics {
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),
+            ("false_alarms", "Runners that spoke again after being given up for gone", &self.false_alarms),
             ("proposals", "Commands that the scheduler had committed", &self.proposals),
             (
                 "scheduling_microseconds",

@@ -64,11 +64,19 @@ async fn an_answer_in_anothers_name_ends_the_session_and_reaches_no_ledger() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_silent_worker_leaves_the_fleet() {
+async fn a_silent_worker_leaves_the_fleet_and_may_return_on_the_same_connection() {
     let grid = Grid::start().await;
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
     until(|| grid.node(0).view().fleet.workers == 1).await;
-    worker.fall_silent();
+    worker.speaks.send_replace(false);
+    until(|| grid.node(0).view().fleet.workers == 0).await;
+
+    worker.speaks.send_replace(true);
+    assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
+    worker.say(ToCoordinator::Inventory(worker.inventory()));
+    until(|| grid.node(0).view().fleet.workers == 1).await;
+
+    worker.speaks.send_replace(false);
     assert_eq!(worker.hear().await, None);
     until(|| grid.node(0).view().fleet.workers == 0).await;
 }

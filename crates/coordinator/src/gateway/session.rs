@@ -4,7 +4,11 @@
 //! hears a runner's inventory first, and what was said to an old one is dropped with the old link.
 
 use std::{
-    sync::{Arc, Mutex, OnceLock},
+    pin::pin,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -42,6 +46,9 @@ const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
 /// For one long frame in, or one batch out.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a runner that was given up for gone may still speak.
+const LINGER: Duration = Duration::from_secs(15);
+const SLACK_MAX: u32 = 8;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
@@ -52,6 +59,8 @@ pub(super) struct Session {
     outbox: mpsc::Sender<Outgoing>,
     /// The beat that the runner was last told.
     beat: Mutex<Duration>,
+    /// How many times the usual beat this runner gets, for having been late.
+    slack: AtomicU32,
     allowance: Mutex<Allowance>,
     ending: OnceLock<Ending>,
     ended: Notify,
@@ -101,9 +110,15 @@ pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
         Ending::Lost(_) => gateway.shared.pulse.stalled_lately(),
         Ending::Breach(_) | Ending::Backlog => false,
     };
-    if let Some(uplink) = uplink {
-        let _ = uplink.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
+    take_leave(id, &mut uplink, will_be_back).await;
+}
+
+/// Tells the leader that the runner is no longer here, if it ever heard that it was.
+async fn take_leave(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_be_back: bool) {
+    if let Some(link) = uplink {
+        let _ = link.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
     }
+    *uplink = None;
 }
 
 /// Reads the `Join`, and returns the streams of a runner that is admitted.
@@ -150,6 +165,7 @@ impl Session {
             is_notary: gateway.shared.config.roster.is_notary(runner),
             outbox,
             beat: Mutex::new(gateway.beat()),
+            slack: AtomicU32::new(1),
             allowance: Mutex::new(Allowance::new()),
             ending: OnceLock::new(),
             ended: Notify::new(),
@@ -174,6 +190,14 @@ impl Session {
         *self.beat.lock().unwrap()
     }
 
+    fn wanted_beat(&self, gateway: &Gateway) -> Duration {
+        gateway.beat() * self.slack.load(Relaxed)
+    }
+
+    fn patience(&self) -> Duration {
+        self.beat() * Welcome::BEATS_MISSED_MAX
+    }
+
     async fn take_stock_for_each_leader(&self, gateway: &Gateway) {
         let mut uplinks = gateway.uplink.subscribe();
         while uplinks.wait_for(Option::is_some).await.is_ok() {
@@ -196,7 +220,8 @@ impl Session {
     ) -> Result<(), Ending> {
         let roster = &gateway.shared.config.roster;
         loop {
-            let (message, bytes) = self.receive(gateway, &mut from).await?;
+            let bytes = self.next_frame(gateway, id, &mut from, uplink).await?;
+            let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
             let news = match message {
                 ToCoordinator::Inventory(mut inventory) => {
@@ -221,24 +246,45 @@ impl Session {
         }
     }
 
-    async fn receive(
+    /// The length of the next frame.
+    ///
+    /// A silent runner is given up for gone quickly, since work waits on it. But it may only be starved, and a new
+    /// handshake would starve it further. So its connection is kept for a while, and if it speaks again it starts
+    /// over with an inventory and a longer beat.
+    async fn next_frame(
+        &self,
+        gateway: &Gateway,
+        id: SessionId,
+        from: &mut RecvStream,
+        uplink: &mut Option<mpsc::Sender<Up>>,
+    ) -> Result<usize, Error> {
+        let pulse = &gateway.shared.pulse;
+        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
+        let mut length = pin!(read_length(from, bytes_max));
+        if let Some(in_time) = pulse.within(|| self.patience(), &mut length).await {
+            return in_time;
+        }
+        take_leave(id, uplink, pulse.stalled_lately()).await;
+        let late = pulse.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
+        gateway.shared.metrics.false_alarms.inc();
+        self.slack.store(SLACK_MAX.min(2 * self.slack.load(Relaxed)), Relaxed);
+        self.adjust_beat(gateway);
+        self.send(Outgoing::Frame(encode_frame(&ToRunner::Beat(self.beat()))));
+        self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
+        Ok(late)
+    }
+
+    async fn read(
         &self,
         gateway: &Gateway,
         from: &mut RecvStream,
-    ) -> Result<(ToCoordinator, usize), Error> {
-        let pulse = &gateway.shared.pulse;
-        let patience = || self.beat() * Welcome::BEATS_MISSED_MAX;
-        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
-        let silent = || Error::Timeout(patience());
-        let bytes = pulse.within(patience, read_length(from, bytes_max)).await.ok_or_else(silent)??;
-        let content = if bytes <= SHORT_FRAME_BYTES_MAX {
-            pulse.within(patience, read_content(from, bytes)).await
-        } else {
-            let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
-            let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
-            pulse.within(|| TRANSFER_TIMEOUT, read_content(from, bytes)).await
-        };
-        Ok((decode(&content.ok_or_else(silent)??)?, bytes))
+        bytes: usize,
+    ) -> Result<ToCoordinator, Error> {
+        let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
+        let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
+        let limit = if bytes <= SHORT_FRAME_BYTES_MAX { self.patience() } else { TRANSFER_TIMEOUT };
+        let content = gateway.shared.pulse.within(|| limit, read_content(from, bytes)).await;
+        decode(&content.ok_or(Error::Timeout(limit))??)
     }
 
     async fn speak(
@@ -254,8 +300,8 @@ impl Session {
             let is_idle =
                 timeout(self.beat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
             let mut frames: Vec<_> = batch.into_iter().map(|message| self.encode(gateway, message)).collect();
-            if is_idle || gateway.beat() > self.beat() {
-                frames.push(encode_frame(&ToRunner::Beat(self.adjust_beat(gateway.beat()))));
+            if is_idle || self.wanted_beat(gateway) > self.beat() {
+                frames.push(encode_frame(&ToRunner::Beat(self.adjust_beat(gateway))));
             }
             let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
             written.map_err(|_| Ending::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
@@ -263,9 +309,9 @@ impl Session {
     }
 
     /// A beat shortens only gradually, because the runner may still be waiting out the last.
-    fn adjust_beat(&self, wanted: Duration) -> Duration {
+    fn adjust_beat(&self, gateway: &Gateway) -> Duration {
         let mut beat = self.beat.lock().unwrap();
-        *beat = wanted.max(*beat * 3 / 4);
+        *beat = self.wanted_beat(gateway).max(*beat * 3 / 4);
         *beat
     }
 

@@ -15,7 +15,10 @@ use assay_protocol::{
     Answer, Assignment, Commitment, Inventory, Join, Member, Peer, Report, Roster, Table, ToCoordinator,
     ToRunner, VERSION, alpn, manifest,
 };
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Config, Coordinator, shared::Shared};
@@ -124,14 +127,14 @@ impl Grid {
         let (mut to, from) = connection.open().await.unwrap();
         let (outbox, mut queue) = mpsc::unbounded_channel();
         outbox.send(ToCoordinator::Join(join)).unwrap();
+        let (speaks, mut may_speak) = watch::channel(true);
         let voice = AbortOnDropHandle::new(tokio::spawn(async move {
             while let Some(message) = timeout(BEAT, queue.recv()).await.unwrap_or(Some(ToCoordinator::Beat)) {
+                let _ = may_speak.wait_for(|&may| may).await;
                 let _ = write_frame(&mut to, &message).await;
             }
-            // Silent, but still connected.
-            std::future::pending().await
         }));
-        Runner { key, endpoint, outbox: Some(outbox), from, _voice: voice }
+        Runner { key, endpoint, speaks, outbox, from, _voice: voice }
     }
 
     /// A runner that has been welcomed, and has given an empty inventory.
@@ -162,18 +165,15 @@ fn free_address() -> SocketAddr {
 pub struct Runner {
     pub key: SecretKey,
     pub endpoint: Endpoint,
-    outbox: Option<mpsc::UnboundedSender<ToCoordinator>>,
+    pub speaks: watch::Sender<bool>,
+    outbox: mpsc::UnboundedSender<ToCoordinator>,
     from: RecvStream,
     _voice: AbortOnDropHandle<()>,
 }
 
 impl Runner {
     pub fn say(&self, message: ToCoordinator) {
-        self.outbox.as_ref().unwrap().send(message).unwrap();
-    }
-
-    pub fn fall_silent(&mut self) {
-        self.outbox = None;
+        self.outbox.send(message).unwrap();
     }
 
     /// The next message that is not a beat, or `None` once the session has ended.
