@@ -167,8 +167,11 @@ impl Sim {
         }
         let (up_s, down_s) =
             (seconds(self.nodes[from].machine.up_mbit), seconds(self.nodes[who].machine.down_mbit));
-        let done =
-            self.nodes[from].up.reserve(self.now, up_s).max(self.nodes[who].down.reserve(self.now, down_s));
+        let can_wait =
+            self.nodes[from].is_notary && self.nodes[who].attempts[&id].assignment.duty == Duty::Audit;
+        let last_in_line = self.nodes[from].up_for_audits.reserve(self.now, up_s);
+        let sent = if can_wait { last_in_line } else { self.nodes[from].up.reserve(self.now, up_s) };
+        let done = sent.max(self.nodes[who].down.reserve(self.now, down_s));
         let hops = self.count_transfer(from, who, bytes);
         self.at(done + self.timing.round_trip * hops, due);
     }

@@ -143,7 +143,7 @@ impl Sim {
         (node.is_up, node.is_connected) = (false, false);
         node.attempts.clear();
         node.cache.clear();
-        (node.up, node.down, node.cpu) = Default::default();
+        (node.up, node.up_for_audits, node.down, node.cpu) = Default::default();
         if loses_disk {
             node.shelf.clear();
         }

@@ -21,6 +21,8 @@ pub(crate) struct Node {
     /// Whether the present leader has its inventory.
     pub is_connected: bool,
     pub up: Queue,
+    /// A notary sends input to auditors only when no producer is waiting for any.
+    pub up_for_audits: Queue,
     pub down: Queue,
     pub cpu: Queue,
     pub attempts: BTreeMap<AttemptId, Attempt>,
@@ -66,6 +68,7 @@ impl Node {
             is_up: true,
             is_connected: false,
             up: Queue::default(),
+            up_for_audits: Queue::default(),
             down: Queue::default(),
             cpu: Queue::default(),
             attempts: BTreeMap::new(),
