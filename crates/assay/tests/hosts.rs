@@ -9,7 +9,7 @@ use std::{
 
 /// Everything that a script makes, processes included, dies with these namespaces.
 const ISOLATION: [&str; 6] = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"];
-const PROBE: &str = "ip link add a type bridge && nft add table ip nat && grep -q overlay /proc/filesystems";
+const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -q overlay /proc/filesystems";
 
 fn play(script: &str) {
     let probe = Command::new("unshare").args(ISOLATION).args(["sh", "-c", PROBE]).output();
