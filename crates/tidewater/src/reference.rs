@@ -24,12 +24,15 @@ use crate::{
 /// Four million bases, whose segments sort within the processor's cache.
 const PART_BYTES: usize = 1 << 20;
 
+/// Keeps the process under 2 GB. More would gain little, as the input is read by one thread.
+const THREADS_MAX: usize = 8;
+
 /// Writes the result's files to `out`, and returns its root. It needs about 200 MB of memory for each thread, and
 /// a byte of scratch space in `out` for each base. After an error, `out` holds no summary.
 pub fn reference(files: &[InputFile], params: Params, out: &Path, threads: usize) -> Result<Hash, Error> {
     let is_new = !out.exists();
     at(out, |out| Ok(fs::create_dir_all(out)?))?;
-    let result = run(files, params, out, threads.max(1));
+    let result = run(files, params, out, threads.clamp(1, THREADS_MAX));
     if result.is_err() && is_new {
         // This removes only an empty folder, and the first error is the one to report.
         let _ = fs::remove_dir(out);
