@@ -11,7 +11,7 @@
 //! Decoders take hostile bytes. They hold one bounded frame at a time, do work in proportion to the bytes read,
 //! and reject what they cannot make sense of. They need not insist on the one right encoding: the seal does.
 
-mod bits;
+pub mod bits;
 pub mod block;
 pub mod digest;
 pub mod frame;

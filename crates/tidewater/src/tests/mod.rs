@@ -2,6 +2,7 @@
 
 mod attacks;
 mod hostile;
+mod hostile_numbers;
 mod input;
 mod naive;
 mod peers;

@@ -114,7 +114,8 @@ fn crowd(sequences: usize) -> Vec<String> {
     let anchor = String::from_utf8(anchor).unwrap();
     let sequence = |at: usize| match at % 4 {
         0 => format!("{}{}{anchor}{}{}", bases(6), near[at % 3], near[at / 3 % 3], bases(6)),
-        _ => format!("{}{anchor}{}", bases(20), bases(20)),
+        1 => format!("{}{anchor}{}", bases(20), bases(20)),
+        _ => format!("{}{anchor}{}{}", bases(20), &near[0][..12], bases(8)),
     };
     (0..sequences).map(sequence).collect()
 }
