@@ -50,7 +50,7 @@ impl CountCode {
         count = count.wrapping_add(bits.get_number(0));
         append(counts, [count; _], kmers);
         let mut fits = self.0.contains(&count);
-        if bits.get(1) == 1 {
+        if fits && bits.get(1) == 1 {
             let order = step_order(count);
             for next in &mut counts[start + 1..] {
                 count = count.wrapping_add(unzigzag(bits.get_number(order)));
