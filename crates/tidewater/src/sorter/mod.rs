@@ -4,17 +4,18 @@
 //! which is why no kernel's bytes depend on its room.
 
 mod radix;
+mod run;
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
-    fs::File,
-    io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write},
+    io,
     path::Path,
 };
 
 use assay_kernel::Fault;
 
+use self::run::Run;
 use crate::format::add;
 
 /// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
@@ -27,7 +28,6 @@ const RECORDS_MIN: usize = 256;
 const RECORDS_MAX: usize = 1 << 30;
 /// Runs merged at once. With 256 MB of memory, two levels sort 130 GB.
 const MERGE_WAYS: usize = 32;
-const RUN_BUFFER_BYTES: usize = 32 << 10;
 
 pub struct Sorter<'a> {
     scratch: &'a Path,
@@ -35,7 +35,7 @@ pub struct Sorter<'a> {
     records: Vec<u128>,
     spare: Vec<u128>,
     /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
-    runs: Vec<(u32, File)>,
+    runs: Vec<(u32, Run)>,
 }
 
 impl<'a> Sorter<'a> {
@@ -125,28 +125,28 @@ impl<'a> Sorter<'a> {
 
     /// Writes `records`, and then all of `rest`.
     fn write_run(&mut self, level: u32, mut rest: Merge) -> io::Result<()> {
-        let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile_in(self.scratch)?);
+        let mut run = Run::new(self.scratch)?;
         while !self.records.is_empty() {
-            self.records.iter().try_for_each(|record| run.write_all(&record.to_le_bytes()))?;
+            self.records.iter().try_for_each(|&record| run.push(record))?;
             rest.refill(&mut self.records)?;
         }
-        self.runs.push((level, run.into_inner()?));
+        run.rewind()?;
+        self.runs.push((level, run));
         Ok(())
     }
 }
 
 struct Merge {
-    runs: Vec<BufReader<File>>,
+    runs: Vec<Run>,
     heads: BinaryHeap<Reverse<(u128, usize)>>,
 }
 
 impl Merge {
-    fn new(runs: impl IntoIterator<Item = File>) -> io::Result<Self> {
+    fn new(runs: impl IntoIterator<Item = Run>) -> io::Result<Self> {
         let mut merge = Self { runs: Vec::new(), heads: BinaryHeap::new() };
         for (index, mut run) in runs.into_iter().enumerate() {
-            run.rewind()?;
-            merge.runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, run));
-            merge.heads.extend(next_record(&mut merge.runs[index])?.map(|record| Reverse((record, index))));
+            merge.heads.extend(run.pop()?.map(|record| Reverse((record, index))));
+            merge.runs.push(run);
         }
         Ok(merge)
     }
@@ -159,20 +159,11 @@ impl Merge {
         {
             let Reverse((record, run)) = *head;
             records.push(record);
-            match next_record(&mut self.runs[run])? {
+            match self.runs[run].pop()? {
                 Some(next) => *head = Reverse((next, run)),
                 None => drop(PeekMut::pop(head)),
             }
         }
         Ok(())
     }
-}
-
-fn next_record(run: &mut BufReader<File>) -> io::Result<Option<u128>> {
-    if run.fill_buf()?.is_empty() {
-        return Ok(None);
-    }
-    let mut record = [0; RECORD_BYTES];
-    run.read_exact(&mut record)?;
-    Ok(Some(u128::from_le_bytes(record)))
 }

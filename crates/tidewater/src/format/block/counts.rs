@@ -77,3 +77,19 @@ fn zigzag(step: u64) -> u64 {
 fn unzigzag(code: u64) -> u64 {
     code >> 1 ^ (code & 1).wrapping_neg()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Random damage never finds this one, as it takes 127 particular bits.
+    #[test]
+    fn a_first_count_that_wraps_to_zero_is_rejected() {
+        let mut bits = BitWriter::default();
+        bits.put_number(2u64.wrapping_neg(), 0);
+        bits.put(1, 1);
+        let outcome =
+            CountCode::new(Class::Solid, 2).get(&mut BitReader::new(bits.take()), 1, &mut Vec::new());
+        assert!(matches!(outcome, Err(Fault::Rejected(_))));
+    }
+}
