@@ -55,7 +55,7 @@ impl Notary {
         Ok(self.key.sign(deposit))
     }
 
-    /// Saying nothing is always safe: the ledger then takes every piece for changed.
+    /// Saying nothing is always safe: the ledger then refuses to let the table replace another.
     async fn changes(
         &self,
         job: JobId,

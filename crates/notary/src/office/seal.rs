@@ -3,6 +3,8 @@
 //! The finding comes last. By the time the ledger hears that a seal holds, all that later steps need of this
 //! output is in the store, so they do not depend on this notary's staying alive.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use assay_commit::Piece;
 use assay_dataflow::Extra;
 use assay_kernel::{Fault, Tallied};
@@ -59,14 +61,18 @@ async fn tally(attempt: &Attempt, vault: &Vault, pieces: Vec<Piece>) -> Result<O
         return Ok(None);
     }
     let (program, key) = (attempt.program().await?, vault.tally_key());
-    let tallying =
-        attempt.compute(move |room| match seal_of(&*program)?.tally_output(&key, task, &pieces, room) {
+    let tallying = attempt.compute(move |room| {
+        let seal = seal_of(&*program)?;
+        // A broken seal convicts nobody and has the task run again, so it is a safe answer to a bug of our own.
+        let tallied = catch_unwind(AssertUnwindSafe(|| seal.tally_output(&key, task, &pieces, room)));
+        match tallied.unwrap_or_else(|_| Err(Fault::Rejected("it makes the seal panic".into()))) {
             Ok(tallied) => Ok(Some(tallied)),
             Err(Fault::Rejected(why)) => {
                 tracing::info!(?task, why, "an output is malformed");
                 Ok(None)
             }
             Err(Fault::Local(cause)) => Err(cause.into()),
-        });
+        }
+    });
     tallying.await?
 }

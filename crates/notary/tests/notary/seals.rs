@@ -101,7 +101,7 @@ async fn a_listing_that_lacks_an_output_is_not_published() {
 async fn a_lie_breaks_the_seal_and_implies_nothing() {
     let (mut grid, worker) = mapped(1).await;
     let tallies = grid.stored(0, "tally").len();
-    for lie in [ONE_BYTE, |pieces| pieces[0].reverse()] {
+    for lie in [ONE_BYTE, |pieces| pieces[0].reverse(), |pieces| pieces[0].clear()] {
         let liar = grid.worker(Some(lie)).await;
         grid.produce(&liar, REDUCER).await;
         assert!(!grid.seal_holds(0, REDUCER).await);

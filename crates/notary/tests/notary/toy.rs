@@ -131,6 +131,7 @@ impl Seal for Toy {
         pieces: &[Piece],
         _: &Room,
     ) -> Result<Tallied, Fault> {
+        assert!(pieces[0].name().bytes > 0, "a planted bug, which only a lie finds");
         let items = read(if task.stage == 1 { pieces } else { &pieces[..1] })?;
         let canonical = output(task.stage, items.clone());
         let names = canonical.iter().map(|bytes| Hash::of(bytes));
