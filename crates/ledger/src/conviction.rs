@@ -68,7 +68,7 @@ impl Ledger {
     pub(crate) fn convict(&mut self, conviction: Conviction, changes: &mut Vec<Change>) {
         let (number, account, worker) = (self.convictions.len(), conviction.account, conviction.worker());
         self.convictions.push_back(conviction);
-        self.members.suspend(account);
+        self.members.suspend(account, number);
         changes.push(Change::Account(account));
         for job in self.running.clone() {
             self.on_job(job, changes, |work| {

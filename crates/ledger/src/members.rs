@@ -18,6 +18,7 @@ pub struct AccountId(pub u32);
 pub struct Account {
     pub name: String,
     pub suspended: bool,
+    last_conviction: Option<usize>,
     pub workers: u32,
     /// Runs whose output went into a finalized result, and the bytes that they wrote.
     pub proven_tasks: u64,
@@ -63,6 +64,8 @@ pub enum Admin {
     /// Lifts a suspension. The convictions stay on record.
     Pardon {
         account: String,
+        /// How many convictions the ledger held when the pardon was given. If it is delayed, it lifts no later one.
+        convictions: usize,
     },
     IssueToken {
         token: Hash,
@@ -166,7 +169,10 @@ impl Members {
                 }
                 None => return Outcome::Refused(Refusal::UnknownInvitation),
             },
-            Admin::Pardon { account } => match self.by_name.get(&account) {
+            Admin::Pardon { account, convictions } => match self.by_name.get(&account) {
+                Some(&id) if self.account(id).last_conviction >= Some(convictions) => {
+                    return Outcome::Refused(Refusal::Suspended);
+                }
                 Some(id) => self.accounts[id.0 as usize].suspended = false,
                 None => return Outcome::Refused(Refusal::UnknownAccount),
             },
@@ -188,8 +194,9 @@ impl Members {
         })
     }
 
-    pub(crate) fn suspend(&mut self, id: AccountId) {
-        self.accounts[id.0 as usize].suspended = true;
+    pub(crate) fn suspend(&mut self, id: AccountId, conviction: usize) {
+        let account = &mut self.accounts[id.0 as usize];
+        (account.suspended, account.last_conviction) = (true, Some(conviction));
     }
 
     /// Credits each run, of so many bytes, to its account.

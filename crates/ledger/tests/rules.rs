@@ -253,6 +253,15 @@ fn a_table_that_does_not_fit_is_evidence_and_never_an_output() {
 }
 
 #[test]
+fn the_true_root_with_another_table_does_not_buy_a_notarys_run() {
+    let mut grid = Grid::sealed();
+    let mut answer = grid.signed(0, FIRST, TRUTH);
+    answer.table = Table::Inline(table(LIE));
+    assert_eq!(grid.apply(Command::Answer { answer, duty: Duty::Produce }), Outcome::Stale);
+    assert!(!grid.job().task(FIRST).disputed);
+}
+
+#[test]
 fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
     let mut grid = Grid::sealed();
     grid.enroll(10, 0, 0);
@@ -262,7 +271,10 @@ fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
     assert_eq!(grid.answer(10, LAST, TRUTH), suspended);
     assert_eq!(grid.enroll(11, 0, 0), suspended);
     assert_eq!(grid.enroll(0, 1, 0), suspended, "another invitation does not launder a worker");
-    grid.apply(Command::Admin(Admin::Pardon { account: "0".into() }));
+    let pardon = |convictions| Command::Admin(Admin::Pardon { account: "0".into(), convictions });
+    grid.apply(pardon(0));
+    assert_eq!(grid.answer(10, LAST, TRUTH), suspended, "the pardon is older than the conviction");
+    grid.apply(pardon(1));
     assert_eq!((grid.answer(10, LAST, TRUTH), grid.convicted()), (Outcome::Done, vec![node(0)]));
 }
 

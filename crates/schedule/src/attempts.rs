@@ -22,6 +22,8 @@ pub(crate) struct Attempt {
     pub account: Option<AccountId>,
     /// The task's standing output when the attempt began.
     pub root: Option<Root>,
+    /// How many of the job's outputs had been replaced by then.
+    pub recomputed: u64,
     pub started: Duration,
     /// Since when it has been able to fetch all that it reads. Time spent waiting for others is not its fault.
     pub unblocked: Option<Duration>,
@@ -74,6 +76,7 @@ impl Scheduler {
             runner,
             account: self.fleet.get(runner).and_then(|runner| runner.account),
             root: job.task(task).root(),
+            recomputed: job.progress.recomputed,
             started: self.now,
             unblocked: self.can_fetch(job, task, duty).then_some(self.now),
             is_overdue: false,

@@ -79,13 +79,23 @@ impl Scheduler {
         let pool = pool_for(job, id, Duty::Audit);
         let worker =
             self.fleet.of_account(auditor).filter(|runner| runner.serves(pool)).min_by_key(|r| r.rank(pool));
-        let may_return =
-            self.is_expecting_runners() || self.fleet.of_account(auditor).any(|r| r.away_until.is_some());
         match worker.map(|worker| worker.peer.id) {
             Some(worker) => self.assign(job, id, Duty::Audit, worker),
-            None if may_return => _ = self.parked.insert((job.id, id)),
+            None if self.awaits_return(job, id, auditor) => {
+                self.parked.insert((job.id, id));
+                return;
+            }
             None => self.end_audit(job, id, auditor),
         }
+        self.board(job.id).slot_mut(id).auditor_due = None;
+    }
+
+    /// One absence is waited out. An account can go from one to the next for ever.
+    fn awaits_return(&mut self, job: &Job, id: TaskId, auditor: AccountId) -> bool {
+        let (now, absence) = (self.now, self.absence());
+        let is_away = self.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
+        self.is_expecting_runners()
+            || is_away && now < *self.board(job.id).slot_mut(id).auditor_due.get_or_insert(now + absence)
     }
 
     pub(crate) fn end_audit(&mut self, job: &Job, task: TaskId, auditor: AccountId) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use assay_commit::{NodeId, Root};
 use assay_dataflow::TaskId;
-use assay_ledger::Job;
+use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, Duty, Source};
 
 use crate::fleet::{POOLS, Party};
@@ -41,6 +41,9 @@ pub(crate) struct StageBoard {
     pub finished: u32,
     pub time_taken: Duration,
     pub time_unblocked: Duration,
+    /// Likewise, how many outputs notaries have read, and the time that those took.
+    pub read: u32,
+    pub time_reading: Duration,
     /// What its readers across a shuffle last saw of it.
     pub outlook: Outlook,
     /// Outputs whose holders or root have changed since those readers were told, and when that was.
@@ -65,6 +68,8 @@ pub(crate) struct Outlook {
 pub(crate) struct Slot {
     /// Runners that say they hold an output of the task. Only those with the ledger's root count.
     pub holders: Vec<(NodeId, Root)>,
+    /// The account behind each holder that came of an inventory, and not of an attempt.
+    pub claims: Vec<AccountId>,
     pub attempts: Vec<AttemptId>,
     pub was_tried: bool,
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
@@ -76,6 +81,8 @@ pub(crate) struct Slot {
     pub notary_failures: u8,
     /// No notary tries again before this time.
     pub retry_at: Duration,
+    /// Until when a drawn auditor that is between coordinators is waited for.
+    pub auditor_due: Option<Duration>,
     /// The last worker to run it, which still has its inputs.
     pub last_worker: Option<NodeId>,
     /// The root that its readers were told of, and whether its holders have changed since.

@@ -142,17 +142,18 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(start: Start, ledger: &Ledger) -> Self {
+        let first_attempt = AttemptId(start.term << 40);
         let mut scheduler = Self {
             policy: start.policy,
             now: Duration::ZERO,
             unix_time: start.unix_time,
             beat: Duration::from_millis(400),
             dice: StdRng::from_seed(start.seed),
-            takeover: Takeover::new(ledger),
+            takeover: Takeover::new(ledger, first_attempt),
             fleet: Fleet::default(),
             boards: BTreeMap::new(),
             attempts: BTreeMap::new(),
-            next_attempt: start.term << 40,
+            next_attempt: first_attempt.0,
             dirty: BTreeSet::new(),
             parked: BTreeSet::new(),
             proposed: BTreeSet::new(),

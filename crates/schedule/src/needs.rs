@@ -8,6 +8,7 @@ use crate::{
     Scheduler,
     attempts::{Attempt, pool_for},
     board::{Outlook, Queued},
+    reports::NOTARY_FAILURES_MAX,
 };
 
 /// After workers have failed at a task this often, by leaving, stalling or losing it, a notary runs it.
@@ -71,7 +72,11 @@ impl Scheduler {
         let read = need_to_read(job, id);
         let (task, slot) = (job.task(id), self.boards[&job.id].slot(id));
         let by_worker = |duty| if slot.failures < FAILURES_MAX { duty } else { Duty::Judge };
-        let run = if needs_judging(job, id) {
+        // The output itself may be why notaries cannot read it. One is replaced long before the job would fail.
+        let is_indigestible =
+            read.is_some() && !task.judged && slot.notary_failures >= NOTARY_FAILURES_MAX / 2;
+        let read = read.filter(|_| !is_indigestible);
+        let run = if needs_judging(job, id) || is_indigestible {
             Some(Duty::Judge)
         } else if task.standing != Standing::Good {
             Some(by_worker(Duty::Produce))

@@ -23,6 +23,10 @@ const STRAGGLER_FACTOR: u32 = 3;
 const STRAGGLER_PATIENCE_MIN: Duration = Duration::from_secs(2);
 /// Auditors and notaries are not raced but replaced, which throws their work away. They get longer.
 const REPLACEMENT_FACTOR: u32 = 4;
+/// Sizes are workers' claims. They buy time only up to this multiple of a task's share of the job's input, or
+/// else up to this many bytes.
+const CLAIMED_SHARES_MAX: u64 = 4;
+const CLAIMED_BYTES_MAX: u64 = 64 << 20;
 
 impl Scheduler {
     pub(crate) fn patrol(&mut self, ledger: &Ledger) {
@@ -80,18 +84,25 @@ impl Scheduler {
         let back_off = 1 << tries.min(6);
         let mean = stage.time_taken.checked_div(stage.finished);
         let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default();
-        let blind = BLIND_PATIENCE + Duration::from_secs(bytes_read(job, attempt) / POOR_LINE_BYTES_PER_S);
-        let blind = blind.max(usual * STRAGGLER_FACTOR) * back_off;
+        let tasks = job.pipeline.stage(attempt.task.stage).tasks;
+        let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
+        let mut transfer =
+            Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
+        if matches!(attempt.duty, Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
+            transfer = transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
+        }
+        let blind = (BLIND_PATIENCE + transfer).max(usual * STRAGGLER_FACTOR) * back_off;
         let (age, waited) = (self.now - attempt.started, self.now - unblocked);
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
             return waited > blind * REPLACEMENT_FACTOR;
         }
-        let is_in_the_tail = counts.standing * 4 >= job.pipeline.stage(attempt.task.stage).tasks * 3;
+        let is_in_the_tail = counts.standing * 4 >= tasks * 3;
         let lags = mean.filter(|_| is_in_the_tail).is_some_and(|mean| {
             age > STRAGGLER_PATIENCE_MIN.max(mean * STRAGGLER_FACTOR) * back_off
                 && waited > STRAGGLER_PATIENCE_MIN.max(mean / 2)
         });
-        attempt.is_stuck() || lags || waited > blind
+        // Whoever kept a notary waiting still has the inputs, and would win a race to restore the output.
+        attempt.is_stuck() || (lags && slot.notary_failures == 0) || waited > blind
     }
 
     fn on_late(&mut self, ledger: &Ledger, id: AttemptId) {

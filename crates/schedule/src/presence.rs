@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use assay_commit::NodeId;
+use assay_commit::{NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job, Ledger};
-use assay_protocol::{Duty, Holding, Inventory, Ticket, ToRunner, Welcome};
+use assay_protocol::{AttemptId, Duty, Holding, Inventory, Ticket, ToRunner, Welcome};
 
 use crate::{
     Scheduler,
@@ -18,16 +18,26 @@ const LISTENING_MIN: Duration = Duration::from_millis(500);
 const LISTENING_MAX: Duration = Duration::from_millis(2500);
 const LISTENING_LULL: Duration = Duration::from_millis(250);
 
+/// A claim to hold an output calls off its restoration, and rejoining wipes out complaints. So a withholder could
+/// keep an output out of reach for ever, were it believed more often than this.
+const CLAIMS_MAX: usize = 3;
+/// Each ended job in an inventory gets a reply, and a worker can invent 200,000. The rest wait for its next.
+const FORGETTINGS_MAX: usize = 64;
+
 /// A leader that inherits running jobs knows of no holder and no attempt. Acting at once would redo everything.
 pub(crate) struct Takeover {
     inherited_jobs: bool,
     listen_until: Duration,
+    /// Attempts before this one are earlier leaders', and these are those of them that runners have brought.
+    first_attempt: AttemptId,
+    adopted: BTreeSet<AttemptId>,
 }
 
 impl Takeover {
-    pub fn new(ledger: &Ledger) -> Self {
+    pub fn new(ledger: &Ledger, first_attempt: AttemptId) -> Self {
         let inherited_jobs = ledger.running_jobs().next().is_some();
-        Self { inherited_jobs, listen_until: if inherited_jobs { LISTENING_MIN } else { Duration::ZERO } }
+        let listen_until = if inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
+        Self { inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new() }
     }
 
     pub fn is_listening(&self, now: Duration) -> bool {
@@ -43,7 +53,7 @@ impl Takeover {
 
 impl Scheduler {
     /// How long a runner may take to notice that its coordinator is dead, and to join another.
-    fn absence(&self) -> Duration {
+    pub(crate) fn absence(&self) -> Duration {
         self.beat * (Welcome::BEATS_MISSED_MAX + 2)
     }
 
@@ -75,25 +85,36 @@ impl Scheduler {
         self.take_attempts(ledger, id, inventory.running.into_iter().map(|ticket| ticket.body).collect());
     }
 
-    fn take_holdings(&mut self, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
-        self.drop_holdings(runner);
-        let is_notary = self.fleet.get(runner).is_some_and(|runner| runner.account.is_none());
+    fn take_holdings(&mut self, ledger: &Ledger, runner: NodeId, mut holdings: Vec<Holding>) {
         let mut ended = BTreeSet::new();
-        for Holding { job: id, task, root } in holdings {
-            match ledger.running_job(id) {
-                None => _ = ended.insert(id),
-                Some(job) if job.pipeline.contains(task) && self.boards.contains_key(&id) => {
-                    // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
-                    let has_signed =
-                        job.task(task).signers.iter().any(|signer| signer.commitment.signer == runner);
-                    if is_notary || has_signed || self.holders(job, task).next().is_none() {
-                        self.add_holder(id, task, runner, root);
-                    }
-                }
-                Some(_) => {}
-            }
-        }
+        holdings.retain(|&Holding { job: id, task, root }| {
+            let Some(job) = ledger.running_job(id) else {
+                ended.extend((ended.len() < FORGETTINGS_MAX).then_some(id));
+                return false;
+            };
+            job.pipeline.contains(task)
+                && self.boards.contains_key(&id)
+                && self.believe(job, task, runner, root)
+        });
+        self.drop_holdings(runner);
+        holdings.into_iter().for_each(|held| self.add_holder(held.job, held.task, runner, held.root));
         ended.into_iter().for_each(|job| self.send(vec![runner], ToRunner::Forget(job)));
+    }
+
+    /// Whether to take a runner's word that it holds an output. A new claim that is believed is counted.
+    fn believe(&mut self, job: &Job, id: TaskId, runner: NodeId, root: Root) -> bool {
+        let (task, slot) = (job.task(id), self.boards[&job.id].slot(id));
+        let account = self.fleet.get(runner).and_then(|runner| runner.account);
+        let Some(account) = account.filter(|_| !slot.holders.contains(&(runner, root))) else { return true };
+        let is_plausible = if task.signers.iter().any(|signer| signer.commitment.signer == runner) {
+            slot.claims.iter().filter(|&&claimant| claimant == account).count() < CLAIMS_MAX
+        } else {
+            // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
+            slot.claims.len() < CLAIMS_MAX && self.holders(job, id).next().is_none()
+        };
+        let is_believed = is_plausible && task.output.as_ref().is_some_and(|output| output.root == root);
+        self.board(job.id).slot_mut(id).claims.extend(is_believed.then_some(account));
+        is_believed
     }
 
     fn take_attempts(&mut self, ledger: &Ledger, runner: NodeId, tickets: Vec<Ticket>) {
@@ -104,8 +125,11 @@ impl Scheduler {
                 continue;
             };
             if !forgotten.remove(&attempt) && !self.attempts.contains_key(&attempt) {
-                // A ticket is good for one try. Showing an old one does not make a failed runner trusted again.
-                if self.fleet.get(runner).is_some_and(|runner| self.has_failed(job, task, runner)) {
+                // A ticket is good for one try. If we issued it or have adopted it, that try is over.
+                let is_spent =
+                    attempt >= self.takeover.first_attempt || !self.takeover.adopted.insert(attempt);
+                if is_spent || self.fleet.get(runner).is_some_and(|runner| self.has_failed(job, task, runner))
+                {
                     self.send(vec![runner], ToRunner::End(attempt));
                     continue;
                 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use assay_commit::NodeId;
-use assay_ledger::{Command, Ledger, Outcome};
+use assay_dataflow::{Cover, TaskId};
+use assay_ledger::{Command, Job, Ledger, Outcome};
 use assay_protocol::{AttemptId, Duty, Finding, Report, ToRunner};
 
 use crate::{
@@ -14,7 +15,7 @@ use crate::{
 /// Answers overtaken by a change of inputs are nobody's fault, but a worker could also send them on purpose.
 const STALE_ANSWERS_FORGIVEN: u8 = 3;
 /// With the back-off below, notaries try for about ten minutes before a job fails.
-const NOTARY_FAILURES_MAX: u8 = 26;
+pub(crate) const NOTARY_FAILURES_MAX: u8 = 26;
 const NOTARY_BACK_OFF: Duration = Duration::from_millis(250);
 const NOTARY_BACK_OFF_MAX: Duration = Duration::from_secs(30);
 
@@ -106,6 +107,8 @@ impl Scheduler {
                 let (job, task, duty, runner) = (attempt.job, attempt.task, attempt.duty, attempt.runner);
                 let (took, is_notary) = (self.now - attempt.started, attempt.pool == Pool::Notary);
                 let unblocked = attempt.unblocked.map_or(Duration::ZERO, |since| self.now - since);
+                let was_overtaken =
+                    ledger.job(job).is_some_and(|job| job.progress.recomputed > attempt.recomputed);
                 let stage = self.board(job).stage_mut(task.stage);
                 let slot = &mut stage.slots[task.index as usize];
                 match (outcome, duty) {
@@ -114,9 +117,15 @@ impl Scheduler {
                         stage.time_taken += took;
                         stage.time_unblocked += unblocked;
                     }
+                    (Some(Outcome::Done), Duty::Seal | Duty::Keep) => {
+                        stage.read += 1;
+                        stage.time_reading += unblocked;
+                    }
                     // An output that is lost again and again ends up on a notary.
                     (Some(Outcome::Done), Duty::Restore) => self.count_failure(job, task, runner),
                     (Some(Outcome::Done) | None, _) => {}
+                    // Liars that are caught in turn could otherwise make a job fail by overtaking its notaries.
+                    (Some(_), _) if is_notary && was_overtaken => {}
                     (Some(_), _) if slot.stale_answers < STALE_ANSWERS_FORGIVEN => slot.stale_answers += 1,
                     (Some(_), _) if is_notary => {
                         return self.on_gave_up(ledger, runner, id, "its finding was refused".into());
@@ -140,7 +149,8 @@ impl Scheduler {
         slot.retry_at =
             now + (NOTARY_BACK_OFF * (1 << slot.notary_failures.min(10))).min(NOTARY_BACK_OFF_MAX);
         slot.notary_failures = slot.notary_failures.saturating_add(1);
-        if let Some(job) = ledger.running_job(job).filter(|_| slot.notary_failures >= NOTARY_FAILURES_MAX) {
+        let is_hopeless = slot.notary_failures >= NOTARY_FAILURES_MAX;
+        if let Some(job) = ledger.running_job(job).filter(|job| is_hopeless && !may_be_cured(job, task)) {
             let stage = &job.pipeline.stage(task.stage).name;
             let reason =
                 format!("the notaries cannot finish task {} of stage \"{stage}\": {why}", task.index);
@@ -165,4 +175,9 @@ impl Scheduler {
         }
         self.end(id);
     }
+}
+
+/// Whether the task reads an output that has yet to meet its own cover, and so may be a lie that will be replaced.
+fn may_be_cured(job: &Job, task: TaskId) -> bool {
+    !job.inputs_proven(task) && job.pipeline.stage(task.stage - 1).cover != Cover::NextSeal
 }

@@ -9,6 +9,10 @@ use crate::{
     data::{Flaws, MALFORMED},
 };
 
+pub(crate) const INFLATION: u64 = 1000;
+/// Just too fast to be complained of.
+pub(crate) const DRIP_MBIT: f64 = 0.17;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
     Honest,
@@ -20,6 +24,8 @@ pub enum Conduct {
     Vouches,
     Withholds,
     Stalls,
+    /// Claims that its long tables are [`INFLATION`] times their size, and serves notaries at [`DRIP_MBIT`].
+    Drips,
     /// Complains of every holder that it fetches from.
     Complains,
     GivesUp,

@@ -6,7 +6,7 @@ use assay_protocol::{
     Answer, Assignment, AttemptId, Commitment, Deposit, Duty, Finding, Report, Table, manifest,
 };
 
-use crate::{Conduct, NodeIndex, Sim, grid::Due, node::Attempt};
+use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, grid::Due, node::Attempt};
 
 impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
@@ -40,6 +40,9 @@ impl Sim {
             Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
             Duty::Copy => Report::Copied { attempt: id, root: self.shelve_fetched(who, &attempt) },
             Duty::Judge => finding(self.judge(who, &attempt)),
+            Duty::Seal if self.chokes_on(&attempt) => {
+                Report::GaveUp { attempt: id, why: "it panicked".into() }
+            }
             Duty::Seal => finding(self.seal(who, &attempt)),
             Duty::Keep => {
                 let root = self.shelve_fetched(who, &attempt);
@@ -68,6 +71,7 @@ impl Sim {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
                 let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
+                let bytes = if node.conduct == Conduct::Drips { bytes * INFLATION } else { bytes };
                 Table::Deposited(node.sign(Deposit { job, root, pieces, bytes, changed }).into())
             }
         };
@@ -82,6 +86,10 @@ impl Sim {
         let blame = can_blame
             .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| flaw != 0).map(|(at, _)| at).collect());
         Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
+    }
+
+    fn chokes_on(&self, Attempt { assignment, fetch, .. }: &Attempt) -> bool {
+        self.lies_choke_notaries && fetch.roots().any(|root| !self.jobs[&assignment.job].is_right(root))
     }
 
     fn seal(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {

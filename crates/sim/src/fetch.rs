@@ -11,6 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
     Conduct, NodeIndex, Sim,
+    conduct::{DRIP_MBIT, INFLATION},
     data::{Flaw, mix},
     grid::Due,
     node::{Attempt, index_of},
@@ -161,6 +162,9 @@ impl Sim {
         let due = Due::Fetched { who, attempt: id, input: at, request: input.request };
         if from == who || self.nodes[from].is_notary && self.nodes[who].is_notary {
             return self.at(self.now, due);
+        }
+        if self.nodes[from].conduct == Conduct::Drips && self.nodes[who].is_notary {
+            return self.at(self.now + Duration::from_secs_f64(seconds(DRIP_MBIT / INFLATION as f64)), due);
         }
         if !self.serves(from) {
             return self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, due);

@@ -34,6 +34,7 @@ pub struct Sim {
     pub(crate) stored: BTreeSet<Root>,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
+    pub(crate) lies_choke_notaries: bool,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     agenda: BinaryHeap<Reverse<(Duration, Due)>>,
@@ -61,6 +62,7 @@ pub struct Totals {
     /// The part of it that went into producing and restoring outputs.
     pub making_cpu_s: f64,
     pub messages_to_coordinators: u64,
+    pub messages_to_runners: u64,
     pub log_bytes: u64,
     /// How many times each task's kernel was run to produce it, by stage.
     pub produced: BTreeMap<u8, u64>,
@@ -80,6 +82,7 @@ impl Sim {
             told: BTreeMap::new(),
             stored: BTreeSet::new(),
             faulty_tallies: BTreeSet::new(),
+            lies_choke_notaries: false,
             checker: Checker::default(),
             totals: Totals::default(),
             agenda: BinaryHeap::new(),

@@ -132,6 +132,7 @@ impl Sim {
     }
 
     fn deliver(&mut self, who: NodeIndex, message: &ToRunner) {
+        self.totals.messages_to_runners += 1;
         let node = &mut self.nodes[who];
         match message {
             _ if !node.is_connected => {}

@@ -14,6 +14,7 @@ mod leader;
 mod model;
 mod node;
 pub mod profile;
+mod tricks;
 
 pub use conduct::{Conduct, Spread};
 pub use grid::{Sim, Totals};

@@ -38,6 +38,9 @@ pub(super) async fn vet_inventory(
     inventory.peer.addresses.truncate(ADDRESSES_MAX);
     inventory.peer.addresses.shrink_to_fit();
     inventory.cores = inventory.cores.min(CORES_MAX);
+    // Each costs a signature's check here and a reply from the leader, so one ticket must not do for thousands.
+    inventory.running.sort_by_key(|ticket| ticket.body.attempt);
+    inventory.running.dedup_by_key(|ticket| ticket.body.attempt);
     for ticket in &inventory.running {
         same_node(ticket.verify(roster.grid_key)?.bearer, runner)?;
         tokio::task::yield_now().await;

@@ -106,8 +106,12 @@ pub async fn revoke_token(State(shared): Api, _: Operator, Path(id): Path<Hash>)
 
 /// Lift an account's suspension.
 #[utoipa::path(post, path = "/v1/pardons", tag = "admin", responses((status = OK)))]
-pub async fn pardon(State(shared): Api, _: Operator, Json(Pardon { account }): Json<Pardon>) -> Reply<()> {
-    administer(&shared, Admin::Pardon { account }).await
+pub async fn pardon(
+    State(shared): Api,
+    Operator(ledger): Operator,
+    Json(Pardon { account }): Json<Pardon>,
+) -> Reply<()> {
+    administer(&shared, Admin::Pardon { account, convictions: ledger.convictions().len() }).await
 }
 
 /// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.

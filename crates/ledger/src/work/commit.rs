@@ -18,7 +18,7 @@ pub(super) struct Replacement {
 }
 
 pub(super) enum Unfit {
-    /// The table was left out, or compared with an output that has since been replaced.
+    /// The root's table was not shown, or was compared with an output that has since been replaced.
     Outdated,
     /// No honest run gives such a table.
     Malformed,
@@ -69,9 +69,8 @@ impl Work<'_> {
             _ if root == Root::REJECTED => (Output { root, table: None, bytes: 0 }, (0..pieces).collect()),
             (Table::Omitted, _) => return Err(Unfit::Outdated),
             (Table::Inline(table), _) => {
-                if pieces > INLINE_PIECES_MAX || table.0.len() != pieces as usize || table.root() != root {
-                    return Err(Unfit::Malformed);
-                }
+                let is_inline = table.0.len() <= INLINE_PIECES_MAX as usize;
+                check_table(is_inline && table.root() == root, table.0.len() == pieces as usize)?;
                 let changed =
                     earlier.and_then(|earlier| earlier.table.as_ref()).map(|t| table.changed_since(t));
                 (
@@ -81,11 +80,11 @@ impl Work<'_> {
             }
             (Table::Deposited(deposit), _) => {
                 let deposit = &deposit.body;
-                if pieces <= INLINE_PIECES_MAX
-                    || (deposit.job, deposit.root, deposit.pieces) != (self.job.id, root, pieces)
-                {
-                    return Err(Unfit::Malformed);
-                }
+                let is_long = deposit.pieces > INLINE_PIECES_MAX;
+                check_table(
+                    is_long && (deposit.job, deposit.root) == (self.job.id, root),
+                    deposit.pieces == pieces,
+                )?;
                 let changed = match (earlier, &deposit.changed) {
                     (None, _) => Vec::new(),
                     (Some(earlier), Some((compared, changed))) if *compared == earlier.root => {
@@ -137,6 +136,16 @@ impl Work<'_> {
             progress.committed += 1;
         }
         self.job.phase = if progress.committed == progress.tasks { Phase::Verifying } else { Phase::Running };
+    }
+}
+
+/// Only the root's own table can show that the root is false. With any other, a worker that signed the true root
+/// could have a notary run each of its tasks, and never be convicted.
+fn check_table(is_the_roots: bool, has_right_length: bool) -> Result<(), Unfit> {
+    match (is_the_roots, has_right_length) {
+        (false, _) => Err(Unfit::Outdated),
+        (true, false) => Err(Unfit::Malformed),
+        (true, true) => Ok(()),
     }
 }
 

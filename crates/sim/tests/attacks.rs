@@ -1,0 +1,122 @@
+//! Attacks on a job's progress that tell no lie, or none that is caught. Each of them once worked.
+
+use std::time::Duration;
+
+use assay_commit::{Hash, Root};
+use assay_dataflow::{Cover, JobId, TaskId};
+use assay_protocol::{Holding, Inventory, Report};
+use assay_sim::{Conduct, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn grid(honest: usize, hostile: Conduct) -> (Sim, NodeIndex) {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
+    let attacker = grid.add_worker(Machine::HOME, hostile);
+    (0..honest).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    grid.step();
+    (grid, attacker)
+}
+
+/// Plays a trick before every step, and demands the right result within `limit` all the same.
+fn withstand(grid: &mut Sim, job: JobId, limit: Duration, mut trick: impl FnMut(&mut Sim)) {
+    let end = grid.now() + limit;
+    while grid.job(job).ending.is_none() && grid.now() < end {
+        trick(grid);
+        grid.step();
+    }
+    assert!(grid.is_right(job), "{:?} {:?}", grid.job(job).ending, grid.job(job).stages);
+}
+
+#[test]
+fn an_output_that_no_notary_can_read_does_not_fail_the_job() {
+    let (mut grid, liar) = grid(4, Conduct::LiesOnce(1, Spread::Pieces(1)));
+    grid.let_lies_choke_notaries();
+    let job = grid.submit(tidewater_job(1e8, 5, 5, 5).with_audit_rate(0.0));
+    withstand(&mut grid, job, HOUR, |_| {});
+    assert!(grid.is_convicted(liar));
+}
+
+#[test]
+fn a_withholder_cannot_call_off_restorations_by_rejoining() {
+    let (mut grid, attacker) = grid(4, Conduct::Withholds);
+    let job = grid.submit(tidewater_job(1e9, 5, 5, 5).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    withstand(&mut grid, job, HOUR, |grid| grid.rejoin(attacker));
+}
+
+#[test]
+fn a_withholder_cannot_become_a_holder_again_with_a_spent_ticket() {
+    let (mut grid, attacker) = grid(4, Conduct::Withholds);
+    let job = grid.submit(tidewater_job(1e9, 5, 5, 5).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| !grid.inventory(attacker).running.is_empty());
+    let running = grid.inventory(attacker).running;
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    let signers = grid.job(job).task(running[0].body.task).signers.clone();
+    let answer = assay_protocol::Answer {
+        commitment: signers[0].commitment.clone(),
+        table: assay_protocol::Table::Omitted,
+    };
+    withstand(&mut grid, job, HOUR, |grid| {
+        grid.rejoin(attacker);
+        grid.show(attacker, Inventory { running: running.clone(), ..grid.inventory(attacker) });
+        grid.say(attacker, Report::Answer(answer.clone().into()));
+    });
+}
+
+#[test]
+fn claiming_and_dropping_outputs_does_not_leave_a_job_to_the_notaries() {
+    let (mut grid, attacker) = grid(4, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e8, 5, 5, 50).with_audit_rate(0.0));
+    let tasks: Vec<_> = grid.job(job).pipeline.tasks().collect();
+    let holding: Vec<_> =
+        tasks.iter().map(|&task| Holding { job, task, root: Root(Hash([1; 32])) }).collect();
+    for _ in 0..5 {
+        grid.show(attacker, Inventory { holding: holding.clone(), ..grid.inventory(attacker) });
+        tasks.iter().for_each(|&task| grid.say(attacker, Report::Dropped { job, task }));
+    }
+    withstand(&mut grid, job, HOUR, |_| {});
+    assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
+}
+
+/// A gateway's link breaks at 250,000 waiting messages, and takes all its runners' sessions with it.
+#[test]
+fn an_inventory_of_invented_jobs_gets_few_replies() {
+    let (mut grid, attacker) = grid(0, Conduct::Honest);
+    let invent = |job| Holding { job: JobId(job), task: TaskId::new(0, 0), root: Root::REJECTED };
+    grid.show(
+        attacker,
+        Inventory { holding: (0..200_000).map(invent).collect(), ..grid.inventory(attacker) },
+    );
+    grid.step();
+    assert!((1..1000).contains(&grid.totals().messages_to_runners));
+}
+
+#[test]
+fn an_auditor_that_is_always_about_to_return_is_not_waited_for_for_ever() {
+    let (mut grid, attacker) = grid(2, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e8, 6, 1, 1).with_cover(Cover::FullAudit(2)));
+    // The draws for the first commitments are made, but not yet logged.
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing > 0);
+    withstand(&mut grid, job, HOUR, |grid| {
+        grid.show(attacker, Inventory { cores: 0, ..grid.inventory(attacker) });
+        grid.step_away(attacker);
+    });
+}
+
+/// Its table of about 100 MB would take an hour and more, even if it did not claim to be larger.
+#[test]
+fn a_table_that_comes_by_the_drop_is_made_anew_once_the_others_are_sealed() {
+    let (mut grid, _) = grid(9, Conduct::Drips);
+    let job = grid.submit(tidewater_job(2e9, 10, 10, 50).with_audit_rate(0.0));
+    withstand(&mut grid, job, HOUR / 2, |_| {});
+}
+
+#[test]
+fn claiming_a_huge_output_buys_no_patience() {
+    let (mut grid, _) = grid(0, Conduct::Drips);
+    let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    grid.add_worker(Machine::HOME, Conduct::Honest);
+    withstand(&mut grid, job, 4 * HOUR, |_| {});
+}
