@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use assay_lab::{Manifest, Role, Run, waiting::until};
+use assay_lab::{Manifest, Process, Role, Run, waiting::until};
 use tempfile::TempDir;
 
 use crate::{Reads, assay};
@@ -64,8 +64,12 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
         let is_gone = || !Path::new(&format!("/proc/{}", node.pid)).exists();
         until("the supervisor to reap it", PATIENCE, || Ok(is_gone().then_some(()))).unwrap();
         fs::remove_dir_all(&node.dir).unwrap();
-        restarted
-            .push(Command::new(&node.argv[0]).args(&node.argv[1..]).stderr(Stdio::null()).spawn().unwrap());
+        restarted.push(
+            Process::spawn(
+                Command::new(&node.argv[0]).args(&node.argv[1..]).stdout(Stdio::null()).stderr(Stdio::null()),
+            )
+            .unwrap(),
+        );
     }
 
     // Through the restarted coordinator alone.
@@ -87,10 +91,10 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
         serde_json::from_slice(&fs::read(lab.0.path().join("lies.jsonl")).unwrap()).unwrap();
     assert_eq!([&lie["worker"], &lie["job"], &lie["stage"]], [liar.as_str(), job, "count"]);
 
-    assert!(restarted.iter_mut().all(|child| child.try_wait().unwrap().is_none()));
+    assert!(restarted.iter_mut().all(|child| child.poll().is_none()));
     lab.down().unwrap();
     assert_eq!(processes_in(lab.0.path()), [""; 0]);
-    assert!(restarted.iter_mut().all(|child| child.try_wait().unwrap().is_some()));
+    assert!(restarted.iter_mut().all(|child| child.poll().is_some()));
 }
 
 #[test]
