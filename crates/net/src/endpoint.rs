@@ -11,11 +11,12 @@ use std::{
 use assay_commit::{Hash, NodeId, SecretKey};
 use assay_protocol::Peer;
 use iroh::{
-    EndpointAddr, NetReportConfig, RelayMode,
+    EndpointAddr, NetReportConfig, RelayMode, TransportAddr,
     dns::DnsResolver,
-    endpoint::{PortmapperConfig, QuicTransportConfig, RecvStream, SendStream, presets},
+    endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, RecvStream, SendStream, presets},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -45,6 +46,10 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const DEAFNESS_CHECKS: u32 = 20;
 const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
+/// takes four full packets each way, which is more than most connections of a small job carry.
+const PACKET_BYTES_MIN: u16 = 1200;
+const PACKET_BYTES_MAX: u16 = 1452;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -136,7 +141,7 @@ impl Endpoint {
         };
         match dialled {
             Ok(Ok(connection)) => {
-                let connection = Connection(connection);
+                let connection = Connection::new(connection);
                 connection.set_receive_window(CONNECTION_WINDOW_BYTES);
                 tokio::spawn(self.0.open.clone().track(&connection));
                 Ok(connection)
@@ -187,6 +192,8 @@ fn private_builder() -> iroh::endpoint::Builder {
 }
 
 fn transport() -> QuicTransportConfig {
+    let mut one_probe = MtuDiscoveryConfig::default();
+    one_probe.upper_bound(PACKET_BYTES_MAX).minimum_change(PACKET_BYTES_MAX - PACKET_BYTES_MIN);
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STREAMS_MAX.into())
         .max_concurrent_uni_streams(0u32.into())
@@ -196,49 +203,63 @@ fn transport() -> QuicTransportConfig {
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
+        .mtu_discovery_config(Some(one_probe))
         .build()
 }
 
 /// A connection to a peer that has proven its key. It closes when its last clone and stream are dropped.
 #[derive(Clone, Debug)]
-pub struct Connection(pub(crate) iroh::endpoint::Connection);
+pub struct Connection {
+    pub(crate) quic: iroh::endpoint::Connection,
+    /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
+    pub(crate) _loan: Option<watch::Receiver<()>>,
+}
 
 impl Connection {
+    pub(crate) fn new(quic: iroh::endpoint::Connection) -> Self {
+        Self { quic, _loan: None }
+    }
+
     pub fn remote(&self) -> NodeId {
-        NodeId::from_bytes(*self.0.remote_id().as_bytes())
+        NodeId::from_bytes(*self.quic.remote_id().as_bytes())
     }
 
     /// Opens a stream. The peer learns of it with the first bytes written.
     pub async fn open(&self) -> Result<(SendStream, RecvStream), Error> {
-        Ok(self.0.open_bi().await.map_err(io::Error::from)?)
+        Ok(self.quic.open_bi().await.map_err(io::Error::from)?)
     }
 
     pub async fn accept(&self) -> Result<(SendStream, RecvStream), Error> {
-        Ok(self.0.accept_bi().await.map_err(io::Error::from)?)
+        Ok(self.quic.accept_bi().await.map_err(io::Error::from)?)
     }
 
     /// Bounds what the peer may send ahead of our reading, once it has used up its present allowance.
     pub fn set_receive_window(&self, bytes: u32) {
-        self.0.set_receive_window(bytes.into());
+        self.quic.set_receive_window(bytes.into());
     }
 
     /// Whether traffic goes straight to the peer, rather than through the relay.
     pub fn is_direct(&self) -> bool {
-        self.0.paths().iter().any(|path| path.is_selected() && path.is_ip())
+        self.quic.paths().iter().any(|path| path.is_selected() && path.is_ip())
+    }
+
+    pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
+        let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));
+        self.quic.paths().iter().any(|path| is_listed(path.remote_addr()))
     }
 
     /// Closes at once. Whatever is not yet delivered is lost.
     pub fn close(&self, reason: &str) {
-        self.0.close(0u32.into(), reason.as_bytes());
+        self.quic.close(0u32.into(), reason.as_bytes());
     }
 
     /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
     /// peer acknowledges a packet however busy its application is. Works once for each connection.
     pub(crate) async fn close_if_deaf(self) {
-        let heard = || self.0.stats().udp_rx.datagrams;
+        let heard = || self.quic.stats().udp_rx.datagrams;
         let before = heard();
         // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
-        self.0.set_max_concurrent_uni_streams(1u32.into());
+        self.quic.set_max_concurrent_uni_streams(1u32.into());
         for _ in 0..DEAFNESS_CHECKS {
             tokio::time::sleep(DEAFNESS_CHECK_PERIOD).await;
             if heard() > before {
@@ -249,16 +270,16 @@ impl Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.close_reason().is_some()
+        self.quic.close_reason().is_some()
     }
 
     pub async fn closed(&self) {
-        self.0.closed().await;
+        self.quic.closed().await;
     }
 }
 
 impl PartialEq for Connection {
     fn eq(&self, other: &Self) -> bool {
-        self.0.stable_id() == other.0.stable_id()
+        self.quic.stable_id() == other.quic.stable_id()
     }
 }

@@ -13,6 +13,7 @@ mod listen;
 mod moved;
 mod relay;
 mod request;
+mod two_way;
 
 pub use ask::Asker;
 pub use endpoint::{ADDRESSES_MAX, Config, Connection, Endpoint};
@@ -25,3 +26,4 @@ pub use limiter::Limiter;
 pub use listen::Listener;
 pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};
+pub use two_way::TwoWay;

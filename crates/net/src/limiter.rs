@@ -20,9 +20,9 @@ use tokio::{
 
 /// How much unused allowance is kept. It makes up for timers that fire late, and for nothing more.
 const BURST: Duration = Duration::from_millis(25);
-/// A turn lasts 5 ms: one packet at 2 Mbit/s, 62 kB at 100 Mbit/s.
+/// A turn lasts 5 ms, which is 62 kB at 100 Mbit/s. Each wakes both ends, so even the slowest has three packets.
 const TURNS_PER_SECOND: u64 = 200;
-const QUANTUM_BYTES_MIN: u64 = 1200;
+const QUANTUM_BYTES_MIN: u64 = 4200;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 
 /// Clones share the allowance and the count. The default only counts.

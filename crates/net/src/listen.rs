@@ -75,7 +75,7 @@ impl Routes {
 
     /// Hands a connection to its listener, and returns the place that it takes up there.
     fn deliver(&self, connection: Connection) -> Option<OwnedSemaphorePermit> {
-        let route = self.0.lock().unwrap().get(connection.0.alpn())?.clone();
+        let route = self.0.lock().unwrap().get(connection.quic.alpn())?.clone();
         if let Some(admits) = &route.admits {
             if !admits(connection.remote()) {
                 connection.close("this node does not know your key");
@@ -115,7 +115,7 @@ async fn admit(
 ) {
     let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming));
     let Ok(Ok(connection)) = handshake.await else { return };
-    let connection = Connection(connection);
+    let connection = Connection::new(connection);
     let closed = open.track(&connection);
     let _place = routes.deliver(connection);
     drop((turn, routes));

@@ -26,7 +26,8 @@ pub(crate) struct OpenConnections(Mutex<BTreeMap<(NodeId, usize), WeakConnection
 impl OpenConnections {
     /// Lists a connection until the returned future ends, which is when it closes.
     pub fn track(self: Arc<Self>, connection: &Connection) -> impl Future<Output = ()> + use<> {
-        let (key, handle) = ((connection.remote(), connection.0.stable_id()), connection.0.weak_handle());
+        let (key, handle) =
+            ((connection.remote(), connection.quic.stable_id()), connection.quic.weak_handle());
         self.0.lock().unwrap().insert(key, handle.clone());
         async move {
             handle.closed().await;
@@ -46,7 +47,7 @@ impl OpenConnections {
 
     /// Connections which show that iroh's choice is none of the peer's addresses, with what that path has brought.
     fn astray(&self, peer: &Peer) -> Vec<(usize, u64)> {
-        let heard_astray = |Connection(connection): Connection| {
+        let heard_astray = |Connection { quic: connection, .. }| {
             let paths = connection.paths();
             let heard =
                 match paths.iter().find(|path| path.is_selected()).as_ref().map(|path| path.remote_addr()) {
@@ -65,6 +66,6 @@ impl OpenConnections {
     fn to(&self, peer: NodeId) -> Vec<Connection> {
         let open = self.0.lock().unwrap();
         let handles = open.range((peer, 0)..=(peer, usize::MAX));
-        handles.filter_map(|(_, handle)| handle.upgrade().map(Connection)).collect()
+        handles.filter_map(|(_, handle)| handle.upgrade().map(Connection::new)).collect()
     }
 }

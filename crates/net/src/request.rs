@@ -10,9 +10,15 @@ use std::{
 use assay_commit::NodeId;
 use assay_protocol::Peer;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::OnceCell, task::JoinSet, time::Instant};
+use tokio::{
+    sync::{OnceCell, mpsc},
+    task::JoinSet,
+    time::Instant,
+};
 
-use crate::{Connection, Endpoint, Error, read_frame, write_frame};
+use crate::{
+    Connection, Endpoint, Error, TwoWay, endpoint::CONNECTION_WINDOW_BYTES, read_frame, write_frame,
+};
 
 /// An idle connection costs about 100 kB at each end.
 const POOLED_MAX: usize = 256;
@@ -24,18 +30,57 @@ pub struct Pool {
     endpoint: Endpoint,
     alpn: &'static [u8],
     slots: Arc<Mutex<HashMap<NodeId, Slot>>>,
+    dialled: Option<mpsc::UnboundedSender<TwoWay>>,
 }
 
 struct Slot {
-    /// A peer at new addresses has probably restarted, and would ignore the old connection.
-    addresses: Vec<SocketAddr>,
+    /// A peer at new addresses has probably restarted, and would ignore the old connection. `None` for an
+    /// adopted connection that nobody has asked for yet.
+    addresses: Option<Vec<SocketAddr>>,
     connection: Arc<OnceCell<Connection>>,
     used: Instant,
 }
 
+impl Slot {
+    fn reaches(&self, peer: &Peer) -> bool {
+        let connection = self.connection.get();
+        let is_there = match &self.addresses {
+            Some(addresses) => *addresses == peer.addresses,
+            None => connection.is_some_and(|connection| connection.leads_to(&peer.addresses)),
+        };
+        is_there && !connection.is_some_and(Connection::is_closed)
+    }
+}
+
 impl Pool {
     pub fn new(endpoint: Endpoint, alpn: &'static [u8]) -> Self {
-        Self { endpoint, alpn, slots: Arc::default() }
+        Self { endpoint, alpn, slots: Arc::default(), dialled: None }
+    }
+
+    /// For a protocol whose peers may [`adopt`](Self::adopt) our connections. Each one that is dialled comes out
+    /// of the channel, to have its requests answered.
+    pub fn two_way(endpoint: Endpoint, alpn: &'static [u8]) -> (Self, mpsc::UnboundedReceiver<TwoWay>) {
+        let (dialled, to_answer) = mpsc::unbounded_channel();
+        (Self { dialled: Some(dialled), ..Self::new(endpoint, alpn) }, to_answer)
+    }
+
+    /// A peer has made a good request on this connection. Ours may go the same way, unless we have another.
+    pub fn adopt(&self, line: &TwoWay) {
+        let (peer, mut slots) = (line.connection.remote(), self.slots.lock().unwrap());
+        if let Some(slot) = slots.get_mut(&peer) {
+            match slot.connection.get() {
+                Some(kept) if *kept == line.connection => {
+                    slot.used = Instant::now();
+                    return;
+                }
+                Some(kept) if kept.is_closed() || slot.addresses.is_none() => {}
+                _ => return,
+            }
+        } else if slots.len() >= POOLED_MAX {
+            return;
+        }
+        let connection = Arc::new(OnceCell::from(line.lend()));
+        slots.insert(peer, Slot { addresses: None, connection, used: Instant::now() });
     }
 
     /// Sends one frame and reads one. The time allowed includes dialling.
@@ -65,7 +110,17 @@ impl Pool {
     /// The kept connection, or a new one. Callers that arrive together share one dial.
     pub async fn connection(&self, peer: &Peer) -> Result<Connection, Error> {
         let cell = self.slot(peer);
-        cell.get_or_try_init(|| Box::pin(self.endpoint.connect(peer, self.alpn))).await.cloned()
+        cell.get_or_try_init(|| Box::pin(self.dial(peer))).await.cloned()
+    }
+
+    async fn dial(&self, peer: &Peer) -> Result<Connection, Error> {
+        let connection = self.endpoint.connect(peer, self.alpn).await?;
+        let Some(dialled) = &self.dialled else { return Ok(connection) };
+        let line = TwoWay::dialled(connection);
+        let lent = line.lend();
+        // If nobody answers any more, the node is stopping.
+        let _ = dialled.send(line);
+        Ok(lent)
     }
 
     /// Stops handing out this connection. Streams already open on it carry on if the peer is merely slow, and fail
@@ -85,12 +140,12 @@ impl Pool {
 
     fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
         let mut slots = self.slots.lock().unwrap();
-        let kept = slots
-            .remove(&peer.id)
-            .filter(|slot| slot.addresses == peer.addresses)
-            .map(|slot| slot.connection);
-        let connection =
-            kept.filter(|cell| !cell.get().is_some_and(Connection::is_closed)).unwrap_or_default();
+        let kept = slots.remove(&peer.id).filter(|slot| slot.reaches(peer));
+        if let Some(Slot { addresses: None, connection, .. }) = &kept {
+            // It was accepted with a stranger's window, and now stands in for a dial.
+            connection.get().inspect(|adopted| adopted.set_receive_window(CONNECTION_WINDOW_BYTES));
+        }
+        let connection = kept.map(|slot| slot.connection).unwrap_or_default();
         if slots.len() >= POOLED_MAX
             && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| slot.used)
         {
@@ -98,7 +153,11 @@ impl Pool {
         }
         slots.insert(
             peer.id,
-            Slot { addresses: peer.addresses.clone(), connection: connection.clone(), used: Instant::now() },
+            Slot {
+                addresses: Some(peer.addresses.clone()),
+                connection: connection.clone(),
+                used: Instant::now(),
+            },
         );
         connection
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use assay_commit::SecretKey;
-use assay_net::{Asker, Config, Endpoint, Pool, serve_requests};
+use assay_net::{Asker, Config, Endpoint, Pool, TwoWay, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
+use futures::FutureExt;
 use tokio::sync::oneshot;
 
 const ECHO: &[u8] = b"test/echo";
@@ -115,4 +116,30 @@ async fn a_peer_that_restarted_at_another_address_can_be_dialled() {
     echo(successor.listen(ECHO, 8));
     let _keeps_the_old_path_chosen = successor.connect(&server.peer(), ECHO).await.unwrap();
     assert!(is_answered(&Pool::new(server, ECHO), &successor).await);
+}
+
+#[tokio::test]
+async fn a_callers_connection_carries_our_requests_for_as_long_as_it_leads_to_the_caller() {
+    let (here, caller) = (endpoint(1).await, endpoint(2).await);
+    let mut listener = here.listen(ECHO, 1);
+    let (theirs, mut dialled) = Pool::two_way(caller.clone(), ECHO);
+    theirs.connection(&here.peer()).await.unwrap();
+    let their_end = dialled.recv().await.unwrap();
+    tokio::spawn(serve_requests(their_end.connection.clone(), 16, async |number: u32| number));
+
+    // The caller does not listen, so a dial would fail.
+    let (ours, our_end) = (Pool::new(here, ECHO), TwoWay::accepted(listener.accept().await.unwrap()));
+    ours.adopt(&our_end);
+    assert!(is_answered(&ours, &caller).await);
+
+    let in_use = ours.connection(&caller.peer()).await.unwrap();
+    ours.forget_idle(Duration::ZERO);
+    assert!(our_end.unused().now_or_never().is_none());
+    drop(in_use);
+    assert!(our_end.unused().now_or_never().is_some());
+
+    ours.adopt(&our_end);
+    let moved = assay_protocol::Peer { addresses: vec![([127, 0, 0, 1], 9).into()], ..caller.peer() };
+    let asked = ours.connection(&moved).now_or_never();
+    assert!(asked.is_none(), "a peer at a new address must be dialled there");
 }

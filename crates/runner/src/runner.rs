@@ -67,6 +67,7 @@ impl Runner {
         let shelf = tokio::task::spawn_blocking(move || Shelf::open(&dir, &limits)).await??;
         let limits = setup.limits;
         let listener = setup.endpoint.listen(peer::ALPN, limits.connections);
+        let (pool, dialled) = assay_net::Pool::two_way(setup.endpoint.clone(), peer::ALPN);
         let node = Arc::new(Node {
             key: setup.key,
             roster: RwLock::new(Arc::new(setup.role.first_roster())),
@@ -74,7 +75,7 @@ impl Runner {
             link: watch::Sender::new(Link::default()),
             agenda: Agenda::new(limits.cores),
             shelf,
-            peers: Peers::new(setup.endpoint.clone(), setup.up, setup.down),
+            peers: Peers::new(pool, setup.up, setup.down),
             programs: Programs::new(setup.catalog),
             cores: Gate::new(limits.cores as usize),
             transfers: Gate::new(limits.transfers),
@@ -85,7 +86,7 @@ impl Runner {
         });
         let tasks = [
             tokio::spawn(session::keep(node.clone(), setup.endpoint)),
-            tokio::spawn(peer::serve(node.clone(), listener)),
+            tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
     }

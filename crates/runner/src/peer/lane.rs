@@ -4,7 +4,7 @@
 //! with each of them, every one would wait seconds, and the holders that it should be draining would stand idle.
 //! So pieces first queue among themselves, and together take the turn of one stream.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use assay_net::Limiter;
 use tokio::{
@@ -12,16 +12,21 @@ use tokio::{
     sync::Mutex,
 };
 
+/// Fits in one packet on any path.
+const TURN_BYTES_MIN: u64 = 1150;
+
 #[derive(Default)]
 pub struct Lane {
     /// All but pieces use it directly.
     pub limiter: Limiter,
     pieces: Mutex<()>,
+    /// Counts them: each holds a clone.
+    writers: Arc<()>,
 }
 
 impl From<Limiter> for Lane {
     fn from(limiter: Limiter) -> Self {
-        Self { limiter, pieces: Mutex::default() }
+        Self { limiter, ..Self::default() }
     }
 }
 
@@ -33,12 +38,21 @@ impl Lane {
         self.limiter.take(bytes).await;
     }
 
-    pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
-        for quantum in bytes.chunks(self.limiter.quantum()) {
-            self.pass(quantum.len()).await;
-            to.write_all(quantum).await?;
+    pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
+        let _writing = self.writers.clone();
+        while !bytes.is_empty() {
+            let turn = bytes.split_off(..self.turn_bytes().min(bytes.len())).expect("it is within the slice");
+            self.pass(turn.len()).await;
+            to.write_all(turn).await?;
         }
         Ok(())
+    }
+
+    /// Long turns cost less. With many writers they shrink, so that each reader hears from us about once a second.
+    fn turn_bytes(&self) -> usize {
+        let share =
+            self.limiter.bytes_per_second().unwrap_or(u64::MAX) / Arc::strong_count(&self.writers) as u64;
+        share.clamp(TURN_BYTES_MIN, self.limiter.quantum() as u64) as usize
     }
 }
 

@@ -1,9 +1,10 @@
 //! The protocol between runners.
 //!
-//! A request is one stream: a frame with the attempt's ticket, then a frame with a [`Query`]. Pieces come back
+//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a frame with a [`Query`]. Pieces come back
 //! in the order asked for, each as one byte that says whether it follows, then its bao encoding. That byte is all
 //! that a small piece costs. The queries that only notaries answer come back as one frame.
 
+mod attend;
 mod lane;
 mod notaries;
 mod pull;
@@ -19,13 +20,13 @@ use std::{
 
 use assay_commit::{NodeId, PieceRef, Root, Signed};
 use assay_dataflow::TaskId;
-use assay_net::{Connection, Endpoint, Error, Limiter, Pool, RecvStream, encode_frame};
+use assay_net::{Connection, Error, Limiter, Pool, RecvStream, encode_frame};
 use assay_protocol::Ticket;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    attend::serve,
     pull::{Progress, PullError},
-    serve::serve,
 };
 use crate::{Input, runner::Node};
 
@@ -88,8 +89,7 @@ struct Link {
 }
 
 impl Peers {
-    pub fn new(endpoint: Endpoint, up: Limiter, down: Limiter) -> Self {
-        let pool = Pool::new(endpoint, ALPN);
+    pub fn new(pool: Pool, up: Limiter, down: Limiter) -> Self {
         Self {
             pool,
             metered: Link { up: up.into(), down: down.into() },

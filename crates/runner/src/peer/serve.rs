@@ -1,25 +1,17 @@
-//! Serving peers.
-//!
-//! Nothing is read past the ticket until it is found to be the grid's, and the caller's own. After that a
-//! request gets only what its ticket allows. Notaries may read anything.
+//! Answering one request, which gets only what its ticket allows. Notaries may read anything.
 
 use std::{
-    collections::HashMap,
     io,
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use assay_commit::{Encoder, NodeId, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::{Connection, Error, Listener, RecvStream, SendStream, encode_frame, read_frame_bytes};
+use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame_bytes};
 use assay_protocol::{Deposit, Duty, Grant, Ticket};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{
-    sync::Semaphore,
-    task::{JoinSet, spawn_blocking},
-    time::{sleep, timeout},
-};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use super::{
     BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want, notaries,
@@ -27,94 +19,11 @@ use super::{
 };
 use crate::{Input, Office, Output, gate::Turn, runner::Node};
 
-const TICKET_BYTES_MAX: usize = 256;
-/// Keys cost nothing, so a caller that shows no ticket is soon shown out.
-const STRANGER_STAY: Duration = Duration::from_secs(15);
-const IDLE_STAY: Duration = Duration::from_secs(60);
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// A caller has one connection, and perhaps an older one that is still finishing or that it lost in a crash.
-const CONNECTIONS_PER_CALLER_MAX: usize = 4;
-/// With [`WRITE_BYTES`], one connection takes at most 16 MB of buffers.
-const REQUESTS_PER_CONNECTION_MAX: usize = 128;
 const WRITE_BYTES: usize = 128 << 10;
-/// Only deposits are long, so they wait their turn.
-const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
 
-pub async fn serve(node: Arc<Node>, listener: Listener) {
-    let callers = Arc::new(Callers::default());
-    let hang_up_idle = async {
-        loop {
-            sleep(node.limits.linger).await;
-            node.peers.pool.forget_idle(node.limits.linger);
-        }
-    };
-    tokio::select! {
-        () = listener.serve(|connection| attend(node.clone(), callers.clone(), connection)) => {}
-        () = hang_up_idle => {}
-    }
-}
-
-/// The open connections of each caller, oldest first.
-#[derive(Default)]
-struct Callers(Mutex<HashMap<NodeId, Vec<Connection>>>);
-
-impl Callers {
-    fn arrive(&self, connection: &Connection) {
-        let mut callers = self.0.lock().unwrap();
-        let open = callers.entry(connection.remote()).or_default();
-        open.push(connection.clone());
-        if open.len() > CONNECTIONS_PER_CALLER_MAX {
-            open.remove(0).close("you have newer connections");
-        }
-    }
-
-    fn depart(&self, connection: &Connection) {
-        let (caller, mut callers) = (connection.remote(), self.0.lock().unwrap());
-        let open = callers.entry(caller).or_default();
-        open.retain(|other| other != connection);
-        if open.is_empty() {
-            callers.remove(&caller);
-        }
-    }
-}
-
-async fn attend(node: Arc<Node>, callers: Arc<Callers>, connection: Connection) {
-    callers.arrive(&connection);
-    if let Err(why) = take_requests(node, &connection).await {
-        tracing::debug!(caller = ?connection.remote(), %why, "a connection ended");
-        connection.close(&why.to_string());
-    }
-    callers.depart(&connection);
-}
-
-async fn take_requests(node: Arc<Node>, connection: &Connection) -> Result<(), Error> {
-    let (caller, deposits) = (connection.remote(), Arc::new(Semaphore::new(DEPOSITS_PER_CONNECTION_MAX)));
-    let (mut requests, mut stay) = (JoinSet::new(), STRANGER_STAY);
-    loop {
-        let (send, mut receive) = tokio::select! {
-            stream = connection.accept(), if requests.len() < REQUESTS_PER_CONNECTION_MAX => stream?,
-            Some(_) = requests.join_next() => continue,
-            () = sleep(stay), if requests.is_empty() => return Ok(()),
-            () = connection.closed() => return Ok(()),
-        };
-        let ticket: Signed<Ticket> = match read(&node, caller, &mut receive, TICKET_BYTES_MAX, stay).await {
-            // The caller changed its mind, which is no reason to break its other requests.
-            Err(Error::Ended | Error::Broken(_)) if stay == IDLE_STAY => continue,
-            ticket => ticket?,
-        };
-        let roster = node.roster();
-        let is_notary = roster.is_notary(caller);
-        if !is_notary && !ticket.verify(roster.grid_key).is_ok_and(|ticket| ticket.bearer == caller) {
-            return Err(refusal("that is not your ticket from this grid").into());
-        }
-        stay = IDLE_STAY;
-        let request = Request { node: node.clone(), caller, is_notary, ticket: ticket.body, send, receive };
-        requests.spawn(request.answer(deposits.clone()));
-    }
-}
-
-async fn read<T: DeserializeOwned>(
+pub(super) async fn read<T: DeserializeOwned>(
     node: &Node,
     caller: NodeId,
     from: &mut RecvStream,
@@ -127,17 +36,26 @@ async fn read<T: DeserializeOwned>(
     Ok(postcard::from_bytes(&frame)?)
 }
 
-struct Request {
-    node: Arc<Node>,
-    caller: NodeId,
-    is_notary: bool,
-    ticket: Ticket,
-    send: SendStream,
-    receive: RecvStream,
+pub(super) struct Request {
+    pub node: Arc<Node>,
+    pub caller: NodeId,
+    pub is_notary: bool,
+    pub ticket: Ticket,
+    pub send: SendStream,
+    pub receive: RecvStream,
 }
 
 impl Request {
-    async fn answer(mut self, deposits: Arc<Semaphore>) -> Result<(), Error> {
+    /// Ends once the caller has the answer, since the connection may be closed then.
+    pub async fn answer(mut self, deposits: Arc<Semaphore>) -> Result<(), Error> {
+        self.write_answer(&deposits).await?;
+        if self.send.finish().is_ok() {
+            let _ = self.send.stopped().await;
+        }
+        Ok(())
+    }
+
+    async fn write_answer(&mut self, deposits: &Semaphore) -> Result<(), Error> {
         match read(&self.node, self.caller, &mut self.receive, QUERY_BYTES_MAX, REQUEST_TIMEOUT).await? {
             Query::Pieces(wants) => {
                 let hung_up = self.send.stopped();
