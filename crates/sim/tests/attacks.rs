@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use assay_commit::{Hash, Root};
 use assay_dataflow::{Cover, JobId, TaskId};
-use assay_protocol::{Holding, Inventory, Report};
+use assay_protocol::{Answer, AttemptId, Holding, Inventory, Report, Table};
 use assay_sim::{Conduct, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -53,10 +54,7 @@ fn a_withholder_cannot_become_a_holder_again_with_a_spent_ticket() {
     let running = grid.inventory(attacker).running;
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
     let signers = grid.job(job).task(running[0].body.task).signers.clone();
-    let answer = assay_protocol::Answer {
-        commitment: signers[0].commitment.clone(),
-        table: assay_protocol::Table::Omitted,
-    };
+    let answer = Answer { commitment: signers[0].commitment.clone(), table: Table::Omitted };
     withstand(&mut grid, job, HOUR, |grid| {
         grid.rejoin(attacker);
         grid.show(attacker, Inventory { running: running.clone(), ..grid.inventory(attacker) });
@@ -119,4 +117,53 @@ fn claiming_a_huge_output_buys_no_patience() {
     grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
     grid.add_worker(Machine::HOME, Conduct::Honest);
     withstand(&mut grid, job, 4 * HOUR, |_| {});
+}
+
+/// Says or shows anything that a gateway would let through, from all the papers that the worker has ever had.
+fn misuse_session(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: &mut StdRng) {
+    let now = grid.inventory(who);
+    papers
+        .running
+        .extend(now.running.iter().filter(|new| !papers.running.contains(new)).cloned().collect::<Vec<_>>());
+    let standing = grid.ledger().running_jobs().flat_map(|job| {
+        job.tasks().filter_map(|(task, state)| Some(Holding { job: job.id, task, root: state.root()? }))
+    });
+    (papers.holding, papers.cores) = (standing.collect(), *[0, 2, 64].choose(dice).unwrap());
+    let attempt = now.running.choose(dice).map_or(AttemptId(0), |ticket| ticket.body.attempt);
+    let holders = (0..3).chain(grid.workers()).map(|node| grid.id_of(node)).collect();
+    match (dice.random_range(0..12), papers.holding.choose(dice).copied()) {
+        (0, _) => grid.rejoin(who),
+        (1, _) => grid.step_away(who),
+        (2 | 3, _) => grid.show(who, papers.clone()),
+        (4, _) => grid.show(who, now),
+        (5, _) => grid.say(who, Report::Cores(papers.cores)),
+        (6, Some(Holding { job, task, .. })) => grid.say(who, Report::Dropped { job, task }),
+        (7, Some(Holding { root, .. })) => grid.say(who, Report::Copied { attempt, root }),
+        _ => grid.say(who, Report::Complaint { attempt, holders }),
+    }
+}
+
+#[test]
+fn no_misuse_of_sessions_keeps_a_job_from_finalizing() {
+    for seed in 0..std::env::var("ASSAY_SEEDS").map_or(200, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let dice = &mut StdRng::seed_from_u64(seed);
+        let conducts = [Conduct::Honest, Conduct::Withholds, Conduct::Stalls];
+        let (mut grid, first) = grid(dice.random_range(1..6), *conducts.choose(dice).unwrap());
+        let others = [(); 2].map(|()| grid.add_worker(Machine::HOME, *conducts.choose(dice).unwrap()));
+        let mut attackers = [first, others[0], others[1]].map(|who| (who, grid.inventory(who)));
+        let model = tidewater_job(1e9, dice.random_range(1..8), 4, 8);
+        let job = grid.submit(if seed % 3 == 0 { model.with_cover(Cover::FullAudit(2)) } else { model });
+        let (zeal, mut failovers) = (*[0.01, 0.1, 1.0].choose(dice).unwrap(), 0..dice.random_range(0..3));
+        withstand(&mut grid, job, 4 * HOUR, |grid| {
+            if dice.random_ratio(1, 100) && failovers.next().is_some() {
+                grid.fail_over();
+            }
+            for (who, papers) in &mut attackers {
+                if dice.random_bool(zeal) {
+                    misuse_session(grid, *who, papers, dice);
+                }
+            }
+        });
+    }
 }
