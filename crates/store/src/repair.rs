@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commit::Hash;
 use assay_dataflow::JobId;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Key, Kind, Needs, Store, garbage::Wanted, peer::Peer, store::Effort};
+use crate::{Error, Key, Kind, Needs, Store, peer::Peer, store::Effort};
 
 /// Repair starts when damage is noticed. This is for damage that nobody noticed.
 const REPAIR_EVERY: Duration = Duration::from_secs(3600);
@@ -18,6 +18,8 @@ const REST_MIN: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(60);
 /// Small shards wait mostly for their syncs, so several are copied at once.
 const COPIES_AT_ONCE: usize = 16;
+/// Small jobs wait mostly for round trips. 4 × 16 copies leave half of a connection's streams to running jobs.
+const JOBS_AT_ONCE: usize = 4;
 /// Every copy is read back at start-up, and then this often.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -47,36 +49,35 @@ impl Store {
         outcome
     }
 
+    /// A job that cannot be restored holds up no other, but a peer that stops listing ends the round.
     async fn repair_from(&self, peer: &Peer, needs: &dyn Needs) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        for job in peer.jobs().await? {
-            let lacking = self.lacking(peer, job).await?;
-            if !lacking.is_empty() {
-                outcome = outcome.and(match self.wanted(job, needs).await {
-                    Ok(wanted) => self.restore(lacking, &wanted).await,
-                    Err(error) => Err(error),
-                });
-            }
-        }
-        outcome
+        let repair = |job| async move {
+            let lacking = try_join_all(Kind::ALL.map(|kind| self.lacking(peer, job, kind))).await?.concat();
+            Ok::<_, Error>(self.restore(lacking, needs).await)
+        };
+        stream::iter(peer.jobs().await?)
+            .map(repair)
+            .buffer_unordered(JOBS_AT_ONCE)
+            .try_fold(Ok(()), |outcome, restored| async { Ok(outcome.and(restored)) })
+            .await?
     }
 
     /// What `peer` has of a job that we should have too.
-    async fn lacking(&self, peer: &Peer, job: JobId) -> Result<Vec<Key>, Error> {
-        let mut lacking = Vec::new();
-        for kind in Kind::ALL {
-            let theirs = peer.names(job, kind).await?;
-            let ours: BTreeSet<Hash> = self.volume.names(job, kind).await?.into_iter().collect();
-            lacking.extend(theirs.into_iter().map(|name| kind.key(job, name)).filter(|&key| {
-                self.volume.is_rotten(key) || (!ours.contains(&key.name) && self.owns(key.name))
-            }));
-        }
-        Ok(lacking)
+    async fn lacking(&self, peer: &Peer, job: JobId, kind: Kind) -> Result<Vec<Key>, Error> {
+        let theirs = peer.names(job, kind).await?;
+        let ours: BTreeSet<Hash> = self.volume.names(job, kind).await?.into_iter().collect();
+        let lacks =
+            |key: &Key| self.volume.is_rotten(*key) || (!ours.contains(&key.name) && self.owns(key.name));
+        Ok(theirs.into_iter().map(|name| kind.key(job, name)).filter(lacks).collect())
     }
 
-    async fn restore(&self, mut keys: Vec<Key>, wanted: &Wanted) -> Result<(), Error> {
-        keys.retain(|&key| wanted.contains(key));
+    async fn restore(&self, mut keys: Vec<Key>, needs: &dyn Needs) -> Result<(), Error> {
         let Some(&Key { job, .. }) = keys.first() else { return Ok(()) };
+        let wanted = self.wanted(job, needs).await?;
+        keys.retain(|&key| wanted.contains(key));
+        if keys.is_empty() {
+            return Ok(());
+        }
         tracing::info!(%job, objects = keys.len(), "restoring copies");
         stream::iter(keys)
             .map(|key| self.first_good(key, Effort::Brief, move |object| self.volume.put(key, object)))
