@@ -199,6 +199,17 @@ async fn an_upload_is_no_job_until_it_is_submitted_and_then_it_is_one_job() {
     assert_eq!(grid.root.status(id).await.unwrap().phase, Phase::Accepted);
 }
 
+/// The client cuts its files by the draft, and by another plan they would look like other input.
+#[tokio::test]
+async fn a_retry_gets_the_first_draft_even_when_the_job_has_another_plan() {
+    let grid = Grid::start().await;
+    let mut draft = pipeline();
+    draft.stages[0].output_bytes_max *= 2;
+    let id = grid.open("key", draft.clone()).await.unwrap().id;
+    grid.root.submit_upload(&submission(id, b"reads")).await.unwrap();
+    assert_eq!(grid.open("key", pipeline()).await.unwrap().draft, draft);
+}
+
 #[tokio::test]
 async fn a_key_cannot_be_reused_for_other_parameters_or_input() {
     let grid = Grid::start().await;

@@ -93,7 +93,7 @@ impl Ledger {
         if let Err(cause) = submission.check_against(&upload.draft) {
             return Outcome::Refused(Refusal::InvalidJob(cause));
         }
-        let job = Job::new(self.jobs.len() as u64, upload.fingerprint, submission);
+        let job = Job::new(self.jobs.len() as u64, upload, submission);
         self.uploads.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.running.insert(id);

@@ -9,7 +9,7 @@ use assay_protocol::{KeptOutput, manifest};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime};
+use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -17,6 +17,8 @@ pub struct Job {
     /// Its place in the order of submission.
     pub number: u64,
     pub fingerprint: Hash,
+    /// What its upload was cut by. A retry under the same key must cut alike to recognise its input.
+    pub draft: Arc<Pipeline>,
     pub submitted: UnixTime,
     pub pipeline: Arc<Pipeline>,
     pub inputs: Arc<Vec<InputSummary>>,
@@ -119,14 +121,15 @@ impl StageCounts {
 }
 
 impl Job {
-    pub(crate) fn new(number: u64, fingerprint: Hash, submission: Submission) -> Self {
+    pub(crate) fn new(number: u64, upload: &Upload, submission: Submission) -> Self {
         let Submission { job: id, pipeline, parts, inputs, audits, at } = submission;
         let blank = Arc::new(Task::default());
         let parts = PieceTable(parts);
         Self {
             id,
             number,
-            fingerprint,
+            fingerprint: upload.fingerprint,
+            draft: upload.draft.clone(),
             submitted: at,
             inputs: Arc::new(inputs),
             input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },

@@ -46,7 +46,7 @@ pub async fn open(State(shared): Api, _: Submitter, Json(request): Json<NewUploa
         (draft, None)
     } else {
         let ledger = auth::read(&shared).await?;
-        let job = ledger.job(id).map(|job| (job.pipeline.clone(), Some(job.input.hash)));
+        let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash)));
         job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None))).ok_or_else(try_again)?
     };
     let admission = admission(&shared, id, Access::Upload);
