@@ -19,6 +19,11 @@ On a job of 1 Mbase, in one run:
 | Three that keep ports | 638,703 | the reference's |
 | Two that pick random ports, one that blocks UDP | 0 | the reference's |
 
+Direct bytes alone do not show that the relay was spared, so the test now counts both. Its first form asked for three direct
+bytes to each relayed one on that job, and failed, at 429 kB to 183 kB. The relay's share turned out to be a fixed cost of
+starting connections: 184 kB for 1 Mbase, and 184 kB for 8 Mbase, beside 2,338 kB that went directly. So the ratio is
+asked of a second job, of 8 Mbase.
+
 ## A restarted peer is a black hole
 After a rolling restart of the notaries, the next upload took 29 s and 30 s in two runs. A restarted process ignores its
 old connections, and cannot reset them, because iroh draws its reset key afresh at each start and has no setting for it.

@@ -30,7 +30,11 @@ async fn whoever_is_turned_away_is_told_why() {
 
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(good)).await;
     grid.commit(Command::Admin(Admin::RevokeInvitation(Hash::of(&good.0)))).await;
-    while worker.hear().await.is_some() {}
+    // The scheduler says why, unless the gateway has read the ledger first and just hung up.
+    if let Some(last_word) = worker.hear().await {
+        assert!(matches!(&last_word, ToRunner::Refused(why) if why.contains("revoked")), "{last_word:?}");
+        assert_eq!(worker.hear().await, None);
+    }
     let mut again =
         grid.dial(grid.follower(), worker.key, Join { version: VERSION, invitation: Some(good) }).await;
     assert!(matches!(again.hear().await, Some(ToRunner::Refused(why)) if why.contains("revoked")));

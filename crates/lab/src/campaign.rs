@@ -109,11 +109,7 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
         let stage = Some(stage.to_owned());
         Kind::value_variants().iter().map(move |&kind| Liar { kind, stage: stage.clone() })
     };
-    // Only a mapper has pieces enough for these two to differ from `once`.
-    let is_distinct = |liar: &Liar| {
-        !matches!(liar.kind, Kind::Three | Kind::Everywhere) || liar.stage.as_deref() == Some(STAGES[0])
-    };
-    let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).filter(is_distinct).collect();
+    let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).collect();
     let (tally, trials) = (Mutex::new(Tally::default()), AtomicU64::new(0));
     let keep_trying = || {
         while pause(Duration::ZERO).is_ok() && !tally.lock().unwrap().is_enough(args.jobs, liars.len()) {

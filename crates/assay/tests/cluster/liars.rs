@@ -24,6 +24,7 @@ macro_rules! trials {
 
 trials! {
     lying_always: "always@count",
+    changing_a_total: "three@graph",
     lying_after_good_behaviour: "sleeper@graph",
     vouching_for_a_friend: "voucher@count",
     auditing_without_computing: "lazy@count",

@@ -12,6 +12,7 @@ home() {
     on "router$1" nft -f - <<EOF
 table ip home {
     counter from_homes {}
+    counter from_relay {}
     chain out { type nat hook postrouting priority srcnat; oifname "wan" masquerade $2; }
     chain in { type filter hook input priority filter; iifname "wan" drop; }
     chain through {
@@ -19,6 +20,7 @@ table ip home {
         $3
         iifname "wan" ct state != { established, related } drop
         iifname "wan" ip saddr 198.51.100.100-198.51.100.199 counter name from_homes
+        iifname "wan" meta l4proto tcp counter name from_relay
     }
 }
 EOF
@@ -26,8 +28,17 @@ EOF
         worker --invitation "$(assay invitation create "home$1" 2>/dev/null | grep -o 'assay1-.*')" >"pc$1/worker.log" 2>&1 &
 }
 
-bytes_from_homes() {
-    for n; do on "router$n" nft list counter ip home from_homes; done | awk '/bytes/ { sum += $4 } END { print sum }'
+# counted COUNTER N...
+counted() {
+    for n in "${@:2}"; do on "router$n" nft list counter ip home "$1"; done | awk '/bytes/ { sum += $4 } END { print sum }'
+}
+
+# count_job READS N...: runs a job, and sets how many bytes those homes got each way. Only the relay speaks TCP to them.
+count_job() {
+    for n in "${@:2}"; do on "router$n" nft reset counters >/dev/null; done
+    expect_result "$(submit "$1")" "$1"
+    direct=$(counted from_homes "${@:2}") relayed=$(counted from_relay "${@:2}")
+    say "$direct bytes went directly, and $relayed through the relay"
 }
 
 found_grid
@@ -36,11 +47,13 @@ reads reads.fa 1000000
 say "ordinary NATs: holes are punched, and pieces go straight from home to home"
 for n in 101 102 103; do home $n "" ""; done
 eventually workers_online 3
-expect_result "$(submit reads.fa)" reads.fa
-direct=$(bytes_from_homes 101 102 103)
-say "$direct bytes went directly"
-# The shuffle is about 900 kB, and probes alone would be a few.
+count_job reads.fa 101 102 103
+# No format holds a million random bases in less than 250 kB, and probes alone would be a few.
 ((direct > 100000)) || fail "no hole was punched"
+# Connections start on the relay, which costs about 180 kB whatever the job. It takes a larger one to dwarf that.
+reads more.fa 8000000
+count_job more.fa 101 102 103
+((direct > 500000 && direct > 3 * relayed)) || fail "the shuffle did not go straight from home to home"
 for n in 101 102 103; do kill -KILL "$(cat pc$n/pid)"; done
 eventually workers_online 0
 
@@ -49,7 +62,6 @@ home 111 fully-random ""
 home 112 fully-random ""
 home 113 "" "meta l4proto udp drop"
 eventually workers_online 3
-expect_result "$(submit reads.fa)" reads.fa
-direct=$(bytes_from_homes 111 112 113)
-say "$direct bytes went directly"
+count_job reads.fa 111 112 113
+((relayed > 100000)) || fail "the pieces came by a way that was not counted"
 ((direct == 0)) || fail "these NATs should have left no direct path"
