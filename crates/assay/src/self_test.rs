@@ -1,13 +1,19 @@
-//! What a worker must get right before it may join: one of the project's test vectors, through every stage.
+//! What a worker must get right before it may join: a small job of each program, to the last byte of every task.
+//!
+//! Two builds that differ in any such byte would convict each other. So if a change moves a fingerprint, first
+//! raise that program's `VERSION`, and only then pin the new one.
 
-use assay_commit::{Piece, PieceRef};
-use assay_dataflow::ResultFile;
+use assay_commit::Piece;
 use assay_kernel::InputFile;
+use assay_sandbox::Sample;
 use assay_tidewater::{
     Params,
     plan::{self, Fleet, Overrides},
 };
 use assay_worker::KnownAnswer;
+
+const TIDEWATER_V1: &str = "2438499462e2a31a35db59b9b2a7a517e6c154694e8da2638bb15a91f541ba38";
+const SANDBOX_V1: &str = "82fe46774982e5ea0bee59fa949369e96e0c01780fee208e3f715a51b5c29666";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -16,10 +22,13 @@ macro_rules! vector {
 }
 
 const READS: [(&str, &[u8]); 2] = [vector!("reads-1.fq"), vector!("reads-2.fq.gz")];
-const RESULT: [(&str, &[u8]); 2] = [vector!("spectrum.histo"), vector!("summary.json")];
 const WIDTHS: Overrides = Overrides { mappers: Some(1), reducers: Some(2), graph_tasks: Some(2) };
 
 pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
+    Ok(vec![tidewater()?, sandbox()?])
+}
+
+fn tidewater() -> anyhow::Result<KnownAnswer> {
     let draft = plan::draft(Params::new(31, 3)?, 0, Fleet::default(), WIDTHS);
     let reads = READS
         .map(|(name, bytes)| InputFile { name: name.into(), open: Box::new(move || Ok(Box::new(bytes))) });
@@ -29,25 +38,47 @@ pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
         Ok(())
     })?;
     let sizes: Vec<_> = parts.iter().map(|part| part.name().bytes).collect();
-    let files = RESULT.map(|(path, bytes)| ResultFile::new(path, 0, PieceRef::of(bytes))).into();
-    Ok(vec![KnownAnswer { pipeline: plan::finish(&draft.pipeline, WIDTHS, &sizes), parts, files }])
+    let pipeline = plan::finish(&draft.pipeline, WIDTHS, &sizes);
+    Ok(KnownAnswer { pipeline, attachments: Vec::new(), parts, fingerprint: TIDEWATER_V1.parse()? })
+}
+
+fn sandbox() -> anyhow::Result<KnownAnswer> {
+    let Sample { pipeline, module, part } = assay_sandbox::sample();
+    Ok(KnownAnswer {
+        pipeline,
+        attachments: vec![module],
+        parts: vec![part],
+        fingerprint: SANDBOX_V1.parse()?,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
+    use assay_worker::SelfTestError;
+
     use super::*;
     use crate::catalog::Programs;
 
-    #[tokio::test]
-    async fn this_build_passes_and_a_wrong_answer_would_not() {
-        let check =
-            async |known: KnownAnswer| known.check(Arc::new(Programs::default()), std::env::temp_dir()).await;
-        let mut known = known_answers().unwrap().remove(0);
-        check(known.clone()).await.unwrap();
+    async fn check(known: KnownAnswer) -> Result<(), SelfTestError> {
+        known.check(Arc::new(Programs::default()), std::env::temp_dir()).await
+    }
 
-        known.files[1].piece.hash.0[0] ^= 1;
-        assert!(check(known).await.unwrap_err().to_string().contains("a wrong summary.json"));
+    #[tokio::test]
+    async fn tidewater_writes_the_bytes_that_its_version_always_has() {
+        check(tidewater().unwrap()).await.expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn the_sandbox_writes_the_bytes_that_its_version_always_has() {
+        check(sandbox().unwrap()).await.expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn other_intermediate_bytes_fail_though_the_result_is_the_same() {
+        let mut known = tidewater().unwrap();
+        known.pipeline.stages[0].tasks += 1;
+        assert!(check(known).await.unwrap_err().to_string().contains("its outputs hash to"));
     }
 }

@@ -5,10 +5,12 @@
 
 mod input;
 mod program;
+mod scratch;
 mod seal;
 mod tally;
 
 pub use input::{CutError, InputFile, InputSummary};
 pub use program::{Catalog, Fault, Program, Room, Sink};
+pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
 pub use tally::{Tallier, Tally, TallyKey};

@@ -1,11 +1,11 @@
 //! Kernels: deterministic functions from pieces to pieces.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{io, sync::Arc};
 
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 
-use crate::{CutError, InputFile, InputSummary, Seal};
+use crate::{CutError, InputFile, InputSummary, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -45,11 +45,11 @@ impl Sink for Vec<Vec<u8>> {
     }
 }
 
-/// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`, and removes them.
-#[derive(Clone, Debug)]
+/// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`.
+#[derive(Clone)]
 pub struct Room {
     pub memory_bytes: usize,
-    pub scratch: PathBuf,
+    pub scratch: Scratch,
 }
 
 /// Why a kernel gave no output. The difference decides whether anything is signed.

@@ -5,7 +5,7 @@
 use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
 
 use assay_commit::{Hash, Piece, PieceTable, Root, Signed};
-use assay_kernel::{Program, Room};
+use assay_kernel::{Program, Room, Scratch};
 use assay_protocol::{
     Answer, Assignment, Commitment, Deposit, Duty, INLINE_PIECES_MAX, Report, Source, Table, Ticket,
 };
@@ -179,7 +179,8 @@ impl Attempt {
         work: impl FnOnce(&Room) -> R + Send + 'static,
     ) -> io::Result<R> {
         let core = self.node.cores.enter(self.turn).await;
-        let scratch = self.node.shelf.scratch().to_owned();
+        let node = self.node.clone();
+        let scratch = Scratch::limited(self.node.shelf.scratch(), move |bytes| node.shelf.lease_disk(bytes));
         let room = Room { memory_bytes: self.node.limits.kernel_bytes(), scratch };
         // The thread holds the core, since it works on even if the attempt is ended.
         let thread = tokio::task::spawn_blocking(move || {

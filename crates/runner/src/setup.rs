@@ -93,7 +93,7 @@ pub struct Limits {
     pub cores: u32,
     /// For each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
     pub memory_bytes: u64,
-    /// For outputs and fetched pieces. An attempt that would need more is given up.
+    /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
     pub disk_bytes: u64,
     /// How many requests for pieces are under way at once.
     pub transfers: usize,

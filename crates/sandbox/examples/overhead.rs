@@ -6,7 +6,7 @@ use std::{env, error::Error, fs, path::Path, time::Instant};
 
 use assay_commit::Piece;
 use assay_dataflow::{Risk, TaskId};
-use assay_kernel::{Catalog, Room};
+use assay_kernel::{Catalog, Room, Scratch};
 use assay_sandbox::{Sandbox, UserPipeline};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let task = TaskId::new(0, 0);
     let input = Piece::from_bytes(fs::read(input)?);
     let mut pieces = vec![Vec::new(); draft.pieces(task) as usize];
-    let room = Room { memory_bytes: 1 << 30, scratch: env::temp_dir() };
+    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(env::temp_dir()) };
 
     let start = Instant::now();
     Sandbox::default().load(&draft, &modules)?.run(task, &[input], &mut pieces, &room)?;

@@ -8,12 +8,12 @@ use std::{
 };
 
 use assay_commit::{Hash, Piece};
-use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage};
+use assay_dataflow::{Cover, Edge, Extra, Pipeline, Risk, Stage};
 use serde::Deserialize;
 use toml::Spanned;
 
 use crate::{
-    NAME, VERSION, admit,
+    admit,
     params::{Input, Kernel, Params},
 };
 
@@ -96,12 +96,7 @@ impl Source<'_> {
             self.kernel(entry.get_ref(), &mut modules).map_err(|cause| self.refuse_stage(entry, cause))
         };
         let params = Params { input, kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()? };
-        let program = ProgramRef {
-            name: NAME.into(),
-            version: VERSION,
-            params: serde_json::to_string(&params).expect("parameters always serialize"),
-            attachments: modules.iter().map(Piece::name).collect(),
-        };
+        let program = params.program(modules.iter().map(Piece::name).collect());
 
         let tasks = entries.iter().map(|entry| u64::from(entry.get_ref().tasks)).sum();
         let too_strict =

@@ -20,7 +20,10 @@ mod guest;
 mod params;
 mod program;
 mod reference;
+mod sample;
 
 pub use file::{Refusal, UserPipeline};
-pub use program::{NAME, Sandbox, VERSION};
+pub use params::{NAME, VERSION};
+pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
+pub use sample::{Sample, sample};

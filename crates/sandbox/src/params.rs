@@ -1,6 +1,12 @@
 //! What a job tells the sandbox, in `ProgramRef::params`. Every commitment signs it, limits included.
 
+use assay_commit::PieceRef;
+use assay_dataflow::ProgramRef;
 use serde::{Deserialize, Serialize};
+
+pub const NAME: &str = "wasm";
+/// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
+pub const VERSION: u32 = 1;
 
 /// The gentle default of a worker is 1 GB a task, so a job that needs more would find no volunteers.
 pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
@@ -45,6 +51,13 @@ pub struct Kernel {
     pub params: String,
     pub fuel: u64,
     pub memory_bytes: u64,
+}
+
+impl Params {
+    pub fn program(&self, modules: Vec<PieceRef>) -> ProgramRef {
+        let params = serde_json::to_string(self).expect("parameters always serialize");
+        ProgramRef { name: NAME.into(), version: VERSION, params, attachments: modules }
+    }
 }
 
 impl Input {

@@ -10,12 +10,8 @@ use crate::{
     cut,
     engine::{Compiler, unfit},
     guest::Guest,
-    params::{Kernel, Params},
+    params::{Kernel, NAME, Params, VERSION},
 };
-
-pub const NAME: &str = "wasm";
-/// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
-pub const VERSION: u32 = 1;
 
 /// Loads users' pipelines. A process needs only one, and its jobs then share compiled modules.
 #[derive(Clone, Default)]

@@ -14,7 +14,7 @@ use std::{
 
 use assay_commit::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Sink};
+use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Scratch, Sink};
 
 use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 
@@ -103,7 +103,7 @@ impl Run<'_> {
 
         let pending = vec![Vec::new(); self.pipeline.pieces(task) as usize];
         let mut output = Output { disk: self.disk, task, pending, pending_bytes: 0 };
-        let room = Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: self.disk.0.into() };
+        let room = Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) };
         self.program.run(task, &inputs, &mut output, &room)?;
         output.spill()?;
         Ok(paths.iter().try_for_each(fs::remove_file)?)

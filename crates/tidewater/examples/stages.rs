@@ -8,7 +8,7 @@ use std::{env, error::Error, fs::File, path::PathBuf, time::Instant};
 
 use assay_commit::Piece;
 use assay_dataflow::{Cover, TaskId};
-use assay_kernel::{InputFile, Room, TallyKey};
+use assay_kernel::{InputFile, Room, Scratch, TallyKey};
 use assay_tidewater::{Params, lab, load, plan};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let pipeline = plan::finish(&draft.pipeline, widths, &sizes);
     let program = load(&pipeline)?;
     let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
-    let room = Room { memory_bytes: 1 << 30, scratch: scratch.path().into() };
+    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
     let mut outputs: Vec<Vec<Piece>> = parts.into_iter().map(|part| vec![Piece::from_bytes(part)]).collect();
     let mut seconds = 0.0;
     timed(&mut seconds, || outputs.iter().try_for_each(|part| seal.tally_part(&key, &part[0]).map(drop)))?;

@@ -1,72 +1,76 @@
 //! Known answers, checked before joining.
 //!
 //! The grid cannot tell a faulty processor or a miscompiled build from a liar, and convicts both for good. So a
-//! worker first runs a small job whose result is known, and stays out if it gets another.
+//! worker first runs small jobs, and stays out unless every root that it would have signed is the known one.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
-use assay_commit::Piece;
-use assay_dataflow::{Extra, Pipeline, ResultFile};
-use assay_kernel::{Catalog, Fault, Room};
+use assay_commit::{Hash, Piece, PieceTable, Root};
+use assay_dataflow::Pipeline;
+use assay_kernel::{Catalog, Fault, Room, Scratch};
 
 const MEMORY_BYTES: usize = 64 << 20;
 
-/// A job that takes milliseconds, and files that its result must contain.
+/// A job that takes milliseconds.
 #[derive(Clone)]
 pub struct KnownAnswer {
     pub pipeline: Pipeline,
+    pub attachments: Vec<Piece>,
     pub parts: Vec<Piece>,
-    pub files: Vec<ResultFile>,
+    /// The hash of the program's name and version, and of every task's root.
+    pub fingerprint: Hash,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "this PC failed the self-test of \"{program}\": {cause}. It will not join, since wrong answers would get \
-     your account suspended. Install assay afresh; if that does not help, test the PC's memory and undo any \
-     overclocking"
-)]
-pub struct SelfTestError {
-    program: String,
-    cause: String,
+pub enum SelfTestError {
+    #[error(
+        "this PC failed the self-test of \"{program}\": {cause}. It will not join, since wrong answers would \
+         get your account suspended. Install assay afresh; if that does not help, test the PC's memory and \
+         undo any overclocking"
+    )]
+    Wrong { program: String, cause: String },
+    #[error("this PC could not run the self-test of \"{program}\": {cause}")]
+    Unfinished { program: String, cause: io::Error },
 }
 
 impl KnownAnswer {
     pub async fn check(self, catalog: Arc<dyn Catalog>, scratch: PathBuf) -> Result<(), SelfTestError> {
-        let (program, expected) = (self.pipeline.program.name.clone(), self.files.clone());
-        let room = Room { memory_bytes: MEMORY_BYTES, scratch };
+        let (program, expected) = (self.pipeline.program.name.clone(), self.fingerprint);
+        let room = Room { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) };
         let cause = match tokio::task::spawn_blocking(move || self.compute(&*catalog, &room)).await {
-            Ok(Ok(files)) => match expected.iter().find(|file| !files.contains(file)) {
-                Some(wrong) => format!("it computed a wrong {}", wrong.path),
-                None => return Ok(()),
-            },
-            Ok(Err(fault)) => fault.to_string(),
+            Ok(Ok(fingerprint)) if fingerprint == expected => return Ok(()),
+            Ok(Ok(fingerprint)) => format!("its outputs hash to {fingerprint}, and not {expected:.12}"),
+            Ok(Err(Fault::Local(cause))) => return Err(SelfTestError::Unfinished { program, cause }),
+            Ok(Err(Fault::Rejected(why))) => why,
             Err(crash) => crash.to_string(),
         };
-        Err(SelfTestError { program, cause })
+        Err(SelfTestError::Wrong { program, cause })
     }
 
-    fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Vec<ResultFile>, Fault> {
+    /// As on the grid, a rejection is an answer like any other, and ends the job.
+    fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Hash, Fault> {
         let pipeline = &self.pipeline;
-        let program = catalog.load(pipeline, &[])?;
+        let program = catalog.load(pipeline, &self.attachments)?;
         // The outputs of each stage, after those of an imaginary stage that wrote the input.
         let mut outputs = vec![Vec::new(); pipeline.stages.len() + 1];
         outputs[0] = self.parts.iter().map(|part| vec![part.clone()]).collect();
-        let mut files = Vec::new();
+        let mut roots = Vec::new();
         for task in pipeline.tasks() {
             let (reads, stage) = (pipeline.reads(task), usize::from(task.stage));
             let read = |producer: u32| outputs[stage][producer as usize][reads.piece as usize].clone();
             let inputs: Vec<_> = reads.producers.clone().map(read).collect();
             let mut written = vec![Vec::new(); pipeline.pieces(task) as usize];
-            program.run(task, &inputs, &mut written, room)?;
-
-            let pieces: Vec<_> = written.into_iter().map(Piece::from_bytes).collect();
-            for (at, extra) in pipeline.extras(task) {
-                if let Extra::File(path) = extra {
-                    files.push(ResultFile::new(path, task.index, pieces[at as usize].name()));
+            match program.run(task, &inputs, &mut written, room) {
+                Err(Fault::Rejected(_)) => {
+                    roots.push(Root::REJECTED);
+                    break;
                 }
+                ran => ran?,
             }
+            let pieces: Vec<_> = written.into_iter().map(Piece::from_bytes).collect();
+            roots.push(PieceTable(pieces.iter().map(Piece::name).collect()).root());
             outputs[stage + 1].push(pieces);
         }
-        Ok(files)
+        Ok(Hash::of_value("assay self-test", &(&pipeline.program.name, pipeline.program.version, roots)))
     }
 }

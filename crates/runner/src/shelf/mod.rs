@@ -176,7 +176,7 @@ impl Shelf {
         None
     }
 
-    fn lease_disk(&self, bytes: u64) -> io::Result<Lease> {
+    pub fn lease_disk(&self, bytes: u64) -> io::Result<Lease> {
         self.lease(&self.disk, bytes).ok_or_else(|| {
             let why = format!("{bytes} more bytes would pass the disk limit of {}", self.disk.limit());
             io::Error::new(io::ErrorKind::StorageFull, why)

@@ -45,6 +45,18 @@ async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
 }
 
 #[tokio::test]
+async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker_with(Limits { disk_bytes: 300_000, ..Limits::worker() }).await;
+    let spill = |kilobytes| [&b"spill"[..], &noise(0, kilobytes)].concat();
+    grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &spill(301))]);
+    assert!(matches!(worker.outcome().await, Report::GaveUp { .. }));
+    for mapper in 0..2 {
+        assert_ne!(grid.map(&mut worker, mapper, &spill(200)).await.root, Root::REJECTED);
+    }
+}
+
+#[tokio::test]
 async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker().await;

@@ -71,13 +71,16 @@ impl Program for Toy {
         Ok(Vec::new())
     }
 
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
         self.0.fetch_add(1, Relaxed);
         let mut bytes = Vec::new();
         for input in inputs {
             input.reader().read_to_end(&mut bytes).map_err(|_| Fault::Rejected("truncated".into()))?;
         }
         assert!(bytes != b"panic", "the kernel was asked to panic");
+        if let Some(spilled) = bytes.strip_prefix(b"spill") {
+            io::Write::write_all(&mut room.scratch.file()?, &spilled.repeat(1000))?;
+        }
         let ways = if task.stage == 0 { REDUCERS } else { 1 };
         for (piece, card) in (0..ways).cycle().zip(bytes.chunks(CARD_BYTES)) {
             let _ = output.write(piece, card);

@@ -105,7 +105,7 @@ fn a_full_disk_stops_the_module_and_is_not_its_fault() {
     }
     let flood = "(loop $ever (call $write (i32.const 0) (i32.const 0) (i32.const 9999)) (br $ever))";
     let program = load(&read(ONE_STAGE, &module(flood, "")).unwrap());
-    let room = Room { memory_bytes: 1 << 30, scratch: PathBuf::new() };
+    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
     let outcome = program.run(TaskId::new(0, 0), &[], &mut Full, &room);
     assert!(matches!(outcome, Err(Fault::Local(error)) if error.kind() == io::ErrorKind::StorageFull));
 }

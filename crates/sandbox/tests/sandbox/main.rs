@@ -9,7 +9,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use assay_commit::Piece;
 use assay_dataflow::{Risk, TaskId};
-use assay_kernel::{Catalog, Fault, Program, Room};
+use assay_kernel::{Catalog, Fault, Program, Room, Scratch};
 use assay_sandbox::{Refusal, Sandbox, UserPipeline};
 
 const ONE_STAGE: &str = r#"
@@ -58,7 +58,7 @@ fn run_in(memory_bytes: usize, mut user: UserPipeline, inputs: &[&[u8]]) -> Resu
         TaskId::new(0, 0),
         &inputs,
         &mut output,
-        &Room { memory_bytes, scratch: PathBuf::new() },
+        &Room { memory_bytes, scratch: Scratch::unlimited(PathBuf::new()) },
     )?;
     Ok(output.remove(0))
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use assay_commit::Hash;
-use assay_kernel::{Fault, Room, Sink};
+use assay_kernel::{Fault, Room, Scratch, Sink};
 pub use export::{Export, export};
 
 use self::tree::Forest;
@@ -110,7 +110,7 @@ impl Folder {
 }
 
 pub fn local_room(scratch: &Path) -> Room {
-    Room { memory_bytes: MEMORY_BYTES, scratch: scratch.into() }
+    Room { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) }
 }
 
 /// Does something with a file, and names the file if that fails.

@@ -10,10 +10,9 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
     io,
-    path::Path,
 };
 
-use assay_kernel::Fault;
+use assay_kernel::{Fault, Scratch};
 
 use self::run::Run;
 use crate::format::add;
@@ -30,7 +29,7 @@ const RECORDS_MAX: usize = 1 << 30;
 const MERGE_WAYS: usize = 32;
 
 pub struct Sorter<'a> {
-    scratch: &'a Path,
+    scratch: &'a Scratch,
     records_max: usize,
     records: Vec<u128>,
     spare: Vec<u128>,
@@ -39,7 +38,7 @@ pub struct Sorter<'a> {
 }
 
 impl<'a> Sorter<'a> {
-    pub fn new(memory_bytes: usize, scratch: &'a Path) -> Self {
+    pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
         let records_max = (memory_bytes / (2 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
         Self { scratch, records_max, records: Vec::new(), spare: Vec::new(), runs: Vec::new() }
     }

@@ -3,10 +3,10 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io::{self, Read, Seek, Write},
-    path::Path,
 };
+
+use assay_kernel::{Scratch, ScratchFile};
 
 use super::RECORD_BYTES;
 
@@ -14,7 +14,7 @@ const BLOCK_BYTES: usize = 32 << 10;
 
 /// It is written whole, rewound, and then read.
 pub struct Run {
-    file: File,
+    file: ScratchFile,
     block: Vec<u8>,
     read_bytes: usize,
     /// The length and checksum of each block on disk: 16 MB for 32 GB of records.
@@ -22,8 +22,8 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(scratch: &Path) -> io::Result<Self> {
-        let file = tempfile::tempfile_in(scratch)?;
+    pub fn new(scratch: &Scratch) -> io::Result<Self> {
+        let file = scratch.file()?;
         Ok(Self { file, block: Vec::new(), read_bytes: 0, blocks: VecDeque::new() })
     }
 
@@ -72,13 +72,15 @@ fn checksum(block: &[u8]) -> [u8; 8] {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
     use super::*;
 
-    fn read_back(records: usize, damage: impl FnOnce(&mut File)) -> io::Result<Vec<u128>> {
-        let mut run = Run::new(&std::env::temp_dir())?;
+    fn read_back(records: usize, damage: impl FnOnce(&File)) -> io::Result<Vec<u128>> {
+        let mut run = Run::new(&Scratch::unlimited(std::env::temp_dir()))?;
         (0..records as u128).try_for_each(|record| run.push(record))?;
         run.rewind()?;
-        damage(&mut run.file);
+        damage(run.file.as_ref());
         run.file.rewind()?;
         std::iter::from_fn(|| run.pop().transpose()).collect()
     }
@@ -89,7 +91,7 @@ mod tests {
         for records in [0, 1, WHOLE, 2 * WHOLE + 1] {
             assert!(read_back(records, |_| {}).unwrap().into_iter().eq(0..records as u128));
         }
-        assert!(read_back(2 * WHOLE, |file| file.write_all(&[1]).unwrap()).is_err());
+        assert!(read_back(2 * WHOLE, |mut file| file.write_all(&[1]).unwrap()).is_err());
         assert!(read_back(2 * WHOLE, |file| file.set_len(BLOCK_BYTES as u64).unwrap()).is_err());
     }
 }

@@ -48,7 +48,7 @@ proptest! {
         static GRIDS: LazyLock<[Grid; 2]> = LazyLock::new(|| {
             // Nothing spills here, and a folder in a static would never be removed.
             let grids = [honest(31, 2), honest(11, 4)];
-            grids.iter().for_each(|grid| fs::remove_dir(&grid.room.scratch).unwrap());
+            grids.iter().for_each(|grid| fs::remove_dir(grid.scratch.path()).unwrap());
             grids
         });
         let (grid, key) = (&GRIDS[which], TallyKey::new(SECRET));

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, fs, io::Cursor, path::Path, sync::Arc};
 
 use assay_commit::{Hash, Piece};
 use assay_dataflow::{Cover, Extra, ResultFile, TaskId};
-use assay_kernel::{Fault, InputFile, Program, Room, Seal, Tally, TallyKey};
+use assay_kernel::{Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey};
 use tempfile::TempDir;
 
 use crate::{
@@ -31,7 +31,7 @@ struct Grid {
     job: Arc<Job>,
     parts: Vec<Piece>,
     room: Room,
-    _scratch: Arc<TempDir>,
+    scratch: Arc<TempDir>,
     outputs: BTreeMap<TaskId, Vec<Piece>>,
 }
 
@@ -57,8 +57,8 @@ impl Grid {
         let draft = plan::draft(params, text.len() as u64, Fleet::default(), overrides);
         let job = Job::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
         let scratch = Arc::new(tempfile::tempdir().unwrap());
-        let room = Room { memory_bytes: 1 << 30, scratch: scratch.path().into() };
-        Self { job, parts: pieces(parts), room, _scratch: scratch, outputs: BTreeMap::new() }
+        let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
+        Self { job, parts: pieces(parts), room, scratch, outputs: BTreeMap::new() }
     }
 
     fn with_memory(mut self, bytes: usize) -> Self {

@@ -84,7 +84,7 @@ fn no_byte_depends_on_the_room_or_the_processor() {
     let plan = Grid::plan(&reads(Shape::Hot, 400_000), Params::default(), [2, 2, 3], 30_000);
     let names = |grid: Grid| {
         assert_eq!(grid.unproven(), []);
-        assert_eq!(fs::read_dir(&grid.room.scratch).unwrap().count(), 0);
+        assert_eq!(fs::read_dir(grid.scratch.path()).unwrap().count(), 0);
         grid.outputs.values().flatten().map(Piece::name).collect::<Vec<_>>()
     };
     let cramped = names(plan.clone().with_memory(0).finished());
@@ -95,7 +95,7 @@ fn no_byte_depends_on_the_room_or_the_processor() {
 fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
     let mut grid =
         Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
-    grid.room.scratch.push("missing");
+    grid.room.scratch = Scratch::unlimited(grid.scratch.path().join("missing"));
     let mapper = TaskId::new(COUNT, 0);
     assert!(matches!(grid.attempt(mapper, &grid.inputs(mapper)), Err(Fault::Local(_))));
 }
