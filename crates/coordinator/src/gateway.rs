@@ -30,6 +30,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 pub(crate) use self::admission::would_admit;
 use self::session::{Ending, Session};
 use crate::{
+    beat::beat_for,
     leader::Lobby,
     link::{SessionId, Up},
     shared::Shared,
@@ -37,10 +38,6 @@ use crate::{
 
 /// The whole of a fleet four times the target, should the other gateways be down.
 const SESSIONS_MAX: usize = 120_000;
-/// The beat lengthens to keep the whole grid's beats to this many: 2.5 s for 25,000 workers.
-const BEATS_PER_SECOND: u32 = 10_000;
-const BEAT_MIN: Duration = Duration::from_millis(400);
-const BEAT_MAX: Duration = Duration::from_secs(10);
 /// What a new leader is sent by all gateways together, so that it hears of 25,000 workers in two seconds.
 const INVENTORIES_PER_SECOND: u64 = 12_500;
 /// All the memory that workers' long frames may take while they arrive.
@@ -79,11 +76,6 @@ pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
         () = uplink::maintain(&gateway, &endpoint, &lobby) => {}
         () = gateway.review_admissions() => {}
     }
-}
-
-pub(crate) fn beat_for(runners: u64) -> Duration {
-    // Whole thousands, so that one worker's coming or going is no news for the rest.
-    (Duration::from_secs(runners.next_multiple_of(1000)) / BEATS_PER_SECOND).clamp(BEAT_MIN, BEAT_MAX)
 }
 
 impl Gateway {

@@ -11,6 +11,7 @@
 //! loop. No job data passes through any of them.
 
 mod ask;
+mod beat;
 pub mod cli;
 mod config;
 mod gateway;
@@ -19,6 +20,7 @@ mod leader;
 mod link;
 mod metrics;
 mod pulse;
+mod scrape;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -73,7 +75,7 @@ impl Coordinator {
         parts.spawn(leader::run(shared.clone(), endpoint.clone(), lobby.clone()));
         parts.spawn(gateway::run(shared.clone(), endpoint.clone(), lobby));
         parts.spawn(ask::serve(shared.clone(), endpoint.clone()));
-        parts.spawn(server.serve(http::router(shared.clone()).merge(metrics::router(shared.clone()))));
+        parts.spawn(server.serve(http::router(shared.clone()).merge(scrape::router(shared.clone()))));
         Ok(Self { shared, endpoint, parts })
     }
 

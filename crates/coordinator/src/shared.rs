@@ -20,7 +20,6 @@ use crate::{Config, metrics::Metrics, pulse::Pulse};
 
 pub(crate) struct Shared {
     pub config: Config,
-    #[allow(dead_code, reason = "only the HTTP API loads programs")]
     pub catalog: Arc<dyn Catalog>,
     pub replica: Replica<Replicated>,
     /// The leader's latest word, or the default while this node has no link to one.

@@ -10,7 +10,7 @@ use assay_ledger::{
 };
 use serde::Serialize;
 
-use crate::overview::Verdict;
+use crate::verdict::Verdict;
 
 const CELLS_MAX: u32 = 96;
 const TAINTS_MAX: usize = 12;

@@ -6,6 +6,7 @@
 mod job;
 mod overview;
 mod page;
+mod verdict;
 
 pub use job::JobView;
 pub use overview::Overview;

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 
 use assay_dataflow::JobId;
-use assay_ledger::{CaughtBy, Conviction, Job, Ledger, Phase, UnixTime};
+use assay_ledger::{Job, Ledger, Phase, UnixTime};
 use serde::Serialize;
 
-use crate::job::counts;
+use crate::{job::counts, verdict::Verdict};
 
 const JOBS_MAX: usize = 30;
 const LEADERS_MAX: usize = 8;
@@ -39,20 +39,6 @@ struct Leader {
     account: String,
     tasks: u64,
     bytes: u64,
-}
-
-/// A conviction, less its signatures.
-#[derive(Serialize)]
-pub(crate) struct Verdict {
-    /// Its place among all the grid's convictions.
-    number: usize,
-    account: String,
-    worker: assay_commit::NodeId,
-    job: JobId,
-    stage: String,
-    task: u32,
-    caught_by: CaughtBy,
-    at: UnixTime,
 }
 
 impl Overview {
@@ -96,25 +82,6 @@ impl JobRow {
             tasks: job.progress.tasks,
             committed: job.progress.committed,
             proven: counts(job).map(|stage| u64::from(stage.proven)).sum(),
-        }
-    }
-}
-
-impl Verdict {
-    pub(crate) fn of(ledger: &Ledger, number: usize) -> Self {
-        let Conviction { account, lie, caught_by, at, .. } = &ledger.convictions()[number];
-        let (job, task) = (lie.body.job, lie.body.task);
-        Self {
-            number,
-            account: ledger.members().account(*account).name.clone(),
-            worker: lie.signer,
-            job,
-            stage: ledger
-                .job(job)
-                .map_or_else(String::new, |job| job.pipeline.stage(task.stage).name.clone()),
-            task: task.index,
-            caught_by: *caught_by,
-            at: *at,
         }
     }
 }

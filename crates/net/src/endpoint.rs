@@ -238,11 +238,6 @@ impl Connection {
         self.quic.set_receive_window(bytes.into());
     }
 
-    /// Whether traffic goes straight to the peer, rather than through the relay.
-    pub fn is_direct(&self) -> bool {
-        self.quic.paths().iter().any(|path| path.is_selected() && path.is_ip())
-    }
-
     pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
         let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));
         self.quic.paths().iter().any(|path| is_listed(path.remote_addr()))

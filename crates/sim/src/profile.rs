@@ -61,7 +61,7 @@ pub struct Run {
 }
 
 impl Profile {
-    /// The brief's job, `scale` times over: 20 TB of FASTQ, 25,000 workers, 400,000 tasks and 4 million pieces.
+    /// The target job, `scale` times over: 20 TB of FASTQ, 25,000 workers, 400,000 tasks and 4 million pieces.
     pub fn tidewater(scale: u32) -> Self {
         let width = 2000 * scale.isqrt();
         let millis = Duration::from_millis;

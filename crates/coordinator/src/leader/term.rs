@@ -25,7 +25,7 @@ use super::{
     routes::{News, Routes},
 };
 use crate::{
-    gateway::beat_for,
+    beat::beat_for,
     shared::{Replicated, Shared, View, unix_time},
 };
 
