@@ -107,7 +107,10 @@ fn reads(bases: u64, seed: u64, shape: Shape, out: &Path) -> Result<()> {
         let mut file = BufWriter::new(file);
         write_reads(shape, bases, seed, &mut file).and_then(|()| file.flush())
     };
-    File::create(out).and_then(write).with_context(|| format!("cannot write {}", out.display()))
+    // Half of the reads would pass for all of them.
+    let discard = |_: &_| _ = out.is_file().then(|| std::fs::remove_file(out));
+    let written = File::create(out).and_then(|file| write(file).inspect_err(discard));
+    written.with_context(|| format!("cannot write {}", out.display()))
 }
 
 fn bases(text: &str) -> Result<u64, &'static str> {

@@ -60,7 +60,7 @@ pub struct Run {
     #[arg(long, help_heading = "Limits", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
     /// Memory for each of those tasks
-    #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "1GB")]
+    #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "1GB", value_parser = memory)]
     pub memory: ByteSize,
     /// Disk for job data
     #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "20GB")]
@@ -156,7 +156,6 @@ impl Run {
                 home.invitation().context("give --invitation, which the grid's operator can make for you")?
             }
         };
-        ensure!(self.memory >= MEMORY_MIN, "a task needs at least {} of --memory", MEMORY_MIN.display().si());
         let mut config = Config::new(invitation, home.path().to_owned());
         if let Some(path) = &self.key_file {
             config.key =
@@ -178,6 +177,13 @@ impl Run {
     fn cores(&self) -> u32 {
         let half = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32 / 2);
         self.cores.unwrap_or_else(|| half().clamp(1, DEFAULT_CORES_MAX))
+    }
+}
+
+fn memory(text: &str) -> Result<ByteSize, String> {
+    match text.parse()? {
+        enough if enough >= MEMORY_MIN => Ok(enough),
+        _ => Err(format!("a task needs at least {}", MEMORY_MIN.display().si())),
     }
 }
 

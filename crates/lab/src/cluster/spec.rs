@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
+use assay_client::cli::Usage;
 use assay_coordinator::Assurance;
 use clap::Parser;
 
@@ -55,7 +56,10 @@ impl Spec {
     /// For each worker, how it lies.
     pub fn roles(&self) -> Result<Vec<Option<Liar>>> {
         let liars = self.liars.iter().fold(0, |sum: usize, alike| sum.saturating_add(alike.count));
-        ensure!(liars <= self.workers, "{liars} liars do not fit among {} workers", self.workers);
+        ensure!(
+            liars <= self.workers,
+            Usage(format!("{liars} liars do not fit among {} workers", self.workers))
+        );
         let mut roles = vec![None; self.workers - liars];
         roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));
         Ok(roles)
