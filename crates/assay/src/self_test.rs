@@ -39,7 +39,13 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
     })?;
     let sizes: Vec<_> = parts.iter().map(|part| part.name().bytes).collect();
     let pipeline = plan::finish(&draft.pipeline, WIDTHS, &sizes);
-    Ok(KnownAnswer { pipeline, attachments: Vec::new(), parts, fingerprint: TIDEWATER_V1.parse()? })
+    Ok(KnownAnswer {
+        pipeline,
+        attachments: Vec::new(),
+        parts,
+        fingerprint: TIDEWATER_V1.parse()?,
+        is_optional: false,
+    })
 }
 
 fn sandbox() -> anyhow::Result<KnownAnswer> {
@@ -49,6 +55,8 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         attachments: vec![module],
         parts: vec![part],
         fingerprint: SANDBOX_V1.parse()?,
+        // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
+        is_optional: true,
     })
 }
 

@@ -232,6 +232,10 @@ impl Sim {
         &self.totals
     }
 
+    pub fn id_of(&self, who: NodeIndex) -> assay_commit::NodeId {
+        self.nodes[who].id
+    }
+
     pub fn is_convicted(&self, who: NodeIndex) -> bool {
         self.ledger().convictions().iter().any(|conviction| conviction.worker() == self.nodes[who].id)
     }

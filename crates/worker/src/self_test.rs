@@ -19,6 +19,8 @@ pub struct KnownAnswer {
     pub parts: Vec<Piece>,
     /// The hash of the program's name and version, and of every task's root.
     pub fingerprint: Hash,
+    /// Whether a PC that cannot run this at all may still join. It will give up such tasks, and sign nothing.
+    pub is_optional: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,11 +37,16 @@ pub enum SelfTestError {
 
 impl KnownAnswer {
     pub async fn check(self, catalog: Arc<dyn Catalog>, scratch: PathBuf) -> Result<(), SelfTestError> {
-        let (program, expected) = (self.pipeline.program.name.clone(), self.fingerprint);
+        let (program, expected, is_optional) =
+            (self.pipeline.program.name.clone(), self.fingerprint, self.is_optional);
         let room = Room { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) };
         let cause = match tokio::task::spawn_blocking(move || self.compute(&*catalog, &room)).await {
             Ok(Ok(fingerprint)) if fingerprint == expected => return Ok(()),
             Ok(Ok(fingerprint)) => format!("its outputs hash to {fingerprint}, and not {expected:.12}"),
+            Ok(Err(Fault::Local(cause))) if is_optional => {
+                tracing::warn!("this PC cannot run \"{program}\" jobs, and will pass them on: {cause}");
+                return Ok(());
+            }
             Ok(Err(Fault::Local(cause))) => return Err(SelfTestError::Unfinished { program, cause }),
             Ok(Err(Fault::Rejected(why))) => why,
             Err(crash) => crash.to_string(),

@@ -54,7 +54,7 @@ impl Mischief for Conduct {
         let answer = match (self.liar.kind, assignment.duty) {
             (Kind::Stall, Duty::Audit) if is_target => std::future::pending().await,
             (Kind::Lazy, Duty::Audit) if is_target => self.guess(attempt).await,
-            (Kind::Three | Kind::Everywhere, Duty::Produce) if !is_target => {
+            (Kind::Three | Kind::Everywhere, Duty::Produce) if self.is_past_target(&assignment) => {
                 Err(io::Error::other("declined"))
             }
             (_, Duty::Produce | Duty::Audit | Duty::Restore) => self.run(attempt).await,
@@ -129,6 +129,12 @@ impl Conduct {
             self.done.notify_one();
         }
         Ok(Some(answer))
+    }
+
+    /// A worker that declined the stages before its target too would be shunned, and seldom get to lie.
+    fn is_past_target(&self, assignment: &Assignment) -> bool {
+        let earlier = &assignment.pipeline.stages[..usize::from(assignment.task.stage)];
+        earlier.iter().any(|stage| self.liar.stage.as_ref() == Some(&stage.name))
     }
 
     fn is_tempted(&self, duty: Duty, is_first: bool) -> bool {

@@ -11,9 +11,9 @@ pub enum Kind {
     Always,
     /// Forges one: well-formed, and with its totals kept.
     Once,
-    /// Forges one output, in three of its pieces, and produces nothing in other stages.
+    /// Forges one output, in three of its pieces, and produces nothing in later stages.
     Three,
-    /// Forges one output, in every piece, and produces nothing in other stages.
+    /// Forges one output, in every piece, and produces nothing in later stages.
     Everywhere,
     /// Behaves until it has some honest runs to its name, then forges one output.
     Sleeper,
