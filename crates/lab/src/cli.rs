@@ -44,6 +44,7 @@ pub enum Lab {
     },
     /// Start a grid on loopback, describe it in DIR/cluster.json, and leave it running
     Up {
+        /// Where the nodes keep their configuration, data and logs
         dir: PathBuf,
         #[command(flatten)]
         spec: Spec,

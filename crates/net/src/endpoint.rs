@@ -1,7 +1,6 @@
-//! One node's socket, and the connections made through it.
+//! One node's socket: dialling, listening, and how QUIC is tuned.
 
 use std::{
-    io,
     net::{Ipv4Addr, SocketAddr},
     pin::pin,
     sync::Arc,
@@ -11,16 +10,16 @@ use std::{
 use assay_commit::{Hash, NodeId, SecretKey};
 use assay_protocol::Peer;
 use iroh::{
-    EndpointAddr, NetReportConfig, RelayMode, TransportAddr,
+    EndpointAddr, NetReportConfig, RelayMode,
     dns::DnsResolver,
-    endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, RecvStream, SendStream, presets},
+    endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Error, Listener, Relay,
+    Connection, Error, Listener, Relay,
+    connection::CONNECTION_WINDOW_BYTES,
     error::with_causes,
     listen::{self, Routes},
     moved::OpenConnections,
@@ -33,18 +32,14 @@ pub const ADDRESSES_MAX: usize = 4;
 const STREAMS_MAX: u32 = 128;
 /// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// All that a peer can make us buffer on one connection, or that we buffer for it.
-pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// The same for a peer that anybody could be. A window can grow but never shrink, so all begin with this one.
+/// All that a peer who could be anybody can make us buffer.
+/// A window can grow but never shrink, so all begin with this one.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
 /// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
-const DEAFNESS_CHECKS: u32 = 20;
-const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
 /// takes four full packets each way, which is more than most connections of a small job carry.
@@ -205,76 +200,4 @@ fn transport() -> QuicTransportConfig {
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(Some(one_probe))
         .build()
-}
-
-/// A connection to a peer that has proven its key. It closes when its last clone and stream are dropped.
-#[derive(Clone, Debug)]
-pub struct Connection {
-    pub(crate) quic: iroh::endpoint::Connection,
-    /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
-    pub(crate) _loan: Option<watch::Receiver<()>>,
-}
-
-impl Connection {
-    pub(crate) fn new(quic: iroh::endpoint::Connection) -> Self {
-        Self { quic, _loan: None }
-    }
-
-    pub fn remote(&self) -> NodeId {
-        NodeId::from_bytes(*self.quic.remote_id().as_bytes())
-    }
-
-    /// Opens a stream. The peer learns of it with the first bytes written.
-    pub async fn open(&self) -> Result<(SendStream, RecvStream), Error> {
-        Ok(self.quic.open_bi().await.map_err(io::Error::from)?)
-    }
-
-    pub async fn accept(&self) -> Result<(SendStream, RecvStream), Error> {
-        Ok(self.quic.accept_bi().await.map_err(io::Error::from)?)
-    }
-
-    /// Bounds what the peer may send ahead of our reading, once it has used up its present allowance.
-    pub fn set_receive_window(&self, bytes: u32) {
-        self.quic.set_receive_window(bytes.into());
-    }
-
-    pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
-        let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));
-        self.quic.paths().iter().any(|path| is_listed(path.remote_addr()))
-    }
-
-    /// Closes at once. Whatever is not yet delivered is lost.
-    pub fn close(&self, reason: &str) {
-        self.quic.close(0u32.into(), reason.as_bytes());
-    }
-
-    /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
-    /// peer acknowledges a packet however busy its application is. Works once for each connection.
-    pub(crate) async fn close_if_deaf(self) {
-        let heard = || self.quic.stats().udp_rx.datagrams;
-        let before = heard();
-        // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
-        self.quic.set_max_concurrent_uni_streams(1u32.into());
-        for _ in 0..DEAFNESS_CHECKS {
-            tokio::time::sleep(DEAFNESS_CHECK_PERIOD).await;
-            if heard() > before {
-                return;
-            }
-        }
-        self.close("the peer acknowledges nothing");
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.quic.close_reason().is_some()
-    }
-
-    pub async fn closed(&self) {
-        self.quic.closed().await;
-    }
-}
-
-impl PartialEq for Connection {
-    fn eq(&self, other: &Self) -> bool {
-        self.quic.stable_id() == other.quic.stable_id()
-    }
 }

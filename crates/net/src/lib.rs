@@ -5,6 +5,7 @@
 //! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Limiter).
 
 mod ask;
+mod connection;
 mod endpoint;
 mod error;
 mod frame;
@@ -16,7 +17,8 @@ mod request;
 mod two_way;
 
 pub use ask::Asker;
-pub use endpoint::{ADDRESSES_MAX, Config, Connection, Endpoint};
+pub use connection::Connection;
+pub use endpoint::{ADDRESSES_MAX, Config, Endpoint};
 pub use error::Error;
 pub use frame::{
     decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,

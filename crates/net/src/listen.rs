@@ -13,7 +13,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{Connection, endpoint::CONNECTION_WINDOW_BYTES, moved::OpenConnections};
+use crate::{Connection, connection::CONNECTION_WINDOW_BYTES, moved::OpenConnections};
 
 /// At about 1,300 handshakes a CPU-second, this is under two seconds of work. More are refused, and dial again.
 const HANDSHAKES_MAX: usize = 2048;

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Connection, Endpoint, Error, TwoWay, endpoint::CONNECTION_WINDOW_BYTES, read_frame, write_frame,
+    Connection, Endpoint, Error, TwoWay, connection::CONNECTION_WINDOW_BYTES, read_frame, write_frame,
 };
 
 /// An idle connection costs about 100 kB at each end.

@@ -13,7 +13,7 @@ use assay_commit::{Piece, PieceReader};
 use assay_kernel::{Fault, Sink};
 use wasmtime::{Caller, Engine, Linker, Memory, Result, Trap};
 
-use crate::guest::MemoryLimit;
+use crate::memory::MemoryLimit;
 
 pub const MODULE: &str = "assay";
 pub const MEMORY: &str = "memory";

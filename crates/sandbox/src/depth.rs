@@ -16,8 +16,6 @@ use wasmparser::{
     CustomSectionReader, ExportSectionReader, FunctionBody, GlobalSectionReader, Operator, Parser,
 };
 
-use crate::admit::Admitted;
-
 /// The counter. It is negative after a trap only if it caused the trap.
 pub const ROOM_EXPORT: &str = "assay.stack";
 /// A frame weighs 64, plus its locals, plus its bytes of code: about 10,000 calls of a small function.
@@ -29,10 +27,11 @@ pub const NATIVE_STACK_BYTES: usize = 64 * WEIGHT_MAX as usize;
 
 type Rewritten = Result<(), reencode::Error>;
 
-pub fn limit(admitted: &Admitted) -> Result<Vec<u8>, reencode::Error> {
+/// Rewrites an admitted module, which defines so many `globals`.
+pub fn limit(wasm: &[u8], globals: u32) -> Result<Vec<u8>, reencode::Error> {
     let mut module = Module::new();
-    let mut rewriter = Rewriter { counter: admitted.globals, declared: false };
-    rewriter.parse_core_module(&mut module, Parser::new(0), admitted.wasm)?;
+    let mut rewriter = Rewriter { counter: globals, declared: false };
+    rewriter.parse_core_module(&mut module, Parser::new(0), wasm)?;
     Ok(module.finish())
 }
 

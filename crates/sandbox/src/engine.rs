@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, Read},
+    io::Read,
     sync::{Arc, Mutex, PoisonError},
 };
 
@@ -14,6 +14,7 @@ use crate::{
     abi::{self, Host},
     admit::{self, Exports},
     depth,
+    fault::{local, rejected},
 };
 
 /// Every stage of the longest pipeline.
@@ -71,20 +72,13 @@ impl Cache {
 }
 
 fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
-    admit::check_size(module.name().bytes).map_err(unfit)?;
+    admit::check_size(module.name().bytes).map_err(rejected)?;
     let mut wasm = Vec::new();
     module.reader().read_to_end(&mut wasm)?;
-    let admitted = admit::admit(&wasm).map_err(unfit)?;
+    let admitted = admit::admit(&wasm).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
-    let module = Module::from_binary(engine, &depth::limit(&admitted).map_err(local)?).map_err(local)?;
+    let module = Module::from_binary(engine, &depth::limit(admitted.wasm, admitted.globals).map_err(local)?)
+        .map_err(local)?;
     let code = abi::linker(engine).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
     Ok(Compiled { code, exports: admitted.exports })
-}
-
-pub fn unfit(cause: String) -> Fault {
-    Fault::Rejected(format!("the module {cause}"))
-}
-
-pub fn local(error: impl std::fmt::Display) -> Fault {
-    io::Error::other(format!("the sandbox failed on this machine: {error:#}")).into()
 }

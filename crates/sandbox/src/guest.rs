@@ -3,17 +3,19 @@
 //! Only an outcome known to be the same everywhere becomes a rejection, which is signed. Anything else, including
 //! any error we did not foresee, is this machine's fault and is not.
 
-use std::{io, panic, sync::mpsc, thread};
+use std::{panic, sync::mpsc, thread};
 
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 use assay_kernel::{Fault, Room, Sink};
-use wasmtime::{Error, Instance, ResourceLimiter, Store, Trap};
+use wasmtime::{Error, Instance, Store, Trap};
 
 use crate::{
     abi::{self, Host, Inputs, Outputs},
     depth,
-    engine::{Compiled, local},
+    engine::Compiled,
+    fault::{local, rejected},
+    memory::MemoryLimit,
     params::Kernel,
 };
 
@@ -72,7 +74,7 @@ impl Guest<'_> {
 
     fn blame(&self, error: Error) -> Fault {
         match error.downcast_ref::<Trap>() {
-            Some(Trap::OutOfFuel) => rejected(&format!("used all {} units of its fuel", self.kernel.fuel)),
+            Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.kernel.fuel)),
             Some(
                 trap @ (Trap::UnreachableCodeReached
                 | Trap::MemoryOutOfBounds
@@ -81,47 +83,14 @@ impl Guest<'_> {
                 | Trap::BadSignature
                 | Trap::IntegerOverflow
                 | Trap::IntegerDivisionByZero),
-            ) => rejected(&format!("trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))),
+            ) => rejected(format!("trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))),
             // Among the rest is the native stack's overflow, which another processor might not have met.
             _ => error.downcast::<Fault>().unwrap_or_else(local),
         }
     }
 }
 
-fn rejected(what: &str) -> Fault {
-    Fault::Rejected(format!("the module {what}"))
-}
-
 fn is_too_deep(instance: &Instance, store: &mut Store<Host>) -> bool {
     let counter = instance.get_global(&mut *store, depth::ROOM_EXPORT);
     counter.and_then(|counter| counter.get(store).i32()).is_some_and(|room| room < 0)
-}
-
-/// `memory.grow` never returns -1 here. A module that could see the host refuse could act on it.
-pub struct MemoryLimit {
-    job: u64,
-    machine: usize,
-}
-
-impl ResourceLimiter for MemoryLimit {
-    fn memory_growing(&mut self, _: usize, desired: usize, own_max: Option<usize>) -> Result<bool, Error> {
-        let limit = own_max.map_or(self.job, |own_max| self.job.min(own_max as u64));
-        if desired as u64 > limit {
-            return Err(rejected(&format!("asked for over {limit} bytes of memory; see memory_mib")).into());
-        }
-        if desired > self.machine {
-            let cause = format!("the module needs {desired} bytes; this machine spares {}", self.machine);
-            return Err(Fault::Local(io::Error::new(io::ErrorKind::OutOfMemory, cause)).into());
-        }
-        Ok(true)
-    }
-
-    fn memory_grow_failed(&mut self, error: Error) -> Result<(), Error> {
-        Err(local(error).into())
-    }
-
-    /// Admission has bounded the one table, and no admitted instruction grows it.
-    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> Result<bool, Error> {
-        Ok(true)
-    }
 }

@@ -8,15 +8,17 @@
 //! | floats, threads, clocks, randomness, files, network | `admit`: a module that could reach them is refused |
 //! | how deep the native stack goes | `depth`: the module counts its own frames |
 //! | where a buffer ends, how long I/O takes | `abi`: reads are always whole, and priced by their arguments |
-//! | time and free memory | `guest`: the job's limits reject; the host's are local faults, never signed |
+//! | time and free memory | `guest`, `memory`: the job's limits reject; the host's are local faults, never signed |
 
 mod abi;
 mod admit;
 mod cut;
 mod depth;
 mod engine;
+mod fault;
 mod file;
 mod guest;
+mod memory;
 mod params;
 mod program;
 mod reference;

@@ -8,7 +8,8 @@ use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, R
 
 use crate::{
     cut,
-    engine::{Compiler, unfit},
+    engine::Compiler,
+    fault::rejected,
     guest::Guest,
     params::{Kernel, NAME, Params, VERSION},
 };
@@ -76,7 +77,7 @@ impl Program for Modules {
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
         let kernel = &self.params()?.kernels[usize::from(task.stage)];
         let module = self.compiler.compile(&self.modules[kernel.module])?;
-        module.exports.check(kernel).map_err(unfit)?;
+        module.exports.check(kernel).map_err(rejected)?;
         Guest { module: &module, kernel, pipeline: &self.pipeline, task }.run(inputs, output, room)
     }
 }

@@ -13,8 +13,10 @@ use crate::{Liar, Liars};
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true, about = None, long_about = None)]
 pub struct Spec {
+    /// They keep the ledger, and a majority of them must be up
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
     pub coordinators: u8,
+    /// They keep the input and the results, and check the workers
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=20))]
     pub notaries: u8,
     /// Each has an account of its own
