@@ -6,7 +6,7 @@ use assay_commit::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::{Edge, JobId, Pipeline, TaskId};
 use assay_kernel::InputSummary;
 use assay_protocol::{KeptOutput, manifest};
-use imbl::Vector;
+use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload};
@@ -39,6 +39,8 @@ pub struct Job {
     pub(crate) program: Hash,
     /// By stage, then by index. Empty once the job has ended.
     pub(crate) tasks: Vec<Vector<Arc<Task>>>,
+    /// The tasks that each account has ever had a say on, so that a conviction need not visit all 400,000.
+    pub(crate) involvements: OrdSet<(AccountId, TaskId)>,
 }
 
 /// How commitments are sampled for audit, apart from what a full audit demands.
@@ -148,6 +150,7 @@ impl Job {
                 .iter()
                 .map(|stage| (0..stage.tasks).map(|_| blank.clone()).collect())
                 .collect(),
+            involvements: OrdSet::new(),
             pipeline: Arc::new(pipeline),
         }
     }
@@ -213,6 +216,6 @@ impl Job {
 
     /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
     pub(crate) fn shed_tasks(&mut self) {
-        (self.tasks, self.parts) = Default::default();
+        (self.tasks, self.involvements, self.parts) = Default::default();
     }
 }

@@ -97,8 +97,12 @@ impl Task {
 
     /// Whether `account` has had, or is to have, a say on this output.
     pub fn involves(&self, account: AccountId) -> bool {
-        self.auditors.contains(&account)
-            || self.signers.iter().chain(&self.dissenters).any(|signer| signer.account == account)
+        self.accounts().any(|involved| involved == account)
+    }
+
+    pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        let signers = self.signers.iter().chain(&self.dissenters).map(|signer| signer.account);
+        signers.chain(self.auditors.iter().copied())
     }
 
     /// Strikes off all that was said of the task on inputs that it no longer has.

@@ -38,6 +38,11 @@ impl Work<'_> {
         counts.count(task, -1);
         change(task);
         counts.count(task, 1);
+        for account in task.accounts() {
+            if !self.job.involvements.contains(&(account, id)) {
+                self.job.involvements.insert((account, id));
+            }
+        }
         self.changes.push(Change::Task(self.job.id, id));
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commit::{NodeId, Root};
 use assay_dataflow::TaskId;
-use assay_ledger::{AccountId, Job, Ledger};
+use assay_ledger::{AccountId, Job, Ledger, Refusal};
 use assay_protocol::{AttemptId, Duty, Holding, Inventory, Ticket, ToRunner, Welcome};
 
 use crate::{
@@ -71,6 +71,8 @@ impl Scheduler {
         let account = match ledger.members().admit(id) {
             _ if is_notary => None,
             Ok(account) => Some(account),
+            // Its gateway saw it enrolled, so this leader has been deposed, and the next will ask again.
+            Err(Refusal::UnknownWorker) => return,
             Err(refusal) => return self.send(vec![id], ToRunner::Refused(refusal.to_string())),
         };
         self.takeover.hear_inventory(self.now);

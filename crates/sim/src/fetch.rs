@@ -18,6 +18,9 @@ use crate::{
 };
 
 const TRANSFERS_MAX: u32 = 16;
+/// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
+const CRAWL_MAX: Duration = Duration::from_secs(120);
+const CRAWL_BYTES_PER_S: f64 = 20_000.0;
 
 pub(crate) struct Fetch {
     /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
@@ -159,7 +162,8 @@ impl Sim {
         let input = &mut fetch.inputs[at as usize];
         (input.from, input.request) = (Some(from as u32), input.request + 1);
         fetch.transfers += 1;
-        let due = Due::Fetched { who, attempt: id, input: at, request: input.request };
+        let request = input.request;
+        let due = Due::Fetched { who, attempt: id, input: at, request };
         if from == who || self.nodes[from].is_notary && self.nodes[who].is_notary {
             return self.at(self.now, due);
         }
@@ -178,6 +182,32 @@ impl Sim {
         let done = sent.max(self.nodes[who].down.reserve(self.now, down_s));
         let hops = self.count_transfer(from, who, bytes);
         self.at(done + self.timing.round_trip * hops, due);
+        let takes = done - self.now;
+        if takes > CRAWL_MAX
+            && !self.nodes[from].is_notary
+            && (bytes as f64) < takes.as_secs_f64() * CRAWL_BYTES_PER_S
+        {
+            self.at(self.now + CRAWL_MAX, Due::Crawling { who, attempt: id, input: at, request });
+        }
+    }
+
+    pub(crate) fn on_crawling(&mut self, who: NodeIndex, id: AttemptId, at: u32, request: u32) {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get(&id) else { return };
+        let input = &fetch.inputs[at as usize];
+        let Some(slow) = input.from.filter(|_| input.request == request) else { return };
+        let is_prompt = |&other: &u32| {
+            other != slow && self.nodes[other as NodeIndex].up.quote(self.now, 0.0) < self.now + CRAWL_MAX
+        };
+        if input.holders.iter().flatten().any(is_prompt) {
+            let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
+            fetch.inputs[at as usize].from = None;
+            fetch.transfers -= 1;
+            return self.request(who, id, at);
+        }
+        let holders =
+            input.holders.iter().flatten().map(|&holder| self.nodes[holder as NodeIndex].id).collect();
+        self.report(who, Report::Complaint { attempt: id, holders });
+        self.at(self.now + CRAWL_MAX, Due::Crawling { who, attempt: id, input: at, request });
     }
 
     fn choose_holder(

@@ -44,6 +44,7 @@ pub struct Sim {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Due {
     Fetched { who: NodeIndex, attempt: AttemptId, input: u32, request: u32 },
+    Crawling { who: NodeIndex, attempt: AttemptId, input: u32, request: u32 },
     Computed { who: NodeIndex, attempt: AttemptId },
     Impatient { who: NodeIndex, attempt: AttemptId },
     Connect(NodeIndex),
@@ -186,6 +187,9 @@ impl Sim {
             match due {
                 Due::Fetched { who, attempt, input, request } => {
                     self.on_fetched(who, attempt, input, request)
+                }
+                Due::Crawling { who, attempt, input, request } => {
+                    self.on_crawling(who, attempt, input, request)
                 }
                 Due::Computed { who, attempt } => self.on_computed(who, attempt),
                 Due::Impatient { who, attempt } => self.on_impatient(who, attempt),

@@ -251,7 +251,7 @@ pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) 
     let digests = |tasks, of: StageModel| StageModel { forward_bytes: u64::from(tasks) * 1000, ..of };
     let shard = Extra::File("graph/{}".into());
     let mut stages = vec![
-        stage("count", mappers, Edge::FanIn, Cover::NextSeal, 0.6, 10.0),
+        stage("count", mappers, Edge::FanIn, Cover::NextSeal, 0.67, 10.0),
         sealed(Extra::Witness, 0.1, 3.0, stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, 0.05, 20.0)),
         sealed(
             shard,

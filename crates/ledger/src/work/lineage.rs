@@ -34,8 +34,12 @@ impl Work<'_> {
 
     /// Strikes a convicted account from every task. Outputs that nobody else stands behind become void.
     pub fn withdraw(&mut self, account: AccountId, worker: NodeId, conviction: usize) {
+        let ever = self
+            .job
+            .involvements
+            .range((account, TaskId::new(0, 0))..=(account, TaskId::new(u8::MAX, u32::MAX)));
         let touched: Vec<_> =
-            self.job.tasks().filter(|(_, task)| task.involves(account)).map(|(id, _)| id).collect();
+            ever.map(|&(_, id)| id).filter(|&id| self.job.task(id).involves(account)).collect();
         for id in touched {
             let had_signed = self.job.task(id).signers.iter().any(|signer| signer.account == account);
             self.update(id, |task| {
