@@ -38,10 +38,10 @@ raced for merely lagging.
 
 None of these was mounted. The [threat model](../docs/threat-model.md) now owns up to them.
 
-- **Full audits are weaker than their formula.** A holder that feeds an honest auditor by the drop makes it late before
-  it complains, and one silent seat is drawn again: a factor of `d + 1`. Sending every late audit to a notary would
-  close that, but 2% of stalling accounts would then put 8% of tasks on the notaries at `d = 4`, against 0.4% now.
-  Each convicted account also frees its unaudited tasks for another try.
+- **Full audits are weaker than their formula.** Each convicted account frees its unaudited tasks for another try.
+  A holder could also feed an honest auditor by the drop, and so have its seat drawn again: a factor of `d + 1`. That
+  has since been closed: an auditor that is late with inputs from workers is replaced by a notary. The price, by
+  arithmetic, is that 2% of stalling accounts can put 8% of tasks on the notaries at `d = 4`, against 0.4% before.
 - **Work is placed by identity.** Only draws and failures go by account, so free identities can attract most first
   tries, and five stalling accounts can put a task on a notary.
 - **An auditor can learn the root** if its machine also reads that output for another task. A lazy one counts as hostile.

@@ -70,7 +70,7 @@ impl Scheduler {
         }
         // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
         if job.is_sealed(id) && (job.is_complete() || !self.can_fetch(job, id, Duty::Audit)) {
-            return self.end_audit(job, id, auditor);
+            return self.end_audit(job, id, auditor, Silence::Overdue);
         }
         // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
         if is_under_way || !self.is_ready(job, id, Duty::Audit) {
@@ -85,7 +85,7 @@ impl Scheduler {
                 self.parked.insert((job.id, id));
                 return;
             }
-            None => self.end_audit(job, id, auditor),
+            None => self.end_audit(job, id, auditor, Silence::Unanswered),
         }
         self.board(job.id).slot_mut(id).auditor_due = None;
     }
@@ -98,8 +98,8 @@ impl Scheduler {
             || is_away && now < *self.board(job.id).slot_mut(id).auditor_due.get_or_insert(now + absence)
     }
 
-    pub(crate) fn end_audit(&mut self, job: &Job, task: TaskId, auditor: AccountId) {
-        let why = if job.is_sealed(task) { Silence::Overdue } else { Silence::Unanswered };
+    pub(crate) fn end_audit(&mut self, job: &Job, task: TaskId, auditor: AccountId, why: Silence) {
+        let why = if job.is_sealed(task) { Silence::Overdue } else { why };
         let command = Command::EndAudit { job: job.id, task, auditor, why };
         self.propose_once(Proposal::EndAudit(job.id, task, auditor), command);
     }

@@ -110,7 +110,7 @@ impl Scheduler {
         let Some(job) = ledger.running_job(attempt.job) else { return };
         let (task, duty, runner) = (attempt.task, attempt.duty, attempt.runner);
         if duty == Duty::Audit {
-            return self.on_failure(ledger, id);
+            return self.on_breakdown(ledger, id);
         }
         if attempt.pool == Pool::Notary {
             return self.replace_holders(job, task, duty, id);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commit::NodeId;
 use assay_dataflow::{Cover, TaskId};
-use assay_ledger::{Command, Job, Ledger, Outcome};
+use assay_ledger::{Command, Job, Ledger, Outcome, Silence};
 use assay_protocol::{AttemptId, Duty, Finding, Report, ToRunner};
 
 use crate::{
@@ -140,7 +140,7 @@ impl Scheduler {
     fn on_gave_up(&mut self, ledger: &Ledger, runner: NodeId, id: AttemptId, why: String) {
         let Some(attempt) = self.open_attempt(runner, id) else { return };
         let (job, task, is_notary, now) = (attempt.job, attempt.task, attempt.pool == Pool::Notary, self.now);
-        self.on_failure(ledger, id);
+        self.on_breakdown(ledger, id);
         if !is_notary {
             return self.fleet.update(runner, |runner| runner.is_doubtful = true);
         }
@@ -164,12 +164,26 @@ impl Scheduler {
         }
     }
 
-    /// Ends an attempt that will give no outcome. For an audit, that is the account's silence.
+    /// Ends an attempt whose runner is here, and ran late or gave up. What it reads may be the cause.
+    pub(crate) fn on_breakdown(&mut self, ledger: &Ledger, id: AttemptId) {
+        let reads_from_workers = self.attempts.get(&id).is_some_and(|attempt| attempt.task.stage > 0);
+        self.fail_attempt(
+            ledger,
+            id,
+            if reads_from_workers { Silence::Starved } else { Silence::Unanswered },
+        );
+    }
+
+    /// Ends an attempt that will give no outcome, by its runner's own doing.
     pub(crate) fn on_failure(&mut self, ledger: &Ledger, id: AttemptId) {
+        self.fail_attempt(ledger, id, Silence::Unanswered);
+    }
+
+    fn fail_attempt(&mut self, ledger: &Ledger, id: AttemptId, silence: Silence) {
         let Some(attempt) = self.attempts.get(&id).filter(|attempt| !attempt.is_reported) else { return };
         let (task, runner, is_counted) = (attempt.task, attempt.runner, attempt.is_overdue);
         match (ledger.running_job(attempt.job), attempt.account, attempt.duty) {
-            (Some(job), Some(account), Duty::Audit) => self.end_audit(job, task, account),
+            (Some(job), Some(account), Duty::Audit) => self.end_audit(job, task, account, silence),
             (Some(job), Some(_), _) if !is_counted => self.count_failure(job.id, task, runner),
             _ => {}
         }

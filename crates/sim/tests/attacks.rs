@@ -38,6 +38,21 @@ fn an_output_that_no_notary_can_read_does_not_fail_the_job() {
     assert!(grid.is_convicted(liar));
 }
 
+/// To the grid, an auditor that is fed by the drop looks just like one that stalls.
+#[test]
+fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
+    let (mut grid, _) = grid(5, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_cover(Cover::FullAudit(1)));
+    let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(1, 0)).auditors.clone();
+    grid.run_until(HOUR, |grid| !auditors(grid).is_empty());
+    let drawn = auditors(&grid);
+    let is_drawn = |&who: &NodeIndex| grid.ledger().members().account_of(grid.id_of(who)) == Some(drawn[0]);
+    let starved = grid.workers().into_iter().find(is_drawn).unwrap();
+    grid.set_conduct(starved, Conduct::Stalls);
+    assert!(grid.run_until(100 * HOUR, |grid| auditors(grid) != drawn));
+    assert!(grid.job(job).task(TaskId::new(1, 0)).disputed && auditors(&grid).is_empty());
+}
+
 #[test]
 fn a_withholder_cannot_call_off_restorations_by_rejoining() {
     let (mut grid, attacker) = grid(4, Conduct::Withholds);

@@ -62,7 +62,7 @@ impl Work<'_> {
             task.auditors.retain(|&open| open != auditor);
             if !is_sealed {
                 task.silences = task.silences.saturating_add(1);
-                task.disputed |= task.silences >= SILENCES_MAX;
+                task.disputed |= why == Silence::Starved || task.silences >= SILENCES_MAX;
             }
         });
         Outcome::Done
