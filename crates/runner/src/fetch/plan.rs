@@ -3,7 +3,7 @@
 //! Each attempt picks holders in its own random order, so 2,000 reducers do not all start at one mapper.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -43,6 +43,8 @@ pub struct Plan<R> {
     needs: Vec<Option<Need>>,
     /// The places of those, in no order.
     missing: Vec<usize>,
+    /// The same places, under each of their holders. Without it, every order reads all 2,000 needs.
+    listings: BTreeSet<(NodeId, usize)>,
     /// At most one with each holder.
     transfers: HashMap<NodeId, Transfer>,
     failures: HashMap<NodeId, Failure>,
@@ -84,8 +86,8 @@ pub struct Order {
 impl<R: Fn(NodeId) -> Rank> Plan<R> {
     pub fn new(places: usize, rank: R) -> Self {
         let needs = std::iter::repeat_with(|| None).take(places).collect();
-        let (transfers, failures) = Default::default();
-        Self { rank, needs, missing: Vec::new(), transfers, failures, complained: None }
+        let (listings, transfers, failures) = Default::default();
+        Self { rank, needs, missing: Vec::new(), listings, transfers, failures, complained: None }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -94,13 +96,14 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
 
     /// Says what a place needs now, and who holds it. A holder that is new, or has moved, starts afresh.
     pub fn need(&mut self, place: usize, want: Want, lead: Lead) {
-        let before = self.needs[place].take();
+        let before = self.take(place);
         if before.is_none() {
             self.missing.push(place);
         }
         let before = before.filter(|before| before.want == want);
         let mut asked = Vec::new();
         for holder in &lead.holders {
+            self.listings.insert((holder.id, place));
             match before.as_ref().filter(|before| before.lead.holders.contains(holder)) {
                 Some(before) => asked.extend(before.asked.iter().filter(|&&id| id == holder.id)),
                 None => _ = self.failures.remove(&holder.id),
@@ -111,7 +114,7 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
 
     /// The place has its piece, or does not know which it needs.
     pub fn release(&mut self, place: usize) {
-        if self.needs[place].take().is_some()
+        if self.take(place).is_some()
             && let Some(at) = self.missing.iter().position(|&missing| missing == place)
         {
             self.missing.swap_remove(at);
@@ -159,13 +162,13 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
     /// A random piece that nobody has been asked for, with others that the same holder is best for.
     pub fn order(&mut self, now: Instant) -> Option<Order> {
         let rng = &mut rand::rng();
-        let holder = self.unasked().find_map(|(_, need)| {
-            self.best_holders(need, now).filter(|holder| self.is_free(holder)).choose(rng).cloned()
+        let (first, holder) = self.unasked().find_map(|(place, need)| {
+            let free = self.best_holders(need, now).filter(|holder| self.is_free(holder));
+            Some((place, free.choose(rng)?.clone()))
         })?;
-        let is_best = |need: &Need| {
-            need.lists(holder.id) && self.best_holders(need, now).any(|best| best.id == holder.id)
-        };
-        let places = self.batch(self.unasked().filter(|(_, need)| is_best(need)));
+        let is_best = |need: &Need| self.best_holders(need, now).any(|best| best.id == holder.id);
+        let listed = self.listed_with(holder.id, first);
+        let places = self.batch(listed.filter(|(_, need)| need.asked.is_empty() && is_best(need)));
         Some(self.start(holder, places, now))
     }
 
@@ -199,16 +202,17 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         if self.complained.is_some_and(|last| now < last + patience) {
             return None;
         }
-        let is_hopeless = |holder: &Peer| match self.transfers.get(&holder.id) {
+        let is_hopeless = |holder: NodeId| match self.transfers.get(&holder) {
             Some(transfer) if transfer.progress.get().0 > 0 => {
-                now >= transfer.started + CRAWL_MAX.max(patience) && self.lags(holder.id, now)
+                now >= transfer.started + CRAWL_MAX.max(patience) && self.lags(holder, now)
             }
-            _ => self.failures.get(&holder.id).is_some_and(|failure| now >= failure.since + patience),
+            _ => self.failures.get(&holder).is_some_and(|failure| now >= failure.since + patience),
         };
-        let holders =
-            self.missing.iter().filter_map(|&place| self.entry(place)).map(|(_, need)| &need.lead.holders);
-        let stuck = holders.filter(|holders| holders.iter().all(is_hopeless)).flatten();
-        let mut stuck: Vec<_> = stuck.map(|holder| holder.id).collect();
+        let is_lost =
+            |(_, need): (usize, &Need)| need.lead.holders.iter().all(|holder| is_hopeless(holder.id));
+        let tried = self.transfers.keys().chain(self.failures.keys()).copied();
+        let mut stuck: Vec<_> =
+            tried.filter(|&holder| is_hopeless(holder) && self.listed_with(holder, 0).any(is_lost)).collect();
         stuck.sort();
         stuck.dedup();
         stuck.truncate(COMPLAINT_HOLDERS_MAX);
@@ -227,6 +231,20 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
 
     fn entry(&self, place: usize) -> Option<(usize, &Need)> {
         self.needs[place].as_ref().map(|need| (place, need))
+    }
+
+    fn take(&mut self, place: usize) -> Option<Need> {
+        let need = self.needs[place].take()?;
+        for holder in &need.lead.holders {
+            self.listings.remove(&(holder.id, place));
+        }
+        Some(need)
+    }
+
+    /// The needs that list a holder, going round from the place `first`.
+    fn listed_with(&self, holder: NodeId, first: usize) -> impl Iterator<Item = (usize, &Need)> {
+        let between = |from, to| self.listings.range((holder, from)..(holder, to));
+        between(first, usize::MAX).chain(between(0, first)).filter_map(|&(_, place)| self.entry(place))
     }
 
     /// Starts at a random point.
