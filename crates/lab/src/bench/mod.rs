@@ -5,6 +5,7 @@
 
 mod dispatch;
 pub mod empty;
+mod footprint;
 mod home;
 pub(crate) mod host;
 mod local;
@@ -43,6 +44,10 @@ enum Profile {
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
+    /// The most memory that any process takes during one large job, on 8 cores
+    Memory(footprint::Memory),
+    /// Every node's memory and disk, results apart, before and after 100 jobs
+    Life(footprint::Life),
     /// Simulated: 20 TB on 25,000 home PCs, with the real ledger and scheduler
     Tidewater(simulated::Options),
     /// Simulated: four times that
@@ -61,6 +66,8 @@ pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
         Profile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         Profile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
         Profile::HomeSimulated => Ok(simulated::home(seed)),
+        Profile::Memory(options) => footprint::memory(assay, seed, &options),
+        Profile::Life(options) => footprint::life(assay, seed, &options),
     }?;
     figures["seed"] = seed.into();
     round(&mut figures);

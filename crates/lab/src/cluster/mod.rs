@@ -14,7 +14,7 @@ mod jobs;
 mod manifest;
 mod metrics;
 mod ports;
-mod process;
+pub(crate) mod process;
 pub(crate) mod scratch;
 mod spec;
 pub(crate) mod supervisor;
