@@ -21,6 +21,9 @@ const POOR_LINE_BYTES_PER_S: u64 = 50_000;
 /// Once most of a stage is done, a straggler is one that has taken this many times the mean.
 const STRAGGLER_FACTOR: u32 = 3;
 const STRAGGLER_PATIENCE_MIN: Duration = Duration::from_secs(2);
+/// The share of a stage's tasks that may get a second attempt, and the share while none has finished yet.
+const HEDGED_ONE_IN: u32 = 10;
+const HEDGED_BLINDLY_ONE_IN: u32 = 100;
 /// Auditors and notaries are not raced but replaced, which throws their work away. They get longer.
 const REPLACEMENT_FACTOR: u32 = 4;
 /// Sizes are workers' claims. They buy time only up to this multiple of a task's share of the job's input, or
@@ -117,7 +120,8 @@ impl Scheduler {
         }
         // When a whole stage is slow, the cause is not its runners, and doubling it would only make it slower.
         let stage = self.board(job.id).stage_mut(task.stage);
-        if stage.hedged < 4.max(job.pipeline.stage(task.stage).tasks / 10)
+        let one_in = if stage.finished == 0 { HEDGED_BLINDLY_ONE_IN } else { HEDGED_ONE_IN };
+        if stage.hedged < 4.max(job.pipeline.stage(task.stage).tasks / one_in)
             || stage.slots[task.index as usize].hedges > 0
         {
             stage.hedged += 1;
@@ -153,7 +157,7 @@ impl Scheduler {
 }
 
 /// About how much an attempt has to fetch, going by its stage's mean.
-fn bytes_read(job: &Job, attempt: &Attempt) -> u64 {
+pub(crate) fn bytes_read(job: &Job, attempt: &Attempt) -> u64 {
     let stage = attempt.task.stage;
     let in_all = match stage.checked_sub(1) {
         _ if !attempt.duty.runs_kernel() => {

@@ -8,11 +8,17 @@ use crate::{
     Scheduler,
     board::Queued,
     fleet::{POOLS, Pool, Runner},
+    patience::bytes_read,
 };
 
 /// How far past its usual load a runner may be taken: because it has the bytes, or because others wait.
 const STRETCH_FOR_LOCALITY: u32 = 2;
 const STRETCH_FOR_REPAIR: u32 = 8;
+/// A new connection costs 3 ms of CPU and about this many bytes, which is more than a tiny task itself.
+const DIAL_BYTES: u64 = 16 << 10;
+/// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
+const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
+const RUNS_FROM_TASKS: usize = 4096;
 
 impl Scheduler {
     /// Jobs share each pool evenly: the next attempt goes to the job that has the fewest, the older first.
@@ -57,22 +63,45 @@ impl Scheduler {
         self.board(job.id).queues[pool as usize].remove(&queued)
     }
 
-    /// A runner that already has what the attempt reads: it ran the task before, or holds its only source.
+    /// A runner that already has what the attempt reads, because it ran the task before or holds its only source.
+    /// Or else one that is connected to the holder.
     fn nearest(&self, job: &Job, task: TaskId, duty: Duty, pool: Pool, stretch: u32) -> Option<&Runner> {
         let board = &self.boards[&job.id];
+        let holders = self.holders_of_only_source(job, task, duty);
+        let last =
+            board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
+        last.into_iter().chain(holders).chain(self.neighbour(job, task, duty)).find(|runner| {
+            let is_fit = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
+            is_fit && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
+        })
+    }
+
+    /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder.
+    fn neighbour(&self, job: &Job, task: TaskId, duty: Duty) -> Option<&Runner> {
+        let tasks = job.pipeline.stage(task.stage).tasks as usize;
+        if tasks < RUNS_FROM_TASKS.max(RUNS_FROM_TASKS_PER_ACCOUNT * self.fleet.answering().len()) {
+            return None;
+        }
+        let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
+        let attempt = self.attempts_at(job.id, before).find(|attempt| attempt.duty == duty)?;
+        let holder = |task| self.holders_of_only_source(job, task, duty).next().map(|holder| holder.peer.id);
+        let saves_a_dial = holder(task)? == holder(before)? && bytes_read(job, attempt) < DIAL_BYTES;
+        self.fleet.get(attempt.runner).filter(|_| saves_a_dial)
+    }
+
+    fn holders_of_only_source(
+        &self,
+        job: &Job,
+        task: TaskId,
+        duty: Duty,
+    ) -> impl Iterator<Item = &Runner> + use<'_> {
         let mut producers = job.pipeline.producers(task);
         let source = match duty {
             Duty::Seal | Duty::Keep => Some(task),
             _ if !duty.runs_kernel() || job.pipeline.stage(task.stage).edge == Edge::AllToAll => None,
             _ => producers.next().filter(|_| producers.next().is_none()),
         };
-        let holders = source.into_iter().flat_map(|source| self.holders(job, source));
-        let last =
-            board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
-        last.into_iter().chain(holders).find(|runner| {
-            let is_fit = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
-            is_fit && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
-        })
+        source.map(|source| self.holders(job, source)).into_iter().flatten()
     }
 
     /// A runner that has failed at the task is taken only if there is nobody else.
