@@ -161,7 +161,7 @@ impl Bench<'_> {
         let timed = timed?;
         let failover =
             failover.map(|watcher| watcher.join().expect("the watcher does not panic")).transpose()?;
-        Ok(Outcome {
+        let outcome = Outcome {
             timed,
             coordinator_rss_mb: rss_bytes as f64 / 1e6,
             busiest_second: busiest_second(&samples, vanished_at),
@@ -171,7 +171,10 @@ impl Bench<'_> {
                 .get(&1)
                 .map_or(0, |shuffle| shuffle.pieces_fetched),
             lies: cluster.lies()?.len(),
-        })
+        };
+        // The next leg may take a quarter of an hour.
+        eprintln!("  {}", outcome.figures());
+        Ok(outcome)
     }
 }
 
@@ -209,6 +212,7 @@ fn kill_leader(cluster: &mut Cluster) -> Result<thread::JoinHandle<Result<Durati
             before = if has_leader { before.or(assigned) } else { assigned };
             Ok(has_resumed.then(|| killed_at.elapsed()))
         })
+        .inspect(|time| eprintln!("  killed the leader; scheduling resumed after {time:.1?}"))
     }))
 }
 
@@ -241,6 +245,7 @@ impl Outcome {
         figures["coordinator_rss_mb"] = self.coordinator_rss_mb.into();
         figures["messages_in_busiest_second"] = self.busiest_second.round().into();
         figures["shuffle_pieces_fetched"] = self.pieces_fetched.into();
+        figures["failover_s"] = self.failover_s.into();
         figures["lies"] = self.lies.into();
         figures
     }
