@@ -114,9 +114,12 @@ impl Peers {
 }
 
 impl Node {
+    fn is_metered(&self, peer: NodeId) -> bool {
+        self.office().is_none() || !self.roster().is_notary(peer)
+    }
+
     fn link_with(&self, peer: NodeId) -> &Link {
-        let is_internal = self.office().is_some() && self.roster().is_notary(peer);
-        if is_internal { &self.peers.unmetered } else { &self.peers.metered }
+        if self.is_metered(peer) { &self.peers.metered } else { &self.peers.unmetered }
     }
 }
 
