@@ -30,7 +30,7 @@ signatures and key exchange 7%, the runner 2%. The cost is per connection and pe
 | A request for 2,000 bytes | 5 | 2,532 |
 | 11 s of idling | 9 | 589 |
 
-**The rate limits count payload, and none of this.** In `home` a pair of workers exchanges 18 kB each way, so on real lines
+**The rate limits then counted payload, and none of this.** In `home` a pair of workers exchanges 18 kB each way, so on real lines
 the dials would weigh as much as the data. At full size a piece is megabytes, and they are about 1%.
 
 Tried side by side on 60 workers, and dropped:
@@ -42,8 +42,7 @@ Tried side by side on 60 workers, and dropped:
 | One acknowledgement for ten packets | 480,000 | 52.6 |
 | Gathering the limiter's turns into one write | 512,000 | 54.6 |
 
-Not tried, and the most promising: sending requests back over the connection that a peer has already made to us, which
-would halve the dials of a dense shuffle.
+[transport-cpu.md](transport-cpu.md) takes it from here, with shared connections and a charge for each dial.
 
 ## Requests overtake pieces
 

@@ -13,8 +13,8 @@ compares one hash of every task's root with a pinned one. The sample runs with j
 same pins fail a test when a format changes under an old version number. Being a few kilobytes, it will not catch memory that fails
 now and then, nor the code that only spilling or large inputs reach.
 
-**What the limits are.** Cores are a semaphore. Disk and rates are counted as bytes are written and moved, but QUIC's overhead is
-not. A kernel's scratch files at first escaped the disk limit, since it was given a folder; now it is given files that lease each
+**What the limits are.** Cores are a semaphore. Disk and rates are counted as bytes are written and moved, but of QUIC's overhead only
+the handshakes are. A kernel's scratch files at first escaped the disk limit, since it was given a folder; now it is given files that lease each
 write from the same budget. Memory is a budget that the kernel and the runner keep to by spilling, and not a limit set in the
 operating system.
 

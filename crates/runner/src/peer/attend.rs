@@ -36,7 +36,7 @@ const CONNECTIONS_PER_CALLER_MAX: usize = 5;
 const REQUESTS_PER_CONNECTION_MAX: usize = 128;
 /// Only deposits are long, so they wait their turn.
 const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
-/// What QUIC sends each way to open and close a connection. In a small job that is a third of all traffic.
+/// What QUIC sends each way to open and close a connection. In a small job that is a fifth of all traffic.
 const CONNECTION_BYTES: usize = 7000;
 /// As many as a worker admits at once. Beyond that, a flood of strangers is not held against the limit.
 const UNPAID_CONNECTIONS_MAX: usize = 2048;
@@ -53,7 +53,7 @@ pub async fn serve(node: Arc<Node>, listener: Listener, dialled: mpsc::Unbounded
 async fn pay_for_connections(link: &Link, unpaid: &Semaphore) {
     while let Ok(connection) = unpaid.acquire().await {
         connection.forget();
-        tokio::join!(link.up.limiter.take(CONNECTION_BYTES), link.down.limiter.take(CONNECTION_BYTES));
+        tokio::join!(link.up.pay_overhead(CONNECTION_BYTES), link.down.pay_overhead(CONNECTION_BYTES));
     }
 }
 

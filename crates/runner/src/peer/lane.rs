@@ -31,7 +31,7 @@ impl From<Limiter> for Lane {
 }
 
 impl Lane {
-    /// Waits until this much of a piece may pass: one quantum at most.
+    /// Waits until this much of a piece may pass. Others wait meanwhile, so it should be little.
     pub async fn pass(&self, bytes: usize) {
         let is_capped = self.limiter.bytes_per_second().is_some();
         let _turn = if is_capped { Some(self.pieces.lock().await) } else { None };
@@ -46,6 +46,13 @@ impl Lane {
             to.write_all(turn).await?;
         }
         Ok(())
+    }
+
+    /// Pays for bytes that QUIC has sent of its own accord. In a crowd it queues like a piece, since a turn after
+    /// each piece's would stretch the round until readers took us for dead.
+    pub async fn pay_overhead(&self, bytes: usize) {
+        let is_crowded = self.turn_bytes() as u64 == TURN_BYTES_MIN;
+        if is_crowded { self.pass(bytes).await } else { self.limiter.take(bytes).await }
     }
 
     /// Long turns cost less. With many writers they shrink, so that each reader hears from us about once a second.
@@ -70,6 +77,25 @@ mod tests {
             biased;
             _ = join_all((0..100).map(serve)) => panic!("the pieces went first"),
             () = lane.limiter.take(20_000) => assert!(lane.limiter.bytes() < 50_000),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_thousand_readers_each_hear_in_one_round_while_their_dials_are_paid_for() {
+        let lane = Lane::from(Limiter::new(Some(250_000)));
+        let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..2000).map(|_| tokio::io::duplex(9000)).unzip();
+        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
+        let pay = async {
+            loop {
+                lane.pay_overhead(7000).await;
+            }
+        };
+        // The first few writers began before there was a crowd, and took longer turns.
+        let round = std::time::Duration::from_secs(11);
+        assert!(tokio::time::timeout(round, async { tokio::join!(serve, pay) }).await.is_err());
+        drop(writers);
+        for reader in &mut readers {
+            assert!(tokio::io::AsyncReadExt::read_u8(reader).await.is_ok());
         }
     }
 }

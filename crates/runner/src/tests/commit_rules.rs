@@ -160,6 +160,23 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
 }
 
 #[tokio::test]
+async fn a_good_ticket_does_not_vouch_for_the_next_on_its_connection() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (holder, me) = (grid.worker().await, new_key());
+    let endpoint = bind(&me).await;
+    let connection = endpoint.connect(&holder.peer(), ALPN).await.unwrap();
+    let is_served = async |ticket: &Signed<Ticket>| {
+        let (mut send, mut receive) = connection.open().await.unwrap();
+        send.write_all(&[encode_frame(ticket), encode_frame(&Query::Pieces(vec![]))].concat()).await.unwrap();
+        receive.read_to_end(0).await.is_ok()
+    };
+    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
+    assert!(is_served(&genuine).await && is_served(&genuine).await);
+    let altered = Signed { body: grid.ticket(&me, MAPPER, Duty::Copy).body, ..genuine };
+    assert!(!is_served(&altered).await);
+}
+
+#[tokio::test]
 async fn a_notary_answers_only_what_the_ticket_allows() {
     let (mut grid, notary) = Grid::start().await;
     let (mut mapper, me) = (grid.worker().await, new_key());
