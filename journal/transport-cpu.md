@@ -73,3 +73,8 @@ and coordinators alone all but use it up, and there is no large item among the r
 
 Not tried: TCP between notaries, which we estimate would save 0.4 s, for a second
 authenticated transport. Two copies of a part instead of three would save about as much, and we would rather have the copy.
+
+## Do the tests guard it?
+
+Each of these was broken, and its test failed: a remembered ticket vouching only for itself; an adopted connection's address
+being checked; the charge for a connection; that charge queueing in a crowd.
