@@ -4,11 +4,16 @@ use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use axum::Router;
+use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -18,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::watch,
     task::JoinSet,
 };
 use tokio_rustls::TlsAcceptor;
@@ -26,6 +32,8 @@ use tokio_rustls::TlsAcceptor;
 const CONNECTIONS_MAX: usize = 768;
 /// For the handshake, and for each request's headers. It also ends idle connections.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
+/// When every seat is taken, connections get this long to ask for something before they must make room.
+const CROWDED_GRACE: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// PEM files. Put any intermediate certificates after the server's own.
@@ -64,14 +72,21 @@ impl Server {
 
     /// Serves for ever. Dropping this future ends every connection.
     pub async fn serve(self, router: Router) {
-        let mut connections = JoinSet::new();
+        self.serve_at_most(CONNECTIONS_MAX, router).await;
+    }
+
+    async fn serve_at_most(self, seats: usize, router: Router) {
+        let (mut connections, crowded) = (JoinSet::new(), watch::Sender::new(()));
         loop {
             while connections.try_join_next().is_some() {}
-            if connections.len() >= CONNECTIONS_MAX {
+            if connections.len() >= seats {
+                crowded.send_replace(());
                 connections.join_next().await;
             }
             match self.listener.accept().await {
-                Ok((stream, _)) => drop(connections.spawn(greet(stream, self.tls.clone(), router.clone()))),
+                Ok((stream, _)) => {
+                    connections.spawn(greet(stream, self.tls.clone(), router.clone(), crowded.subscribe()));
+                }
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             }
         }
@@ -94,17 +109,94 @@ impl Tls {
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+/// Ends a little after the server is next full.
+async fn dismissal(mut crowded: watch::Receiver<()>) {
+    let _ = crowded.changed().await;
+    tokio::time::sleep(CROWDED_GRACE).await;
+}
+
+async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, crowded: watch::Receiver<()>) {
     let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return converse(stream, router).await };
-    if let Ok(Ok(stream)) = tokio::time::timeout(GREETING_TIMEOUT, tls.accept(stream)).await {
-        converse(stream, router).await;
+    let mut dismissed = pin!(dismissal(crowded));
+    let Some(tls) = tls else { return converse(stream, router, dismissed).await };
+    let handshake = tokio::select! {
+        handshake = tokio::time::timeout(GREETING_TIMEOUT, tls.accept(stream)) => handshake,
+        () = &mut dismissed => return,
+    };
+    if let Ok(Ok(stream)) = handshake {
+        converse(stream, router, dismissed).await;
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+/// Once dismissed, it finishes the request that it has begun to answer, if any, and hangs up.
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, dismissed: impl Future) {
+    let (router, has_asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let service = service_fn(|request| {
+        has_asked.store(true, Relaxed);
+        router.call(request)
+    });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
-    // A client that hangs up or talks nonsense harms only itself.
-    let _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        // A client that hangs up or talks nonsense harms only itself.
+        _ = &mut connection => return,
+        _ = dismissed => {}
+    }
+    // A graceful end would wait for the rest of a first request that was begun and left.
+    if has_asked.load(Relaxed) {
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::post;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    const SEATS: usize = 8;
+    const ASK: &str = "POST / HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n";
+
+    async fn echo_server() -> SocketAddr {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+        let address = server.address().unwrap();
+        tokio::spawn(server.serve_at_most(SEATS, Router::new().route("/", post(async |body: String| body))));
+        address
+    }
+
+    async fn say(address: SocketAddr, words: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(words.as_bytes()).await.unwrap();
+        stream
+    }
+
+    /// Gives up before idle connections would have timed out anyway.
+    async fn expect_echo(stream: &mut TcpStream, body: &str) {
+        let mut heard = Vec::new();
+        let hear = async {
+            while !heard.ends_with(body.as_bytes()) {
+                heard.push(stream.read_u8().await.expect("the server hung up"));
+            }
+        };
+        tokio::time::timeout(GREETING_TIMEOUT * 2 / 3, hear).await.expect("the server is blocked");
+    }
+
+    #[tokio::test]
+    async fn idle_connections_make_room_and_a_request_under_way_is_finished() {
+        for idlers_words in ["", "POST / HT", &format!("{ASK}hi"), &format!("{ASK}hiPOST / HT")] {
+            let address = echo_server().await;
+            let mut upload = say(address, &format!("{ASK}#")).await;
+            let mut idlers = Vec::new();
+            for _ in 0..SEATS {
+                idlers.push(say(address, idlers_words).await);
+            }
+            expect_echo(&mut say(address, &format!("{ASK}#1")).await, "#1").await;
+            upload.write_all(b"2").await.unwrap();
+            expect_echo(&mut upload, "#2").await;
+        }
+    }
 }
