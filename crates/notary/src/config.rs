@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub key: SecretKey,
     pub tally_secret: TallySecret,
+    /// Written when the grid is founded. A notary whose secret was changed since refuses to start.
+    pub tally_fingerprint: Option<Hash>,
     /// Made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
     /// The UDP address for workers, coordinators and other notaries.
@@ -37,6 +39,12 @@ pub struct Config {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TallySecret(pub Hash);
 
+impl TallySecret {
+    fn fingerprint(&self) -> Hash {
+        Hash::of_value("tally fingerprint", &self.0)
+    }
+}
+
 impl fmt::Debug for TallySecret {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("the tally secret")
@@ -55,7 +63,21 @@ impl Config {
     ) -> Self {
         let (link_mbit, cores, tls, store, imports) = Default::default();
         let tally_secret = TallySecret(tally_secret);
-        Self { key, tally_secret, dir, bind, http, link_mbit, cores, tls, store, imports, roster }
+        let tally_fingerprint = Some(tally_secret.fingerprint());
+        Self {
+            key,
+            tally_secret,
+            tally_fingerprint,
+            dir,
+            bind,
+            http,
+            link_mbit,
+            cores,
+            tls,
+            store,
+            imports,
+            roster,
+        }
     }
 
     pub(crate) fn cores(&self) -> u32 {
@@ -68,8 +90,33 @@ impl Config {
             self.roster.is_notary(id),
             "the roster lists no notary with this node's id, {id}: add it there"
         );
+        ensure!(
+            self.tally_fingerprint.is_none_or(|expected| expected == self.tally_secret.fingerprint()),
+            "tally_secret is not the one that this grid was founded with: copy it from another notary"
+        );
         ensure!(self.link_mbit.is_none_or(|mbit| mbit > 0.0), "link_mbit must be above 0, or left out");
         ensure!(self.cores() > 0, "cores must be above 0, or left out");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_protocol::{Member, Peer};
+
+    use super::*;
+
+    #[test]
+    fn a_changed_tally_secret_is_refused_by_name() {
+        let (key, secret, at) = (SecretKey::from_bytes([1; 32]), Hash([2; 32]), ([127, 0, 0, 1], 0).into());
+        let peer = Peer { id: key.id(), addresses: vec![] };
+        let notaries = vec![Member { name: String::new(), peer, url: String::new() }];
+        let roster = Roster { grid_key: key.id(), relay: None, coordinators: vec![], notaries };
+        let file = toml::to_string(&Config::new(key, secret, PathBuf::new(), at, at, roster)).unwrap();
+        let check = |file: &str| toml::from_str::<Config>(file).unwrap().check();
+
+        check(&file).unwrap();
+        let refusal = check(&file.replace(&secret.to_string(), &Hash([3; 32]).to_string())).unwrap_err();
+        assert!(refusal.to_string().contains("tally_secret"), "{refusal}");
     }
 }
