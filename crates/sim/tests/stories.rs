@@ -142,6 +142,7 @@ fn draw_shares(grid: &mut Sim) -> BTreeMap<String, f64> {
             first_draws.entry(id).or_insert((task.signers[0].account, task.auditors[0]));
         }
     }
+    assert_eq!(first_draws.len(), 6000, "some mappers were never drawn for");
     let share = |account| {
         let eligible = first_draws.values().filter(|(producer, _)| *producer != account);
         eligible.clone().filter(|(_, auditor)| *auditor == account).count() as f64 / eligible.count() as f64

@@ -30,8 +30,13 @@ fn in_mid_shuffle(flags: &str) -> (Cluster, Reads, JobId) {
 
 fn replace_the_whole_fleet(flags: &str) -> Progress {
     let (mut cluster, reads, job) = in_mid_shuffle(flags);
+    let before = cluster.status(job).unwrap().progress;
     cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
     cluster.add_workers(&vec![None; 5]).unwrap();
+    // Counted over the shuffle alone, since a whole job's audits would make up ten runs by themselves.
+    let after = cluster.wait_until(job, |status| status.stages[1].committed == 10).unwrap().progress;
+    let repeats = (after.runs - before.runs) - (after.committed - before.committed);
+    assert!(repeats >= 10, "not every mapper ran again: {before:?}, then {after:?}");
     reads.expect_result(&cluster, job).progress
 }
 
