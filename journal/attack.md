@@ -46,11 +46,13 @@ None of these was mounted. The [threat model](../docs/threat-model.md) now owns 
   tries, and five stalling accounts can put a task on a notary.
 - **An auditor can learn the root** if its machine also reads that output for another task. A lazy one counts as hostile.
 - **Tickets last as long as their job,** even after a conviction.
-- **Floods.** 768 idle connections fill an HTTP server; a worker's allowance starts afresh with each session; a fast
+- **Floods.** 768 connections that are slow to read fill an HTTP server (idle ones did too, and now make room within
+  two seconds; without that, its test fails); a worker's allowance starts afresh with each session; a fast
   liar can pour a huge table onto a notary's disk; complaints by two accounts cause 16 restorations a minute.
 - **Submitters are not kept apart.** Any of them can cancel any job.
 - **A module is not stopped** when its attempt ends, until it writes 256 KiB or runs out of fuel: ten minutes at worst.
-- **A notary with the wrong tally secret** starts without complaint. It cannot pass a lie or convict anybody, since its
+- **A notary with the wrong tally secret** refuses to start only if the fingerprint beside it in its configuration
+  differs. One that does start cannot pass a lie or convict anybody, since its
   tallies have other names, but it cannot seal shards of tables that the others sealed, nor they of its.
 
 ## What failed
