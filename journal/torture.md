@@ -1,0 +1,93 @@
+# Holding the grid to its promises from outside
+
+## The problem
+
+The simulator and the unit tests share their authors' picture of the system. We wanted one check that does not: real
+processes, judged only by what a client can see. So `crates/torture` was written from the requirements, the help texts
+and the OpenAPI document, before its author had read the code under test. [docs/promises.md](../docs/promises.md) is
+the list that it works from.
+
+## Choices
+
+- **Record first, judge later.** The checker is a pure function of a file. So it can be tested on doctored records, and
+  the same clients work against other machines. No linearizability search is needed: a status only grows, so it is
+  enough to compare calls that did not overlap.
+- **Calms.** After each 30 s of faults everything is healed, and every job must end. Under unbroken faults the next
+  failover would shake a stuck job loose, and hide it. 180 s counts as a stall; the longest real wait was 24 s.
+- **Partitions cut UDP only,** in a network namespace of our own. Clients can then still ask a coordinator that is cut off.
+- **Stricter than the promise:** a job that fails without having been cancelled is a violation, and so is any exit of an
+  honest node.
+- **Liars are replaced** when they are thrown out, by one of 16 kinds, or the later jobs would meet none.
+
+## Runs on one machine
+
+Development builds on 8 cores of a machine that was busy with much else. "Large" is 25 Mbases a job, with three clients
+and five liars among 12 workers; the others are 4 Mbases, eight clients, and four liars among 16.
+
+| Code | Seed | Coordinators | Faults | Jobs | Lies | Convictions | Violations |
+|---|---|---|---|---|---|---|---|
+| before the fix | 1 | 5 | 40 | 20 | 28 | 5 | 0 |
+| | 2 | 5 | 545 | 210 | 131 | 46 | 0 |
+| | 3 | 3 | 536 | 232 | 209 | 60 | 0 |
+| | 4, large | 3 | 412 | 46 | 181 | 42 | 3, all from bug 1 |
+| after it | 4, large | 3 | 432 | 60 | 187 | 38 | 0 |
+| | 2 | 5 | 563 | 298 | 203 | 51 | 1, the false alarm below |
+| | 3 | 3 | 545 | 221 | 238 | 52 | 0 |
+| | 7 | 5 | 151 | 65 | 108 | 15 | 0 |
+
+With a minority down, the rest took a write again within 4.4 s at worst, and usually in about 1.5 s. Without a majority,
+refusals took 7.0 to 7.2 s.
+
+The required thousand faults had passed cleanly before bug 1 showed. It took a change of workload to find it, not more faults.
+
+## A run on 30 machines
+
+Five hosts as `assay init` lays them out, 24 workers and a client, all virtual machines. Two pairs of hosts were 70 ms
+apart, and the workers lost, repeated and reordered 1 to 2% of their packets. In 295 s there were 456 jobs and 289 faults:
+nine power cuts that dropped unsynced writes (five of them of all hosts at once), five partitions (two one way), emptied
+and restored disks, and the whole fleet replaced. No job or result was lost, no root was wrong and no status went back.
+One submission hit bug 1.
+
+This run was on the code before both fixes. It had no liars, through a mistake in how we started them, and no client
+happened to submit during its loss of the majority.
+
+## What was found
+
+1. **A retry after a lost acknowledgement could be refused for ever.** The client recognises its job by cutting its files
+   again, to a size that follows from the first draft. But once the job existed, the coordinator handed back the *final*
+   plan, which may have another number of mappers. The same files then gave other parts, and the user was told to
+   "choose another key", and so to make a second job. The earlier tests of retries had missed it: the one with real
+   processes fixes `--mappers`. The ledger now keeps the draft.
+2. **Refilling a notary took round trips one at a time,** several for each job and peer. Across 70 ms, an emptied notary
+   was still copying five minutes later, at about 1.4 jobs a second and with restarts in between. All that time a second
+   lost disk is outside the promise. No rule caught this, since on loopback it takes two seconds; we saw it in the logs.
+   Repair now takes four jobs at once, and lists each one's folders together. We have not measured it over such a link again.
+
+**A false alarm.** A worker died of SIGHUP while paused. That run was in the background, and the shell that had started
+it ended at about that moment. A stopped `sleep` died in the same way, so the grid had no part in it. Keep the torture in
+the foreground.
+
+## Planted bugs
+
+`crates/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
+
+| Patch | Violations |
+|---|---|
+| `early-finalization`: with audits still open | 45 never-early |
+| `stale-status`: reads skip the majority | 68 never-backward, 148 never-lost, 1 convictions-permanent |
+| `unverified-chunk` | 10 honest-never-convicted, 9 stays-up, 3 finishes, 3 right-result |
+| `lost-job`: a new leader deletes one | 19 never-lost, 20 finishes, 6 result-kept, 1 one-job-per-key |
+| `unsynced-log` | 5 never-backward, 12 stays-up, 2 finishes, 2 result-kept |
+
+Two first attempts failed, and we changed the patches, not the checker. Taking "no audit is open" out of the rule for
+finalizing showed nothing in 101 jobs, since the scheduler ends overdue audits the moment that a job is complete; the
+patch now removes that too. And `unsynced-log` was meant to lose a job, but lost only a few seconds of progress and two
+finalizations. It shows only when all coordinators are killed, which a short run may not draw.
+
+We expected the seals to hide an unverified chunk. They did not: three jobs finalized with wrong roots. We did not trace
+them, but notaries fetch through the same decoder, and what a notary computes is believed.
+
+## Not covered
+
+Hostile frames (the fuzz tests have those), WebAssembly jobs, the S3 store, clock jumps, and jobs of more than 60 tasks or
+so. A seed fixes the choice of faults, but not what they interrupt.
