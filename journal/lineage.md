@@ -36,3 +36,10 @@ themselves a lie goes unpunished for that task.
   proven, which is within seconds of the end.
 - **An agreeing auditor is not asked to prove that it has the bytes.** If it has not, it is one more holder that fails
   to serve, which has to be handled anyway.
+
+## Where branches meet
+
+The test that seals catch a lie at no more than its lineage failed in 35 of 240 runs, 16 at a time, always with the summary
+redone more than once. Taint spreads one step at a time, so the summary could be redone after one graph task while another's
+reducer was still at work. Now a stale task that gathers waits until no earlier stage is under repair. The same test, unchanged,
+then failed in none of 240.

@@ -120,7 +120,8 @@ impl Scheduler {
         }
         let must_wait = self.now < self.boards[&job.id].slot(id).retry_at
             || self.awaits_stragglers(job, id, duty)
-            || self.awaits_diagnosis(job, id, duty);
+            || self.awaits_diagnosis(job, id, duty)
+            || awaits_repairs(job, id, duty);
         if must_wait {
             self.parked.insert((job.id, id));
         }
@@ -206,6 +207,16 @@ impl Scheduler {
             }
         }
     }
+}
+
+/// Several branches of one lie may meet in a task that gathers. Redone after each, it would be redone many times.
+fn awaits_repairs(job: &Job, id: TaskId, duty: Duty) -> bool {
+    let is_under_repair = |stage| job.counts(stage).standing < job.counts(stage).committed;
+    duty == Duty::Produce
+        && job.task(id).standing == Standing::Stale
+        && job.pipeline.stage(id.stage).edge != Edge::AllToAll
+        && job.pipeline.producers(id).nth(1).is_some()
+        && (0..id.stage).any(is_under_repair)
 }
 
 fn needs_judging(job: &Job, id: TaskId) -> bool {
