@@ -47,6 +47,16 @@ struct Input {
     request: u32,
 }
 
+impl Input {
+    /// The holders that have not failed to serve it.
+    fn untried(&self) -> impl Iterator<Item = u32> {
+        (0..)
+            .zip(self.holders)
+            .filter(|(nth, _)| self.failed >> nth & 1 == 0)
+            .filter_map(|(_, holder)| holder)
+    }
+}
+
 impl Fetch {
     pub fn into_cache(self) -> Vec<Option<Flaw>> {
         self.inputs.iter().map(|input| input.flaw).collect()
@@ -195,10 +205,10 @@ impl Sim {
         let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get(&id) else { return };
         let input = &fetch.inputs[at as usize];
         let Some(slow) = input.from.filter(|_| input.request == request) else { return };
-        let is_prompt = |&other: &u32| {
+        let is_prompt = |other: u32| {
             other != slow && self.nodes[other as NodeIndex].up.quote(self.now, 0.0) < self.now + CRAWL_MAX
         };
-        if input.holders.iter().flatten().any(is_prompt) {
+        if input.untried().any(is_prompt) {
             let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
             fetch.inputs[at as usize].from = None;
             fetch.transfers -= 1;
@@ -224,12 +234,9 @@ impl Sim {
             return up.choose(&mut self.dice).copied();
         }
         let input = &fetch.inputs[at as usize];
-        let untried = (0..).zip(input.holders).filter(|(nth, _)| input.failed >> nth & 1 == 0);
-        untried.filter_map(|(_, holder)| Some(holder? as NodeIndex)).min_by_key(|&holder| {
-            match &self.nodes[holder] {
-                _ if holder == who => Duration::ZERO,
-                node => node.up.quote(self.now, seconds(node.machine.up_mbit)),
-            }
+        input.untried().map(|holder| holder as NodeIndex).min_by_key(|&holder| match &self.nodes[holder] {
+            _ if holder == who => Duration::ZERO,
+            node => node.up.quote(self.now, seconds(node.machine.up_mbit)),
         })
     }
 

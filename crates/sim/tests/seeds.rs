@@ -35,6 +35,12 @@ fn stallers_cannot_pass_a_task_among_themselves() {
     run(31308);
 }
 
+/// Readers kept leaving a slow holder for one that had already failed them, and so never complained of either.
+#[test]
+fn a_slow_holder_beside_a_withholder_is_complained_of() {
+    run(6499);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));
