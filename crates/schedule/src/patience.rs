@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use assay_dataflow::TaskId;
+use assay_dataflow::{Edge, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, Duty, ToRunner};
 
@@ -136,7 +136,10 @@ impl Scheduler {
     /// A notary does not stall by itself, so somebody is feeding it by the drop. What it reads is made anew.
     fn replace_holders(&mut self, job: &Job, task: TaskId, duty: Duty, id: AttemptId) {
         let sources: Vec<_> = match duty {
-            Duty::Judge => job.pipeline.producers(task).collect(),
+            // One slow holder must not cost a whole stage. Across a shuffle, the notary's complaints name it.
+            Duty::Judge if job.pipeline.stage(task.stage).edge != Edge::AllToAll => {
+                job.pipeline.producers(task).collect()
+            }
             Duty::Seal | Duty::Keep => vec![task],
             _ => Vec::new(),
         };
