@@ -41,8 +41,6 @@ pub(crate) struct StageBoard {
     pub finished: u32,
     pub time_taken: Duration,
     pub time_unblocked: Duration,
-    /// The quickest of those runs: what the kernel costs when nothing has to be fetched or queued for.
-    pub quickest: Option<Duration>,
     /// Likewise, how many outputs notaries have read, and the time that those took.
     pub read: u32,
     pub time_reading: Duration,

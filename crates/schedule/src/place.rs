@@ -1,7 +1,5 @@
 //! Matching queued needs with runners.
 
-use std::time::Duration;
-
 use assay_dataflow::{Edge, JobId, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::Duty;
@@ -16,10 +14,6 @@ use crate::{
 /// How far past its usual load a runner may be taken: because it has the bytes, or because others wait.
 const STRETCH_FOR_LOCALITY: u32 = 2;
 const STRETCH_FOR_REPAIR: u32 = 8;
-/// The 200 readers of one table are run sooner where it lies than its pieces could leave over a home uplink, if each
-/// is this quick.
-const STRETCH_FOR_LIGHT_READERS: u32 = 64;
-const LIGHT_TASK: Duration = Duration::from_secs(2);
 /// A new connection costs 3 ms of CPU and about this many bytes, which is more than a tiny task itself.
 const DIAL_BYTES: u64 = 16 << 10;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
@@ -54,7 +48,7 @@ impl Scheduler {
             let freest = self.first_able(job, task, duty, self.fleet.ranked(pool));
             let has_room = |runner: &&Runner| runner.has_room(pool, stretch);
             let chosen = self
-                .nearest(job, task, duty, pool, stretch.max(self.stretch_for_locality(job, task)))
+                .nearest(job, task, duty, pool, stretch.max(STRETCH_FOR_LOCALITY))
                 .or(freest.filter(has_room))
                 .or_else(|| self.first_able(job, task, duty, self.fleet.ranked_last(pool)).filter(has_room));
             match chosen {
@@ -67,12 +61,6 @@ impl Scheduler {
             }
         }
         self.board(job.id).queues[pool as usize].remove(&queued)
-    }
-
-    fn stretch_for_locality(&self, job: &Job, task: TaskId) -> u32 {
-        let is_light = self.boards[&job.id].stage(task.stage).quickest.is_some_and(|time| time < LIGHT_TASK);
-        let fans_out = job.pipeline.stage(task.stage).edge == Edge::FanOut;
-        if is_light && fans_out { STRETCH_FOR_LIGHT_READERS } else { STRETCH_FOR_LOCALITY }
     }
 
     /// A runner that already has what the attempt reads, because it ran the task before or holds its only source.

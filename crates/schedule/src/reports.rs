@@ -116,7 +116,6 @@ impl Scheduler {
                         stage.finished += 1;
                         stage.time_taken += took;
                         stage.time_unblocked += unblocked;
-                        stage.quickest = Some(stage.quickest.map_or(took, |quickest| quickest.min(took)));
                     }
                     (Some(Outcome::Done), Duty::Seal | Duty::Keep) => {
                         stage.read += 1;
