@@ -69,6 +69,5 @@ Both on 8 cores of the busy machine, with 8 workers. Every root was the referenc
 | mimalloc | 43, 45, 51, 54 | 41, 73, 182, **222** | 42, 63, 82, 84 |
 
 Disks come back: results apart, a coordinator ends with under 0.1 MB, a worker with 16 kB, and a notary with 4 kB for each
-job. Memory levels off under glibc. Under mimalloc, which the program now uses, a notary ends at three times its size after
-one job and is still growing, so **that target is missed**. The allocator is the main difference between the two builds, but
-not the only one.
+job. Memory levels off under glibc. Under mimalloc a notary ends at three times its size after one job, and is still
+growing. That is not worth 3% of the CPU, so mimalloc was taken out again.

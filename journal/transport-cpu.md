@@ -29,6 +29,7 @@ Real volunteers would each pay a few seconds of that. One machine that plays the
 - **Turns of three packets** on a slow link instead of one. They shrink again when hundreds of readers wait.
 - **A connection remembers its last four good tickets.**
 - **mimalloc, without huge pages.** Allocation fell from about 6% of `home` to 3%. With huge pages, its default, zeroing them took 22%.
+  It was later [taken out](swarm.md), as notaries kept growing with it; the figures below include it.
 - **Thin LTO.** A clean build took 147 s against 155 s without, on 32 idle cores. Each relink costs more, though.
 - **A connection is charged to the rate limits**, as 7 kB each way. That is the dial above, less six probes, plus headers.
   It makes `T` longer, and more honest.

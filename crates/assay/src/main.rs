@@ -12,10 +12,6 @@ use assay_client::cli::Usage;
 use assay_kernel::Catalog;
 use clap::{CommandFactory, Parser, Subcommand};
 
-/// QUIC allocates for every packet. Huge pages are off, since zeroing them cost a small worker more than they saved.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A volunteer compute grid whose answers can be trusted, though its machines cannot.
 #[derive(Parser)]
 #[command(name = "assay", version)]
