@@ -5,6 +5,7 @@ sizes first assumed (0.9 bytes a base across the shuffle, 0.22 in tables), one s
 since become smaller. Real figures are from `assay lab bench home` on 32 quiet cores, three seeds, sealed, with liars
 and churn.
 
+The model has since gained readers that give up on a slow holder; [full-size.md](full-size.md) has the later figures.
 Both losing designs are in commit 2ee3c20, and were removed in the next.
 
 ## Regenerate lost output, or keep spare copies?

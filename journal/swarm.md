@@ -71,3 +71,4 @@ Both on 8 cores of the busy machine, with 8 workers. Every root was the referenc
 Disks come back: results apart, a coordinator ends with under 0.1 MB, a worker with 16 kB, and a notary with 4 kB for each
 job. Memory levels off under glibc. Under mimalloc a notary ends at three times its size after one job, and is still
 growing. That is not worth 3% of the CPU, so mimalloc was taken out again.
+Without it, the final code's largest coordinator, notary and worker went from 40, 39 and 43 MB to 51, 89 and 56 MB.

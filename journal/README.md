@@ -1,0 +1,51 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+Entries record what was true when they were written. Start with the first three.
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The price of trust and the cost against KMC, first version against last. |
+| [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
+| [kmer-seals](kmer-seals.md) | What a seal checks, and why that leaves a liar no room. |
+
+**Trust**
+
+| | |
+|---|---|
+| [attack](attack.md) | An independent attack: what worked, what did not, and what is still open. |
+| [notary](notary.md) | Tallies, their secrecy, and serving the input. |
+| [receipts](receipts.md) | Receipts that no byte can slip past. |
+| [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
+
+**Failure**
+
+| | |
+|---|---|
+| [torture](torture.md) | Holding the grid to its promises from outside. |
+| [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk. |
+| [replication](replication.md) | The log's speed, failover and space. |
+| [store](store.md) | Keeping what cannot be recomputed. |
+| [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
+| [gateway](gateway.md) | Sessions, beats and false alarms. |
+| [client-failover](client-failover.md) | How a client finds a node that works. |
+
+**Speed and scale**
+
+| | |
+|---|---|
+| [kmer-formats](kmer-formats.md), [kmer-speed](kmer-speed.md) | The bytes and the cycles of the k-mer job. |
+| [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
+| [transport-cpu](transport-cpu.md) | What a connection costs. |
+| [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
+| [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
+| [swarm](swarm.md) | How far real processes got: not to full size. |
+| [separate-machines](separate-machines.md) | The scaling experiment that has not been run. |
+
+**People**
+
+| | |
+|---|---|
+| [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, and reaching it. |
+| [dashboard](dashboard.md) | A page that does not grow with the job. |
+| [lab](lab.md) | Real clusters and real liars on one machine. |
