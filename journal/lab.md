@@ -1,6 +1,6 @@
 # The lab: real clusters on one machine
 
-All figures here come from a development build on a 32-core machine whose load average was between 40 and 270.
+Unless marked, figures here come from a development build on a 32-core machine whose load average was between 40 and 270.
 They show that things work, and not how fast.
 
 ## Leaving nothing behind
@@ -28,6 +28,9 @@ willing, or run jobs until a lie is told.
 
 `assay lab liars --jobs 300`, over 16 kinds and 4 stages: 309 jobs with a lie told, 930 lies, 383 convictions. Another
 125 jobs had no lie in them. Every root equalled the reference's, and no honest worker was convicted.
+
+Again on a release build of `d0da485`, with the same seed: 307 jobs with a lie told and 152 without, 887 lies, 379
+convictions, and no violation. Each of the 64 pairs of kind and stage lied at least once.
 
 ## What the tests found
 

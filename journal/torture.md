@@ -67,6 +67,44 @@ happened to submit during its loss of the majority.
 it ended at about that moment. A stopped `sleep` died in the same way, so the grid had no part in it. Keep the torture in
 the foreground.
 
+## The last check
+
+A release build of `d0da485`, run by somebody who wrote none of it. The only later change to the program when this was
+written was to go back to the system's allocator. Seeds 101 and 102 were new, and ran side by side for 330 s.
+
+| Run | Coordinators | Faults | Jobs | Lies | Convictions | Violations |
+|---|---|---|---|---|---|---|
+| one machine, seed 101 | 5 | 540 | 298 | 333 | 57 | 0 |
+| one machine, seed 102 | 3 | 520 | 287 | 306 | 69 | 0 |
+| 30 machines, with a broken backup | 5 | 285 | 204 | 144 | 23 | 386 |
+| 30 machines, with the backup mended | 5 | 268 | 366 | 537 | 20 | 3 |
+
+On one machine, a write succeeded again within 2.1 s of losing a minority, and the longest wait in a calm was 15 s.
+
+**The first run on 30 machines failed, and the test was wrong.** Its script copied a coordinator's folder as a backup, and
+synced the folder but not the files. The next power cut left that backup as 1,282,048 zero bytes, which the script later
+restored. The coordinator refused it, and said to empty the folder. Nobody did. Then the plan emptied two more, so three of five
+were without their disks, which is outside the promise, and the grid waited for good. That made 206 violations of
+**finishes**, 177 of **result-kept**, 1 of **heals-itself** and 2 of **stays-up** (one of them by the race below). No root was wrong and no status went back.
+The script now syncs the files. The plan, seed, workload and limits are the same. The earlier run on 30 machines had the same flaw,
+so its restored disks may have been empty ones.
+
+It taught us two things. The runbook's backup did not sync either, and now does. And a coordinator whose database is
+damaged stays down until an operator empties it; all that time it counts among the minority without disks.
+
+**The second run was not clean either.** Every job ended rightly, through nine power cuts and five partitions, and a
+submission without a majority was refused in 7.0 s. But **stays-up** failed on three machines. On each, the step that
+replaces the fleet came within a second of a random kill, and both started a worker in the same folder. The second one
+exited with "another worker is running there", as it should, and the first worked on. That race is the script's too. We have not
+mended it or run again, so **there is no run on separate machines with no violation.**
+
+**One change to the simulator** was reviewed too. Seed 6499 stalled because the modelled reader, with a slow holder and one
+that had failed it, started the slow transfer afresh every two minutes and never complained. The real reader keeps the
+transfer, and complains of both after those two minutes, so the fault was the model's. No assertion or limit changed, and
+the seed is now a test. This is from reading: no test gives the real reader that pair. The model is kinder in one way. The
+real reader asks a second holder only when it has at most eight transfers, so with nine that crawl, each with an untried
+second holder, it neither asks nor complains.
+
 ## Planted bugs
 
 `crates/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
