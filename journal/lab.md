@@ -31,6 +31,7 @@ willing, or run jobs until a lie is told.
 
 Again on a release build of `d0da485`, with the same seed: 307 jobs with a lie told and 152 without, 887 lies, 379
 convictions, and no violation. Each of the 64 pairs of kind and stage lied at least once.
+On `dec13db`: 307 jobs, 909 lies, 383 convictions, and no violation.
 
 ## What the tests found
 

@@ -69,8 +69,7 @@ the foreground.
 
 ## The last check
 
-A release build of `d0da485`, run by somebody who wrote none of it. The only later change to the program when this was
-written was to go back to the system's allocator. Seeds 101 and 102 were new, and ran side by side for 330 s.
+A release build of `d0da485`, run by somebody who wrote none of it. Seeds 101 and 102 were new, and ran side by side for 330 s.
 
 | Run | Coordinators | Faults | Jobs | Lies | Convictions | Violations |
 |---|---|---|---|---|---|---|
@@ -80,13 +79,15 @@ written was to go back to the system's allocator. Seeds 101 and 102 were new, an
 | 30 machines, with the backup mended | 5 | 268 | 366 | 537 | 20 | 3 |
 
 On one machine, a write succeeded again within 2.1 s of losing a minority, and the longest wait in a calm was 15 s.
+The program then went back to the system's allocator (`dec13db`), and the author of that change ran seeds 9101 and 9102 on one
+machine: 1,119 faults, 630 jobs and no violation. That build has not run on separate machines.
 
 **The first run on 30 machines failed, and the test was wrong.** Its script copied a coordinator's folder as a backup, and
 synced the folder but not the files. The next power cut left that backup as 1,282,048 zero bytes, which the script later
 restored. The coordinator refused it, and said to empty the folder. Nobody did. Then the plan emptied two more, so three of five
 were without their disks, which is outside the promise, and the grid waited for good. That made 206 violations of
 **finishes**, 177 of **result-kept**, 1 of **heals-itself** and 2 of **stays-up** (one of them by the race below). No root was wrong and no status went back.
-The script now syncs the files. The plan, seed, workload and limits are the same. The earlier run on 30 machines had the same flaw,
+The script now syncs the files, and a second person has checked that change. The plan, seed, workload and limits are the same. The earlier run on 30 machines had the same flaw,
 so its restored disks may have been empty ones.
 
 It taught us two things. The runbook's backup did not sync either, and now does. And a coordinator whose database is
@@ -95,7 +96,8 @@ damaged stays down until an operator empties it; all that time it counts among t
 **The second run was not clean either.** Every job ended rightly, through nine power cuts and five partitions, and a
 submission without a majority was refused in 7.0 s. But **stays-up** failed on three machines. On each, the step that
 replaces the fleet came within a second of a random kill, and both started a worker in the same folder. The second one
-exited with "another worker is running there", as it should, and the first worked on. That race is the script's too. We have not
+exited with "another worker is running there", as it should, and the first worked on. (One machine
+did so twice more, and counts once.) That race is the script's too. We have not
 mended it or run again, so **there is no run on separate machines with no violation.**
 
 **One change to the simulator** was reviewed too. Seed 6499 stalled because the modelled reader, with a slow holder and one
