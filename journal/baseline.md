@@ -3,6 +3,9 @@
 The baseline is 6bafacd, tagged `baseline`. The final version is d0da485. Both ran in turn, as release builds, on a
 32-core AMD EPYC virtual machine that ran nothing else, on seeds 11, 12 and 13. Nothing here is simulated.
 
+**d0da485 allocates with mimalloc, which was taken out afterwards.** These runs were not repeated without it, so later
+commits may take more CPU than is shown here, and `cpu_vs_kmc` has little room.
+
 ```sh
 cargo build --release                 # `local` also needs KMC: Debian's package is `kmc`
 for seed in 11 12 13; do
