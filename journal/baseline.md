@@ -90,3 +90,13 @@ processes. All four liars were convicted in every leg that had them.
 | final | 12 | 1.361 | 2.742 | 1.158 | 1.319 | 0.359 | 2.4% | 6 |
 
 ![The final version's two runs of home](../docs/price.svg)
+
+## After the allocator changed back
+Commit dec13db, on another 32-core machine with little else running, and not in turn with the baseline. Every root was
+the reference's. The README's `home` figures take this run with the two above; its others are these.
+
+| | |
+|---|---|
+| `home`, seed 13 | No checks 28.8 s, sealed 42.3 s, twice 73.9 s. Price 1.47, twice 2.57, `T` / floor 1.14, work 1.38, trusted bytes 0.362, leader killed -5%. |
+| `local`, seeds 21 to 23 | Wall 0.63, 0.64, 0.59; CPU 1.04, 1.05, 1.01; trusted CPU 0.44, 0.44, 0.43; reference 0.34, 0.34, 0.31 of KMC's. |
+| `dispatch`, seeds 1 to 3 | 25,623, 23,851 and 23,457 tasks a second. |
