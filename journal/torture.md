@@ -87,7 +87,7 @@ synced the folder but not the files. The next power cut left that backup as 1,28
 restored. The coordinator refused it, and said to empty the folder. Nobody did. Then the plan emptied two more, so three of five
 were without their disks, which is outside the promise, and the grid waited for good. That made 206 violations of
 **finishes**, 177 of **result-kept**, 1 of **heals-itself** and 2 of **stays-up** (one of them by the race below). No root was wrong and no status went back.
-The script now syncs the files, and a second person has checked that change. The plan, seed, workload and limits are the same. The earlier run on 30 machines had the same flaw,
+The script now syncs the files, and that change was checked independently. The plan, seed, workload and limits are the same. The earlier run on 30 machines had the same flaw,
 so its restored disks may have been empty ones.
 
 It taught us two things. The runbook's backup did not sync either, and now does. And a coordinator whose database is
