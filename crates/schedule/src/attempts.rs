@@ -85,6 +85,7 @@ impl Scheduler {
         };
         self.attempts.insert(id, attempt);
         self.fleet.load(runner, pool, id);
+        self.enlist(job, task, duty, runner);
         let board = self.board(job.id);
         board.running[pool as usize] += 1;
         board.stage_mut(task.stage).running += 1;

@@ -17,6 +17,8 @@ pub(crate) struct Board {
     pub running: [u32; POOLS.len()],
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
+    /// The workers that make or read the pieces of its shuffles.
+    pub crew: BTreeSet<NodeId>,
 }
 
 /// Repairs go before first tries, and producers before their readers.
@@ -103,6 +105,7 @@ impl Board {
             queues: Default::default(),
             running: Default::default(),
             closing: None,
+            crew: BTreeSet::new(),
         }
     }
 

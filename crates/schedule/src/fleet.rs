@@ -59,7 +59,9 @@ pub(crate) struct Runner {
 }
 
 impl Runner {
-    pub fn new(peer: Peer, account: Option<AccountId>) -> Self {
+    /// Its first turns are drawn by lot. Were they in order of name, one could choose a name that comes first, and
+    /// the same few workers would get both sides of a shuffle.
+    pub fn new(peer: Peer, account: Option<AccountId>, lots: [u32; POOLS.len()]) -> Self {
         Self {
             peer,
             account,
@@ -73,7 +75,7 @@ impl Runner {
             attempts: BTreeSet::new(),
             holdings: BTreeSet::new(),
             load: Default::default(),
-            turn: Default::default(),
+            turn: lots.map(u64::from),
         }
     }
 
@@ -91,6 +93,10 @@ impl Runner {
 
     pub fn serves(&self, pool: Pool) -> bool {
         self.takes_work() && (pool == Pool::Notary) == self.account.is_none()
+    }
+
+    pub fn load(&self, pool: Pool) -> u32 {
+        self.load[pool as usize]
     }
 
     /// Whether it has fewer than `stretch` times its usual number of attempts.
@@ -201,7 +207,7 @@ impl Fleet {
 
     pub fn load(&mut self, id: NodeId, pool: Pool, attempt: AttemptId) {
         self.turns += 1;
-        let turn = self.turns;
+        let turn = u64::from(u32::MAX) + self.turns;
         self.update(id, |runner| {
             runner.attempts.insert(attempt);
             runner.load[pool as usize] += 1;

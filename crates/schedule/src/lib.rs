@@ -12,6 +12,7 @@ mod attempts;
 mod audits;
 mod board;
 mod complaints;
+mod crew;
 mod fleet;
 mod needs;
 mod patience;

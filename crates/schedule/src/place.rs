@@ -7,6 +7,7 @@ use assay_protocol::Duty;
 use crate::{
     Scheduler,
     board::Queued,
+    crew::DIAL_BYTES,
     fleet::{POOLS, Pool, Runner},
     patience::bytes_read,
 };
@@ -14,8 +15,6 @@ use crate::{
 /// How far past its usual load a runner may be taken: because it has the bytes, or because others wait.
 const STRETCH_FOR_LOCALITY: u32 = 2;
 const STRETCH_FOR_REPAIR: u32 = 8;
-/// A new connection costs 3 ms of CPU and about this many bytes, which is more than a tiny task itself.
-const DIAL_BYTES: u64 = 16 << 10;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
 const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
 const RUNS_FROM_TASKS: usize = 4096;
@@ -64,16 +63,18 @@ impl Scheduler {
     }
 
     /// A runner that already has what the attempt reads, because it ran the task before or holds its only source.
-    /// Or else one that is connected to the holder.
+    /// Or else one that is connected to the holders.
     fn nearest(&self, job: &Job, task: TaskId, duty: Duty, pool: Pool, stretch: u32) -> Option<&Runner> {
         let board = &self.boards[&job.id];
         let holders = self.holders_of_only_source(job, task, duty);
         let last =
             board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
-        last.into_iter().chain(holders).chain(self.neighbour(job, task, duty)).find(|runner| {
-            let is_fit = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
-            is_fit && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
-        })
+        let is_fit = |runner: &Runner| {
+            let is_free = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
+            is_free && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
+        };
+        let mut near = last.into_iter().chain(holders).chain(self.neighbour(job, task, duty));
+        near.find(|runner| is_fit(runner)).or_else(|| self.crewmate(job, task.stage, pool, is_fit))
     }
 
     /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder.
@@ -85,7 +86,7 @@ impl Scheduler {
         let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
         let attempt = self.attempts_at(job.id, before).find(|attempt| attempt.duty == duty)?;
         let holder = |task| self.holders_of_only_source(job, task, duty).next().map(|holder| holder.peer.id);
-        let saves_a_dial = holder(task)? == holder(before)? && bytes_read(job, attempt) < DIAL_BYTES;
+        let saves_a_dial = holder(task)? == holder(before)? && bytes_read(job, attempt) < 2 * DIAL_BYTES;
         self.fleet.get(attempt.runner).filter(|_| saves_a_dial)
     }
 

@@ -6,6 +6,7 @@ use assay_commit::{NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job, Ledger, Refusal};
 use assay_protocol::{AttemptId, Duty, Holding, Inventory, Ticket, ToRunner, Welcome};
+use rand::RngExt;
 
 use crate::{
     Scheduler,
@@ -77,7 +78,7 @@ impl Scheduler {
         };
         self.takeover.hear_inventory(self.now);
         if self.fleet.get(id).is_none() {
-            self.fleet.insert(Runner::new(inventory.peer.clone(), account));
+            self.fleet.insert(Runner::new(inventory.peer.clone(), account, self.dice.random()));
         }
         self.fleet.update(id, |runner| {
             (runner.peer, runner.cores) = (inventory.peer, inventory.cores);
@@ -176,6 +177,7 @@ impl Scheduler {
             self.end(attempt);
         }
         self.drop_holdings(id);
+        self.boards.values_mut().for_each(|board| _ = board.crew.remove(&id));
         self.fleet.remove(id);
     }
 

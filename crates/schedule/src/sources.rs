@@ -135,6 +135,7 @@ impl Scheduler {
     fn source(&self, job: &Job, id: TaskId) -> Option<Source> {
         let output = job.task(id).output.as_ref().filter(|output| output.root != Root::REJECTED)?;
         let mut holders: Vec<_> = self.holders(job, id).collect();
+        self.keep_to_crew(job, id.stage, &mut holders);
         holders
             .sort_by_key(|holder| (holder.shunned_until.is_some(), holder.leaving, holder.account.is_some()));
         let holders =

@@ -1,6 +1,9 @@
 //! What the grid does in the situations that its design is about.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use assay_dataflow::{Cover, JobId, TaskId};
 use assay_ledger::{CaughtBy, Ending};
@@ -271,4 +274,18 @@ fn nothing_at_the_coordinators_grows_with_pieces() {
     // 802 mappers and reducers either way: 1,600 pieces, then 160,800.
     let (few, many) = (cost(800, 2), cost(402, 400));
     assert!(many.0 < 1.5 * few.0 && many.1 < 1.5 * few.1, "{few:?} against {many:?}");
+}
+
+#[test]
+fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
+    let workers_used = |bases| {
+        let mut grid = grid(14, 1000);
+        grid.step();
+        let job = grid.submit(tidewater_job(bases, 300, 300, 300).with_audit_rate(0.0));
+        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).standing == 300);
+        let producers = grid.job(job).tasks().take(600).map(|(_, task)| task.signers[0].account);
+        producers.collect::<BTreeSet<_>>().len()
+    };
+    let (tiny_pieces, large_pieces) = (workers_used(2e7), workers_used(1e11));
+    assert!(tiny_pieces < 60 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
 }
