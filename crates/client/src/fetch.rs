@@ -97,11 +97,7 @@ fn corrupt(what: &str) -> Miss {
 
 async fn get_listing(notary: Notary, job: JobId, name: PieceRef) -> Result<Listing, Miss> {
     let mut body = Body::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
-    let mut bytes = Vec::new();
-    while (bytes.len() as u64) < name.bytes {
-        bytes.extend(body.take(name.bytes - bytes.len() as u64).await?);
-    }
-    let listing = (PieceRef::of(&bytes) == name).then(|| Listing::decode(&bytes)).flatten();
+    let listing = Listing::decode(&body.gather(name, "the listing").await?);
     listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))
 }
 
@@ -122,17 +118,39 @@ async fn get_files(
     let names: Vec<PieceRef> = files.iter().map(|file| file.piece).collect();
     let mut body = Body::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
     let mut counted = Provisional { progress, bytes: 0 };
-    for file in files {
-        match save(&mut body, file, dir, &mut counted).await {
-            Ok(saved) => saved?,
-            Err(error) => return Ok(Err(error)),
-        }
+    let saved = match files {
+        [file] => save_one(&mut body, file, dir, &mut counted).await,
+        _ => save_batch(&mut body, files, dir, &mut counted).await,
+    };
+    match saved {
+        Ok(saved) => saved?,
+        Err(error) => return Ok(Err(error)),
     }
     counted.bytes = 0;
     Ok(Ok(()))
 }
 
-async fn save(
+/// Gathers the files in memory, so that thousands of them cost one trip to a thread that may block.
+async fn save_batch(
+    body: &mut Body,
+    files: &[ResultFile],
+    dir: &Path,
+    counted: &mut Provisional<'_>,
+) -> io::Result<Result<(), Miss>> {
+    let mut gathered = Vec::new();
+    for file in files {
+        match body.gather(file.piece, &file.path).await {
+            Ok(bytes) => gathered.push((dir.join(&file.path), bytes)),
+            Err(miss) => return Ok(Err(miss)),
+        }
+        counted.add(file.piece.bytes);
+    }
+    let write = move || gathered.into_iter().try_for_each(|(path, bytes)| fs::write(path, bytes));
+    tokio::task::spawn_blocking(write).await?.map(Ok)
+}
+
+/// Streams a file of any size.
+async fn save_one(
     body: &mut Body,
     file: &ResultFile,
     dir: &Path,
@@ -162,6 +180,14 @@ struct Body {
 impl Body {
     fn new(response: Response) -> Self {
         Self { response, unread: Bytes::new() }
+    }
+
+    async fn gather(&mut self, name: PieceRef, what: &str) -> Result<Vec<u8>, Miss> {
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < name.bytes {
+            bytes.extend_from_slice(&self.take(name.bytes - bytes.len() as u64).await?);
+        }
+        if PieceRef::of(&bytes) == name { Ok(bytes) } else { Err(corrupt(what)) }
     }
 
     async fn take(&mut self, bytes_max: u64) -> Result<Bytes, Miss> {

@@ -10,9 +10,13 @@
 
 mod bucket;
 mod error;
+mod folders;
 mod garbage;
+mod inventory;
 mod key;
 mod object;
+mod pack;
+mod packs;
 mod peer;
 mod placement;
 mod repair;
@@ -23,6 +27,7 @@ mod wire;
 pub use bucket::Bucket;
 pub use error::Error;
 pub use garbage::{Needed, Needs};
+pub use inventory::inventory;
 pub use key::{Key, Kind};
 pub use object::Object;
 pub use peer::{Dial, Duplex};

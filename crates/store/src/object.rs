@@ -33,6 +33,10 @@ impl Object {
         Self { bytes, chunks: stream::iter(chunks).boxed() }
     }
 
+    pub(crate) fn from_chunk(chunk: Bytes) -> Self {
+        Self { bytes: chunk.len() as u64, chunks: stream::iter([Ok(chunk)]).boxed() }
+    }
+
     pub(crate) fn from_reader(bytes: u64, reader: impl Read + Send + 'static) -> Self {
         let chunks = stream::try_unfold((reader, bytes), |(mut reader, left)| async move {
             if left == 0 {
@@ -93,6 +97,12 @@ impl Object {
 /// The stored form of a tally. Its name is not its hash, so it leads with a checksum of name and contents.
 pub(crate) fn with_checksum(key: Key, contents: &[u8]) -> Vec<u8> {
     [blake3::keyed_hash(&key.name.0, contents).as_bytes(), contents].concat()
+}
+
+pub(crate) fn is_sound(key: Key, stored: &[u8]) -> bool {
+    let mut check = Check::new(key);
+    check.update(stored);
+    check.passes()
 }
 
 struct Check {

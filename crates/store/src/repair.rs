@@ -16,7 +16,7 @@ const REPAIR_EVERY: Duration = Duration::from_secs(3600);
 const REST_FACTOR: u32 = 10;
 const REST_MIN: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(60);
-/// Small shards wait mostly for their syncs, so several are copied at once.
+/// Small shards wait mostly for their syncs, which those that are copied at once can share.
 const COPIES_AT_ONCE: usize = 16;
 /// Small jobs wait mostly for round trips. 4 × 16 copies leave half of a connection's streams to running jobs.
 const JOBS_AT_ONCE: usize = 4;

@@ -9,7 +9,7 @@ use std::{
 use assay_commit::{Hash, NodeId, Piece, PieceRef};
 use assay_dataflow::JobId;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future};
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore},
@@ -129,7 +129,7 @@ impl Store {
             if object.bytes > CHUNK_BYTES {
                 return Ok(object);
             }
-            Ok(Object { bytes: object.bytes, chunks: stream::iter([Ok(object.gather().await?)]).boxed() })
+            object.gather().await.map(Object::from_chunk)
         })
         .await
     }
@@ -144,7 +144,7 @@ impl Store {
         timeout(FIND_PATIENCE, self.gather(key, Effort::Brief)).await.ok()?.ok()
     }
 
-    /// Where our own copy would be, for a caller that checks what it reads and reports to [`Store::distrust`].
+    /// Where our own copy would be, unless it is packed, for a caller that checks what it reads and reports to [`Store::distrust`].
     pub fn file(&self, key: Key) -> Option<PathBuf> {
         self.volume.file(key).filter(|_| !self.volume.is_rotten(key))
     }

@@ -1,9 +1,10 @@
 //! One place that holds one copy of each object: this notary's disk, or the grid's bucket.
+//!
+//! On a disk, small objects lie in [packs](crate::pack), and each of the others is a file.
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -16,7 +17,12 @@ use object_store::{
 };
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Error, Key, Kind, Object};
+use crate::{
+    Error, Key, Kind, Object,
+    folders::{remove_unfinished, sync_folders},
+    pack::PACKED_BYTES_MAX,
+    packs::Packs,
+};
 
 /// Larger objects go up in parts of this size, or in 10,000 parts, which is as many as S3 takes.
 const UPLOAD_PART_BYTES: u64 = 8 << 20;
@@ -28,8 +34,9 @@ const BUCKET_WRITES_AT_ONCE: usize = 256;
 
 pub(crate) struct Volume {
     objects: Arc<dyn ObjectStore>,
-    /// `None` for a bucket.
+    /// These two are `None` for a bucket.
     dir: Option<PathBuf>,
+    packs: Option<Packs>,
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     rotten: Mutex<BTreeSet<Key>>,
@@ -45,11 +52,12 @@ impl Volume {
     pub fn on_disk(dir: &Path) -> Result<Self, Error> {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
-        dir.ancestors().take(3).try_for_each(sync_dir)?;
+        sync_folders(&dir.join("JOB"))?;
         remove_unfinished(&dir)?;
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
         Ok(Self {
+            packs: Some(Packs::new(&dir)),
             dir: Some(dir),
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
             ..Self::in_bucket(Arc::new(objects))
@@ -61,6 +69,7 @@ impl Volume {
         Self {
             objects,
             dir: None,
+            packs: None,
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
             rotten,
             tidy,
@@ -71,6 +80,20 @@ impl Volume {
 
     /// Stores an object durably. If its stream fails, nothing is left.
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+        match self.packs_for(object.bytes) {
+            Some(packs) => packs.add(key, object.gather().await?).await?,
+            None => self.put_alone(key, object).await?,
+        }
+        self.rotten.lock().unwrap().remove(&key);
+        self.tidy.lock().unwrap().remove(&key.job);
+        Ok(())
+    }
+
+    fn packs_for(&self, bytes: u64) -> Option<&Packs> {
+        self.packs.as_ref().filter(|_| bytes <= PACKED_BYTES_MAX as u64)
+    }
+
+    async fn put_alone(&self, key: Key, object: Object) -> Result<(), Error> {
         if object.bytes <= UPLOAD_PART_BYTES {
             let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
             let _turn = self.writes.acquire().await;
@@ -78,8 +101,6 @@ impl Volume {
         } else {
             self.put_in_parts(key, object).await?;
         }
-        self.rotten.lock().unwrap().remove(&key);
-        self.tidy.lock().unwrap().remove(&key.job);
         // A concurrent writer may have made the folders, and not yet synced them.
         if !self.synced.lock().unwrap().contains(&(key.job, key.kind)) {
             self.sync_folders(key).await?;
@@ -112,8 +133,7 @@ impl Volume {
 
     async fn sync_folders(&self, key: Key) -> Result<(), Error> {
         let Some(file) = self.file(key) else { return Ok(()) };
-        let sync = move || file.ancestors().skip(1).take(3).try_for_each(sync_dir);
-        tokio::task::spawn_blocking(sync).await.map_err(io::Error::other)??;
+        tokio::task::spawn_blocking(move || sync_folders(&file)).await.map_err(io::Error::other)??;
         self.synced.lock().unwrap().insert((key.job, key.kind));
         Ok(())
     }
@@ -128,19 +148,30 @@ impl Volume {
     }
 
     async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        let packed = match &self.packs {
+            Some(packs) => packs.get(key).await?,
+            None => None,
+        };
+        let object = match packed {
+            Some(read) => Object::from_chunk(read.inspect_err(|error| self.distrust(key, error))?),
+            None => self.open_alone(key).await?,
+        };
+        let (volume, bytes) = (self.clone(), object.bytes);
+        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
+        Ok(Object { bytes, chunks: chunks.boxed() })
+    }
+
+    async fn open_alone(&self, key: Key) -> Result<Object, Error> {
         let found = match self.objects.get(&key.path()).await {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
             found => found?,
         };
         let bytes = found.meta.size;
-        let object = match found.payload {
+        Ok(match found.payload {
             // The library would read it 8 KiB at a time, with a trip to another thread for each.
             GetResultPayload::File(file, _) => Object::from_reader(bytes, file),
             GetResultPayload::Stream(chunks) => Object { bytes, chunks: chunks.err_into().boxed() },
-        };
-        let volume = self.clone();
-        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
-        Ok(Object { bytes, chunks: chunks.boxed() })
+        })
     }
 
     /// Succeeds if a good copy of this size is here, and would outlast a power cut.
@@ -149,8 +180,13 @@ impl Volume {
         if object.bytes != bytes {
             return Err(Error::Missing(key));
         }
-        object.drain().await?;
-        self.sync_folders(key).await
+        match self.packs_for(bytes) {
+            Some(packs) => packs.add(key, object.gather().await?).await,
+            None => {
+                object.drain().await?;
+                self.sync_folders(key).await
+            }
+        }
     }
 
     pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
@@ -174,6 +210,14 @@ impl Volume {
     }
 
     pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+        let mut names = self.names_alone(job, kind).await?;
+        if let Some(packs) = &self.packs {
+            names.extend(packs.names(job, kind).await?);
+        }
+        Ok(names)
+    }
+
+    async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
         let listed = self.objects.list(Some(&kind.prefix(job)));
         let names = listed.try_filter_map(|meta| {
             future::ok(meta.location.filename().and_then(|name| name.parse::<Hash>().ok()))
@@ -197,7 +241,11 @@ impl Volume {
     }
 
     async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
-        let keys = self.names(job, kind).await?.into_iter().map(|name| kind.key(job, name));
+        if let Some(packs) = &self.packs {
+            let names = packs.names(job, kind).await?.into_iter();
+            packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
+        }
+        let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name));
         let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
         let mut deletions =
             self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
@@ -213,23 +261,4 @@ impl Volume {
     pub fn is_tidy(&self, job: JobId) -> bool {
         self.tidy.lock().unwrap().contains(&job)
     }
-}
-
-fn sync_dir(dir: &Path) -> io::Result<()> {
-    if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
-}
-
-/// Removes the `NAME#N` files that writes cut short by a crash leave behind. No listing shows them.
-fn remove_unfinished(dir: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            remove_unfinished(&entry.path())?;
-            // Succeeds only if it is empty.
-            fs::remove_dir(entry.path()).ok();
-        } else if entry.file_name().as_encoded_bytes().contains(&b'#') {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
 }

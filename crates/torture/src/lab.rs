@@ -113,7 +113,7 @@ impl Node {
     }
 }
 
-pub fn files(dir: &Path) -> Vec<PathBuf> {
+fn files(dir: &Path) -> Vec<PathBuf> {
     // A running node deletes files as we walk, so errors are expected.
     let found = WalkDir::new(dir).into_iter().flatten().filter(|entry| entry.file_type().is_file());
     found.filter_map(|entry| Some(entry.path().strip_prefix(dir).ok()?.to_owned())).collect()

@@ -105,9 +105,8 @@ fn rot(path: &PathBuf) {
     }
 }
 
-fn stored(cluster: &Cluster, notary: &str) -> BTreeSet<PathBuf> {
-    let store = cluster.node(notary).unwrap().dir.join("store");
-    files_in(&store).iter().map(|path| path.strip_prefix(&store).unwrap().into()).collect()
+fn stored(cluster: &Cluster, notary: &str) -> BTreeSet<assay_store::Key> {
+    assay_store::inventory(&cluster.node(notary).unwrap().dir.join("store"))
 }
 
 #[test]

@@ -22,6 +22,7 @@ use assay_protocol::{
     Saved, Source, Table, ToRunner,
 };
 use assay_runner::{Role, Runner, Setup};
+use assay_store::Kind;
 use reqwest::{Method, RequestBuilder};
 use tempfile::TempDir;
 use tokio::{runtime::Runtime, sync::oneshot};
@@ -274,8 +275,14 @@ impl Grid {
         holds
     }
 
-    /// The files in a notary's store of one kind of object.
-    pub fn stored(&self, notary: usize, kind: &str) -> Vec<PathBuf> {
+    /// The names of the objects of one kind in a notary's store.
+    pub fn stored(&self, notary: usize, kind: Kind) -> Vec<Hash> {
+        let keys = assay_store::inventory(&self.configs[notary].dir.join("store")).into_iter();
+        keys.filter(|key| (key.job, key.kind) == (self.job, kind)).map(|key| key.name).collect()
+    }
+
+    /// The files that hold them.
+    pub fn files(&self, notary: usize, kind: &str) -> Vec<PathBuf> {
         files_under(&self.configs[notary].dir.join(format!("store/{}/{kind}", self.job)))
     }
 }

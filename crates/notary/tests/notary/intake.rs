@@ -6,9 +6,10 @@ use assay_api::{
     Cause, Problem,
     notary::{PART_BYTES_MAX, attachment_path, bearer, file_path, files_path, import_path, part_path},
 };
-use assay_commit::{Hash, PieceRef};
+use assay_commit::PieceRef;
 use assay_dataflow::JobId;
 use assay_protocol::{Access, JobState, Pass, ToRunner};
+use assay_store::Kind;
 use futures::{StreamExt, stream};
 use reqwest::{Method, RequestBuilder, StatusCode};
 
@@ -58,16 +59,17 @@ async fn nothing_is_served_or_taken_without_the_right_pass() {
         }
         assert_eq!(refusal(grid.bare_request(0, method, &path)).await, Cause::Unauthorized);
     }
-    assert!(grid.stored(0, "").is_empty());
+    assert!(grid.files(0, "").is_empty());
 }
 
 #[tokio::test]
 async fn a_download_pass_reaches_results_only() {
     let grid = Grid::start(1).await;
     grid.upload(0, b"part").await.unwrap();
-    for file in grid.stored(0, "") {
-        let hash: Hash = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
-        let path = file_path(grid.job, PieceRef { hash, bytes: fs::metadata(file).unwrap().len() });
+    let stored = Kind::ALL.map(|kind| grid.stored(0, kind)).concat();
+    assert_eq!(stored.len(), 2, "the part and its tallies");
+    for hash in stored {
+        let path = file_path(grid.job, PieceRef { hash, bytes: 4 });
         assert_eq!(refusal(grid.request(0, Method::GET, &path, Access::Download)).await, Cause::NotFound);
     }
 }
@@ -93,7 +95,7 @@ async fn bad_uploads_are_refused_and_leave_nothing() {
         grid.set_state(state);
         assert_eq!(refusal(put(&part_path(job, name), b"part")).await, Cause::Conflict);
     }
-    assert!(grid.stored(0, "").is_empty());
+    assert!(grid.files(0, "").is_empty());
 }
 
 #[tokio::test]
@@ -108,7 +110,7 @@ async fn an_upload_resumes_on_any_notary_and_an_abandoned_one_is_deleted() {
     for at in 0..3 {
         grid.tell(&grid.notary(at), ToRunner::Forget(grid.job)).await;
     }
-    until(|| (0..3).all(|at| grid.stored(at, "").is_empty())).await;
+    until(|| (0..3).all(|at| grid.files(at, "").is_empty())).await;
 }
 
 #[tokio::test]
@@ -124,7 +126,7 @@ async fn a_notary_lost_with_its_disk_in_mid_upload_costs_nothing_that_it_signed_
     }
 
     grid.start_notary(2).await.unwrap();
-    until(|| (0..3).all(|at| grid.stored(at, "input").len() == parts.len())).await;
+    until(|| (0..3).all(|at| grid.stored(at, Kind::Input).len() == parts.len())).await;
     grid.begin(names);
     let worker = grid.worker(None).await;
     grid.produce_stage(&worker, 0).await;
@@ -145,9 +147,8 @@ async fn a_part_that_rots_on_one_disk_is_read_from_another_and_mended() {
     let mut grid = Grid::start(3).await;
     let parts = parts(2, 1 << 20);
     grid.submit(&parts).await;
-    until(|| (0..3).all(|at| grid.stored(at, "input").len() == 2)).await;
-    let file =
-        grid.stored(0, "input").into_iter().find(|file| file.ends_with(grid.parts[0].hash.to_string()));
+    until(|| (0..3).all(|at| grid.stored(at, Kind::Input).len() == 2)).await;
+    let file = grid.files(0, "input").into_iter().find(|file| file.ends_with(grid.parts[0].hash.to_string()));
     let file = file.unwrap();
     fs::write(&file, &parts[1]).unwrap();
 

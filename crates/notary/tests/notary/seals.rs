@@ -7,6 +7,7 @@ use assay_commit::{Hash, PieceRef};
 use assay_dataflow::{Listing, TaskId};
 use assay_kernel::{Tally, TallyKey};
 use assay_protocol::{Access, Duty, Finding, JobState, KeptOutput, Peer, Report, Table, ToRunner};
+use assay_store::Kind;
 use reqwest::Method;
 
 use crate::{
@@ -82,7 +83,7 @@ async fn a_result_outlives_its_workers_and_a_notary_and_all_else_is_then_deleted
     grid.set_state(JobState::Finalized { listing });
     for at in 0..4 {
         grid.tell(&grid.notary(at), ToRunner::Forget(grid.job)).await;
-        until(|| ["input", "table", "tally"].iter().all(|kind| grid.stored(at, kind).is_empty())).await;
+        until(|| ["input", "table", "tally"].iter().all(|kind| grid.files(at, kind).is_empty())).await;
     }
     grid.destroy_notary(1);
     grid.start_notary(1).await.unwrap();
@@ -100,12 +101,12 @@ async fn a_listing_that_lacks_an_output_is_not_published() {
 #[tokio::test]
 async fn a_lie_breaks_the_seal_and_implies_nothing() {
     let (mut grid, worker) = mapped(1).await;
-    let tallies = grid.stored(0, "tally").len();
+    let tallies = grid.stored(0, Kind::Tally).len();
     for lie in [ONE_BYTE, |pieces| pieces[0].reverse(), |pieces| pieces[0].clear()] {
         let liar = grid.worker(Some(lie)).await;
         grid.produce(&liar, REDUCER).await;
         assert!(!grid.seal_holds(0, REDUCER).await);
-        assert_eq!(grid.stored(0, "tally").len(), tallies);
+        assert_eq!(grid.stored(0, Kind::Tally).len(), tallies);
     }
     // Its consumer has nothing to be checked against. That is no finding, least of all that its seal holds.
     grid.produce(&worker, SHARD).await;
@@ -116,7 +117,7 @@ async fn a_lie_breaks_the_seal_and_implies_nothing() {
     let liar = grid.worker(Some(ONE_BYTE)).await;
     grid.produce(&liar, SHARD).await;
     assert!(!grid.seal_holds(0, SHARD).await);
-    assert!(grid.stored(0, "result").is_empty());
+    assert!(grid.files(0, "result").is_empty());
 }
 
 #[tokio::test]
@@ -145,12 +146,12 @@ async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
 #[tokio::test]
 async fn lost_tallies_and_those_of_a_new_round_are_made_again_from_the_parts() {
     let (mut grid, worker) = mapped(1).await;
-    grid.stored(0, "tally").iter().try_for_each(fs::remove_file).unwrap();
+    grid.files(0, "tally").iter().try_for_each(fs::remove_file).unwrap();
     grid.produce(&worker, REDUCER).await;
     for round in 0..2 {
         grid.tally_round = round;
         assert!(grid.seal_holds(0, REDUCER).await);
-        assert_eq!(grid.stored(0, "tally").len(), (5 + 1) * usize::from(round + 1));
+        assert_eq!(grid.stored(0, Kind::Tally).len(), (5 + 1) * usize::from(round + 1));
     }
 }
 

@@ -119,17 +119,31 @@ impl Cluster {
         self.dir(at).join(key.to_string())
     }
 
-    /// The nodes whose disks hold a good copy, judged without the store's help.
+    /// The file in which a node keeps a good copy, and where in it, judged without the store's help.
+    fn find(&self, at: usize, key: Key) -> Option<(PathBuf, usize)> {
+        let alone = self.path(at, key);
+        if let Ok(bytes) = fs::read(&alone) {
+            return (Hash::of(&bytes) == key.name).then_some((alone, 0));
+        }
+        let path = alone.with_file_name("pack");
+        let pack = fs::read(&path).ok()?;
+        let is_copy = |&start: &usize| {
+            let bytes = || u32::from_le_bytes(pack[start - 36..start - 32].try_into().unwrap()) as usize;
+            pack[start - 32..start] == key.name.0
+                && pack.get(start..start + bytes()).is_some_and(|object| Hash::of(object) == key.name)
+        };
+        Some((path, (36..=pack.len()).find(is_copy)?))
+    }
+
     pub fn holders(&self, key: Key) -> Vec<usize> {
-        let holds =
-            |&at: &usize| fs::read(self.path(at, key)).is_ok_and(|bytes| Hash::of(&bytes) == key.name);
-        (0..self.ids.len()).filter(holds).collect()
+        (0..self.ids.len()).filter(|&at| self.find(at, key).is_some()).collect()
     }
 
     pub fn rot(&self, at: usize, key: Key) {
-        let mut bytes = fs::read(self.path(at, key)).unwrap();
-        bytes[0] ^= 1;
-        fs::write(self.path(at, key), bytes).unwrap();
+        let (path, start) = self.find(at, key).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[start] ^= 1;
+        fs::write(path, bytes).unwrap();
     }
 
     /// Saves a piece, and waits for its last copy.

@@ -19,7 +19,7 @@ fn input(piece: &Piece) -> Key {
 #[tokio::test]
 async fn objects_of_any_size_get_three_copies_and_any_notary_reads_them() {
     let cluster = Cluster::of(5);
-    for bytes in [0, 1, 1 << 20, (1 << 20) + 1, 20 << 20] {
+    for bytes in [0, 1, 16 << 10, (16 << 10) + 1, 1 << 20, (1 << 20) + 1, 20 << 20] {
         let piece = piece(1, bytes);
         let key = cluster.save_fully(Kind::Input, &piece).await;
         for at in 0..5 {
@@ -48,8 +48,13 @@ async fn one_copy_is_saved_only_where_there_is_one_notary() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_lost_with_its_disk_in_mid_upload_loses_nothing_and_is_refilled() {
+    lose_a_notary_amid_objects_of(20_000).await;
+    lose_a_notary_amid_objects_of(200).await;
+}
+
+async fn lose_a_notary_amid_objects_of(bytes: usize) {
     let mut cluster = Cluster::of(4);
-    let pieces: Vec<_> = (0..200).map(|seed| piece(seed, 20_000)).collect();
+    let pieces: Vec<_> = (0..200).map(|seed| piece(seed, bytes)).collect();
     let store = &cluster.node(0).clone();
     let save = |piece| async move { store.save(JOB, Kind::Input, piece).await.map(|()| input(piece)) };
     let mut saves = stream::iter(&pieces).map(save).buffer_unordered(16).enumerate();
@@ -132,53 +137,63 @@ async fn rotten_copies_are_never_read_or_counted() {
 #[tokio::test]
 async fn a_rotten_disk_is_mended_though_nobody_reads_from_it() {
     let mut cluster = Cluster::of(3);
-    let key = cluster.save_fully(Kind::Result, &piece(1, 5000)).await;
+    let packed = cluster.save_fully(Kind::Result, &piece(1, 5000)).await;
+    let alone = cluster.save_fully(Kind::Result, &piece(1, 50_000)).await;
     cluster.stop(1);
-    cluster.rot(1, key);
+    cluster.rot(1, packed);
+    cluster.rot(1, alone);
     cluster.start(1);
     cluster.maintain(1);
-    until(|| cluster.holders(key).len() == 3).await;
+    until(|| cluster.holders(packed).len() == 3 && cluster.holders(alone).len() == 3).await;
 }
 
 #[tokio::test]
 async fn a_tally_cannot_be_passed_off_under_another_name() {
-    let cluster = Cluster::of(1);
+    let (cluster, ciphertext) = (Cluster::of(1), [7; 20_000]);
     let [one, other] = [b"one", b"two"].map(|name| Kind::Tally.key(JOB, Hash::of(name)));
-    cluster.node(0).save_tally(JOB, one.name, b"ciphertext").await.unwrap();
-    assert_eq!(cluster.node(0).load(one).await.unwrap(), &b"ciphertext"[..]);
+    cluster.node(0).save_tally(JOB, one.name, &ciphertext).await.unwrap();
+    assert_eq!(cluster.node(0).load(one).await.unwrap(), &ciphertext[..]);
     fs::copy(cluster.path(0, one), cluster.path(0, other)).unwrap();
     assert_eq!(cluster.node(0).load(other).await, Err(Error::Rotten(other)));
 }
 
 #[tokio::test]
 async fn only_the_ledgers_word_deletes_and_repair_brings_no_garbage_back() {
-    let cluster = Cluster::of(3);
-    let (shard, world) = (piece(1, 100), &*cluster.world);
+    collect_and_repair_objects_of(100).await;
+    collect_and_repair_objects_of(20_000).await;
+}
+
+async fn collect_and_repair_objects_of(bytes: usize) {
+    let mut cluster = Cluster::of(3);
+    let (shard, world) = (piece(1, bytes), &*cluster.world.clone());
     let listing = Piece::from_bytes(Listing::new(vec![ResultFile::new("a", 0, shard.name())]).encode());
     let result =
         [cluster.save_fully(Kind::Result, &shard).await, cluster.save_fully(Kind::Result, &listing).await];
-    let garbage =
-        [cluster.save_fully(Kind::Result, &piece(2, 9)).await, cluster.save_fully(Kind::Input, &shard).await];
+    let garbage = [
+        cluster.save_fully(Kind::Result, &piece(2, bytes)).await,
+        cluster.save_fully(Kind::Input, &shard).await,
+    ];
     cluster.node(0).save(JobId(8), Kind::Input, &shard).await.unwrap();
-    let held = |keys: [Key; 2]| keys.map(|key| cluster.holders(key).contains(&0));
+    let held = |cluster: &Cluster, keys: [Key; 2]| keys.map(|key| cluster.holders(key).contains(&0));
 
     let unreadable = Needed::Result { listing: piece(3, 9).name() };
     for needed in [None, Some(Needed::Everything), Some(unreadable)] {
         cluster.ledger_says(needed);
         cluster.node(0).collect(world).await.ok();
-        assert_eq!((held(result), held(garbage)), ([true; 2], [true; 2]));
+        assert_eq!((held(&cluster, result), held(&cluster, garbage)), ([true; 2], [true; 2]));
     }
 
     cluster.ledger_says(Some(Needed::Result { listing: listing.name() }));
     cluster.node(0).collect(world).await.unwrap();
-    assert_eq!((held(result), held(garbage)), ([true; 2], [false; 2]));
-    fs::remove_file(cluster.path(0, result[0])).unwrap();
+    assert_eq!((held(&cluster, result), held(&cluster, garbage)), ([true; 2], [false; 2]));
+    fs::remove_dir_all(cluster.dir(0).join(JOB.to_string())).unwrap();
+    cluster.start(0);
     cluster.node(0).repair(world).await.unwrap();
-    assert_eq!((held(result), held(garbage)), ([true; 2], [false; 2]));
+    assert_eq!((held(&cluster, result), held(&cluster, garbage)), ([true; 2], [false; 2]));
 
     cluster.ledger_says(None);
     cluster.node(0).repair(world).await.unwrap_err();
-    assert_eq!(held(garbage), [false; 2]);
+    assert_eq!(held(&cluster, garbage), [false; 2]);
     assert!(cluster.node(0).load(Kind::Input.key(JobId(8), shard.name().hash)).await.is_ok());
 }
 
@@ -186,8 +201,8 @@ async fn only_the_ledgers_word_deletes_and_repair_brings_no_garbage_back() {
 async fn a_discarded_job_leaves_nothing_even_after_a_late_write() {
     let cluster = Cluster::of(1);
     cluster.ledger_says(Some(Needed::Nothing));
-    for seed in 0..2 {
-        cluster.save_fully(Kind::Table, &piece(seed, 100)).await;
+    for bytes in [100, 101, 20_000] {
+        cluster.save_fully(Kind::Table, &piece(0, bytes)).await;
         cluster.node(0).collect(&*cluster.world).await.unwrap();
         assert_eq!(fs::read_dir(cluster.dir(0)).unwrap().count(), 0);
     }

@@ -2,26 +2,23 @@
 //!
 //! Any number may be down, but only one may be short of its copies. We watch its folder to know when it has them back.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
+use assay_store::Key;
 use rand::{RngExt, rngs::StdRng};
 use tokio::time::Instant;
 
 use super::{Faults, Harm, linger};
-use crate::{
-    grid::until,
-    lab::{Node, files},
-    record::Recovery,
-};
+use crate::{grid::until, lab::Node, record::Recovery};
 
-/// The folder, within a notary's, of the files that must not be lost.
+/// The folder, within a notary's, of the objects that must not be lost.
 const STORE: &str = "store";
 
 pub(super) struct Notaries {
     pub nodes: Vec<Node>,
-    /// The notary that last lost its disk, and the files that the others had when it came back.
-    debt: Option<(usize, Vec<PathBuf>)>,
+    /// The notary that last lost its disk, and the objects that the others had when it came back.
+    debt: Option<(usize, BTreeSet<Key>)>,
 }
 
 impl Notaries {
@@ -29,13 +26,17 @@ impl Notaries {
         Self { nodes, debt: None }
     }
 
-    /// The notary that still lacks a file which another has.
+    /// The notary that still lacks an object which another has.
     fn debtor(&self) -> Option<usize> {
         let (debtor, owed) = self.debt.as_ref()?;
-        let has = |node: &Node, file| node.dir.join(STORE).join(file).exists();
-        let lacks = |file| !has(&self.nodes[*debtor], file) && self.nodes.iter().any(|node| has(node, file));
+        let held: Vec<_> = self.nodes.iter().map(stored).collect();
+        let lacks = |key| !held[*debtor].contains(key) && held.iter().any(|keys| keys.contains(key));
         owed.iter().any(lacks).then_some(*debtor)
     }
+}
+
+fn stored(node: &Node) -> BTreeSet<Key> {
+    assay_store::inventory(&node.dir.join(STORE))
 }
 
 impl Faults<'_> {
@@ -63,7 +64,7 @@ impl Faults<'_> {
         if harm.loses_disk() {
             // A save that had counted the lost copy has landed its other one by then.
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            let owed = notaries.nodes.iter().flat_map(|node| files(&node.dir.join(STORE))).collect();
+            let owed = notaries.nodes.iter().flat_map(stored).collect();
             notaries.debt = Some((victim, owed));
         }
         Ok(())
