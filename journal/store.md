@@ -40,13 +40,29 @@ the CPU went on threads spinning for the folder's lock. Two runs of each remedy,
 | 16 subfolders | 3.4, 4.9 | 2.5, 2.1 | 24, 19 |
 | At most 8 writers (chosen) | 2.9, 3.6 | 1.9, 3.1 | 13, 22 |
 
-That is about 1,500 shards a second, with all three copies and their six syncs on the same disk. A full-size job
-makes 400,000 over hours, so it is ample there. A benchmark that makes them as fast as it can will be limited by
-it, at over four minutes. Packing small objects into shared files is the remedy, and has not been tried.
+That is about 1,500 shards a second, with all three copies and their six syncs on the same disk: over four minutes for
+the 400,000 of a full-size job, if they come as fast as a benchmark makes them.
 
-We ran 400,000 shards on tmpfs only, once, in a development build:
-77 s to save, 29 s to read, 10 s for a garbage collection, 35 s for a repair that finds nothing to do, 24 s to
-discard one copy and 125 s to refill it. The three stores and the shards together peaked at 452 MB.
+So objects of up to 16 KiB now go into a **pack**: one file for each job and kind, to which one keeper appends all that
+came during its last sync. A save still returns only after two notaries have synced it. Only the sync is shared.
+
+| 400,000 shards of 256 bytes, one run each, seconds | Save | Read | Collect | Repair, nothing to do | Discard | Refill |
+|---|---|---|---|---|---|---|
+| A file each, on tmpfs, where syncs are free; development build | 77 | 29 | 10 | 35 | 24 | 125 |
+| Packs, on ext4, at a load of over 200 | 20 | 7.2 | 0.3 | 0.4 | 0.2 | 153 |
+
+That is 20,000 a second on the real disk. Refilling gained least, since repair copies only 16 objects at a time.
+
+A pack has no index or checksum on disk. It is read through when it is opened, and a record counts only if it matches
+its name. So a torn tail and a rotten stretch are one case, cost only the objects that lay there, and repair brings
+those back. That reading is why the limit is so low. Like SQLite's log, a pack assumes that a write which is cut short
+does not change the bytes before it in the same sector.
+
+Two designs were considered and not built. An embedded database (redb) would rewrite a page for each random name, and one
+bad page could cost every object. Syncing many files with one `syncfs` would also wait for the shelf's gigabytes.
+
+Tests that judged a notary's copies by its files' names would have gone blind, as all packs have the same name. They
+now list objects, with `assay_store::inventory`. The store's own tests search the pack's bytes themselves.
 
 ## A full disk
 
