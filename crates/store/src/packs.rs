@@ -25,12 +25,14 @@ const LINGER: Duration = Duration::from_secs(15);
 /// At most 16 MiB between two syncs.
 const ERRANDS_AT_ONCE_MAX: usize = 1024;
 
+type Keeper = mpsc::UnboundedSender<Errand>;
 type Reply<T> = oneshot::Sender<Result<T, Error>>;
+type Visit = Box<dyn FnOnce(Result<&mut Pack, Error>) + Send>;
 
 /// Whoever sends one waits for it, so the queue is no longer than the requests that the notary admits.
 enum Errand {
     Add(Hash, Bytes, Reply<()>),
-    Visit(Box<dyn FnOnce(Result<&mut Pack, Error>) + Send>),
+    Visit(Visit),
 }
 
 #[derive(Clone)]
@@ -38,8 +40,6 @@ pub(crate) struct Packs {
     dir: Arc<Path>,
     keepers: Arc<Mutex<BTreeMap<(JobId, Kind), Keeper>>>,
 }
-
-type Keeper = mpsc::UnboundedSender<Errand>;
 
 impl Packs {
     pub fn new(dir: &Path) -> Self {
