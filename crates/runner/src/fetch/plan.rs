@@ -25,7 +25,7 @@ const HEDGED_TRANSFERS_MAX: usize = 8;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// A worker slower than this, in bytes a second, is probably slower than another would be from the start.
 const HEDGE_RATE: f64 = 20_000.0;
-/// A transfer that has crawled for this long, with no other holder to try, counts as stuck.
+/// A transfer that has crawled for this long is stuck: another holder is asked, however many transfers there are.
 const CRAWL_MAX: Duration = Duration::from_secs(120);
 
 /// What kind of holder, in order of preference. The notaries' links are the scarcest in the grid.
@@ -172,28 +172,24 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         Some(self.start(holder, places, now))
     }
 
-    /// Asks a second holder for what a slow one still owes.
+    /// Asks another holder for what a slow one still owes: once near the end, and whenever all that were asked
+    /// are stuck. Otherwise a holder that is never asked would also hold back the complaint.
     pub fn hedge(&mut self, now: Instant) -> Option<Order> {
-        if self.transfers.len() > HEDGED_TRANSFERS_MAX {
-            return None;
-        }
-        let (holder, places) =
-            self.transfers.keys().filter(|&&slow| self.lags(slow, now)).find_map(|&slow| {
-                // Taken from the back, since the slow holder is working from the front.
-                let mut owed: Vec<_> =
-                    self.awaited(slow).filter_map(|(place, _)| self.entry(place)).collect();
-                owed.retain(|(_, need)| need.asked.len() == 1);
-                owed.reverse();
-                let others = owed.iter().flat_map(|(_, need)| &need.lead.holders);
-                let other = others
-                    .filter(|other| self.is_free(other))
-                    .filter_map(|other| Some((self.merit(other, now)?, other)));
-                let (_, other) = other.min_by_key(|&(merit, _)| merit)?;
-                Some((
-                    other.clone(),
-                    self.batch(owed.iter().copied().filter(|(_, need)| need.lists(other.id))),
-                ))
-            })?;
+        let is_near_the_end = self.transfers.len() <= HEDGED_TRANSFERS_MAX;
+        let is_stuck = |&holder: &NodeId| self.has_crawled(holder, CRAWL_MAX, now);
+        let is_slow = |holder: &&NodeId| is_near_the_end && self.lags(**holder, now) || is_stuck(holder);
+        let (holder, places) = self.transfers.keys().filter(is_slow).find_map(|&slow| {
+            // Taken from the back, since the slow holder is working from the front.
+            let mut owed: Vec<_> = self.awaited(slow).filter_map(|(place, _)| self.entry(place)).collect();
+            owed.retain(|(_, need)| need.asked.len() == 1 || need.asked.iter().all(is_stuck));
+            owed.reverse();
+            let others = owed.iter().flat_map(|(_, need)| &need.lead.holders);
+            let other = others
+                .filter(|other| self.is_free(other))
+                .filter_map(|other| Some((self.merit(other, now)?, other)));
+            let (_, other) = other.min_by_key(|&(merit, _)| merit)?;
+            Some((other.clone(), self.batch(owed.iter().copied().filter(|(_, need)| need.lists(other.id)))))
+        })?;
         Some(self.start(holder, places, now))
     }
 
@@ -204,7 +200,7 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         }
         let is_hopeless = |holder: NodeId| match self.transfers.get(&holder) {
             Some(transfer) if transfer.progress.get().0 > 0 => {
-                now >= transfer.started + CRAWL_MAX.max(patience) && self.lags(holder, now)
+                self.has_crawled(holder, CRAWL_MAX.max(patience), now)
             }
             _ => self.failures.get(&holder).is_some_and(|failure| now >= failure.since + patience),
         };
@@ -227,6 +223,11 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         let is_slow = rate < HEDGE_RATE
             && transfer.bytes.saturating_sub(bytes) as f64 > rate * HEDGE_AFTER.as_secs_f64();
         age >= HEDGE_AFTER && (now >= heard + HEDGE_AFTER || is_slow && (self.rank)(holder) == Rank::Worker)
+    }
+
+    fn has_crawled(&self, holder: NodeId, span: Duration, now: Instant) -> bool {
+        self.transfers.get(&holder).is_some_and(|transfer| now >= transfer.started + span)
+            && self.lags(holder, now)
     }
 
     fn entry(&self, place: usize) -> Option<(usize, &Need)> {

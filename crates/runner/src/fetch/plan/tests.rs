@@ -105,3 +105,17 @@ fn only_a_lagging_transfer_is_hedged_and_the_loser_is_dropped() {
     plan.end(id(NOTARY), silent);
     assert_eq!(plan.needless(), [id(1)]);
 }
+
+#[test]
+fn many_crawling_holders_are_each_tried_and_then_complained_of() {
+    let holders: Vec<_> = (0..12).map(|piece| [0, 1, 2].map(|copy| 3 * piece + copy)).collect();
+    let pieces: Vec<_> = holders.iter().map(|holders| &holders[..]).collect();
+    let (mut plan, start) = (plan(10_000_000, &pieces), Instant::now());
+    let mut crawling: Vec<_> = std::iter::from_fn(|| plan.order(start)).collect();
+    let complained = (1..1000).map(|second| start + Duration::from_secs(second)).find(|&now| {
+        crawling.extend(std::iter::from_fn(|| plan.hedge(now)));
+        crawling.iter().for_each(|order| order.progress.add(500, now));
+        plan.complaint(now, PATIENCE).is_some()
+    });
+    assert_eq!((crawling.len(), complained), (36, Some(start + 3 * CRAWL_MAX)));
+}
