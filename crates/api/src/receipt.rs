@@ -74,7 +74,7 @@ impl StageProof {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RemainingRisk {
-    /// The chance that some task's producer and all its auditors colluded. 0 if no proof rests on a worker.
+    /// A bound on the chance that colluders filled every seat in some task's audit. 0 if no proof rests on a worker.
     pub collusion: f64,
     /// The chance that one forged output passes a seal. 0 if nothing is sealed.
     pub forgery_per_try: f64,

@@ -92,7 +92,7 @@ fn pipeline() -> Pipeline {
         edge: Edge::FanIn,
         extras: vec![Extra::File("out".into())],
         output_bytes_max: 1 << 20,
-        cover: Cover::FullAudit(3),
+        cover: Cover::FullAudit(5),
     };
     let attachments = vec![PieceRef::of(b"module")];
     let program = ProgramRef { name: "module".into(), version: 1, params: "{}".into(), attachments };
@@ -245,7 +245,7 @@ async fn a_pipeline_that_would_not_be_proven_is_refused() {
     let grid = Grid::start().await;
     let id = grid.open("key", pipeline()).await.unwrap().id;
     let weakenings: [fn(&mut Pipeline); 4] = [
-        |pipeline| pipeline.stages[0].cover = Cover::FullAudit(2),
+        |pipeline| pipeline.stages[0].cover = Cover::FullAudit(4),
         |pipeline| (pipeline.stages[0].cover, pipeline.risk.accepted) = (Cover::FullAudit(0), 0.9),
         |pipeline| pipeline.stages[0].cover = Cover::NextSeal,
         |pipeline| pipeline.program.attachments.clear(),

@@ -7,10 +7,12 @@ mod edges;
 mod ids;
 mod listing;
 mod pipeline;
+mod risk;
 mod validate;
 
 pub use edges::{Reads, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
-pub use pipeline::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage};
+pub use pipeline::{Cover, Edge, Extra, Pipeline, ProgramRef, Stage};
+pub use risk::Risk;
 pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX, TASKS_MAX};

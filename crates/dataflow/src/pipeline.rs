@@ -3,7 +3,7 @@
 use assay_commit::{Hash, PieceRef};
 use serde::{Deserialize, Serialize};
 
-use crate::TaskId;
+use crate::{Risk, TaskId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pipeline {
@@ -78,36 +78,8 @@ pub enum Cover {
     Seal,
     /// A notary runs it again from proven inputs.
     NotaryRun,
-    /// This many drawn accounts run it again from proven inputs, and all agree.
+    /// This many drawn accounts run it again from proven inputs, and all agree. Retries take more: see [`Risk`].
     FullAudit(u8),
-}
-
-/// The terms on which a full audit counts as proof.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Risk {
-    /// The chance of a wrong result that the client accepts.
-    pub accepted: f64,
-    /// The share of answering accounts assumed to collude.
-    pub hostile_share: f64,
-}
-
-impl Default for Risk {
-    fn default() -> Self {
-        Self { accepted: 1e-6, hostile_share: 0.02 }
-    }
-}
-
-impl Risk {
-    /// The chance that some task's producer and all its auditors collude.
-    pub fn with(&self, tasks: u64, auditors: u8) -> f64 {
-        // Plain multiplication, unlike `powi`, gives the same bits on every machine.
-        (0..=auditors).fold(tasks as f64, |chance, _| chance * self.hostile_share)
-    }
-
-    /// The fewest auditors a task that bring `tasks` tasks under the accepted risk.
-    pub fn auditors(&self, tasks: u64) -> Option<u8> {
-        (1..=64).find(|&auditors| self.with(tasks, auditors) < self.accepted)
-    }
 }
 
 impl Pipeline {
@@ -121,6 +93,15 @@ impl Pipeline {
 
     pub fn task_count(&self) -> u64 {
         self.stages.iter().map(|stage| u64::from(stage.tasks)).sum()
+    }
+
+    /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
+    pub fn collusion_risk(&self) -> f64 {
+        let of_stage = |stage: &Stage| match stage.cover {
+            Cover::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
+            _ => 0.0,
+        };
+        self.stages.iter().map(of_stage).sum::<f64>().min(1.0)
     }
 
     /// Every task, producers before their consumers.

@@ -102,15 +102,6 @@ impl Pipeline {
             Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
         }
     }
-
-    /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
-    pub fn collusion_risk(&self) -> f64 {
-        let of_stage = |stage: &Stage| match stage.cover {
-            Cover::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
-            _ => 0.0,
-        };
-        self.stages.iter().map(of_stage).sum::<f64>().min(1.0)
-    }
 }
 
 fn check_extras(stage: &Stage) -> Result<(), String> {

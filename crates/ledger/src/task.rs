@@ -28,6 +28,8 @@ pub struct Task {
     /// Accounts that were drawn to audit it and have not answered.
     pub auditors: Vec<AccountId>,
     pub silences: u8,
+    /// How many outputs it had before this one. Each was a chance to draw nothing but friends.
+    pub retries: u8,
     pub seal: SealState,
     /// Its result files are in the store.
     pub stored: bool,

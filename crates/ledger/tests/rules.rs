@@ -7,6 +7,7 @@ use assay_ledger::{
 };
 use assay_protocol::{Answer, AttemptId, Commitment, Duty, Finding, JobState, Table};
 use proptest::prelude::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const JOB: JobId = JobId(1);
 const FIRST: TaskId = TaskId::new(0, 0);
@@ -333,4 +334,51 @@ proptest! {
         let snapshot = postcard::to_stdvec(&grid.ledger).unwrap();
         prop_assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<Ledger>(&snapshot).unwrap()).unwrap(), snapshot);
     }
+}
+
+/// Colluders produce every output, knock an honest auditor off where that may help, and give up the producer's
+/// account whenever the draw is against them. Returns whether their lie is ever proven.
+fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
+    let mut grid = Grid::new(Cover::FullAudit(auditors), Cover::NotaryRun);
+    let mut accounts = 5..NOTARY;
+    let mut recruit = |grid: &mut Grid| {
+        let who = accounts.next().expect("seven tries take fewer");
+        grid.invite(who, who, None);
+        grid.enroll(who, who, 0);
+        who
+    };
+    for _ in 0..7 {
+        let producer = recruit(&mut grid);
+        grid.answer(producer, FIRST, LIE);
+        let (mut friends, mut honest) = (Vec::new(), Vec::new());
+        while let Some(owed) = grid.job().auditors_owed(FIRST) {
+            let drawn: Vec<_> = (0..owed).map(|_| recruit(&mut grid)).collect();
+            grid.draw(FIRST, LIE, &drawn.iter().map(|&who| who.into()).collect::<Vec<_>>());
+            for who in drawn {
+                if dice.random_bool(hostile_share) { friends.push(who) } else { honest.push(who) }
+            }
+            if let ([only], 0) = (&honest[..], grid.job().task(FIRST).silences) {
+                grid.end_audit(FIRST, (*only).into(), Silence::Unanswered);
+                honest.clear();
+            }
+        }
+        if honest.is_empty() {
+            friends.into_iter().for_each(|friend| _ = grid.answer(friend, FIRST, LIE));
+            return grid.job().task(FIRST).proven;
+        }
+        // A second lie, elsewhere, has the producer convicted before its auditors answer.
+        grid.answer(producer, LAST, LIE);
+        grid.judge(LAST, TRUTH);
+    }
+    false
+}
+
+#[test]
+fn colluders_who_produce_everything_and_burn_accounts_stay_under_the_stated_risk() {
+    const JOBS: usize = 4000;
+    let (risk, dice) = (Risk { accepted: 0.5, hostile_share: 0.1 }, &mut StdRng::seed_from_u64(1));
+    let poisoned = (0..JOBS).filter(|_| collude(2, risk.hostile_share, dice)).count() as f64 / JOBS as f64;
+    let stated = risk.with(1, 2);
+    println!("{poisoned} of the jobs were poisoned, against a bound of {stated}");
+    assert!((stated / 2.0..stated).contains(&poisoned));
 }

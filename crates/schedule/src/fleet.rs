@@ -53,6 +53,9 @@ pub(crate) struct Runner {
     pub accuser: Option<(AccountId, Duration)>,
     pub attempts: BTreeSet<AttemptId>,
     pub holdings: BTreeSet<(JobId, TaskId)>,
+    /// How many of its account's workers were here when it came. Identities are free, so among equally idle
+    /// workers every account's first goes before any account's second.
+    elders: usize,
     load: [u32; POOLS.len()],
     /// When it last got work from each pool, counted in assignments. Equals take turns.
     turn: [u64; POOLS.len()],
@@ -74,6 +77,7 @@ impl Runner {
             accuser: None,
             attempts: BTreeSet::new(),
             holdings: BTreeSet::new(),
+            elders: 0,
             load: Default::default(),
             turn: lots.map(u64::from),
         }
@@ -115,7 +119,7 @@ impl Runner {
     pub fn rank(&self, pool: Pool) -> Rank {
         let (load, turn) = (self.load[pool as usize], self.turn[pool as usize]);
         let fullness = load * 1024 / self.capacity().max(1);
-        Rank { is_last: self.comes_last(), fullness, turn, id: self.peer.id }
+        Rank { is_last: self.comes_last(), fullness, elders: self.elders, turn, id: self.peer.id }
     }
 }
 
@@ -124,6 +128,7 @@ impl Runner {
 pub(crate) struct Rank {
     is_last: bool,
     fullness: u32,
+    elders: usize,
     turn: u64,
     id: NodeId,
 }
@@ -154,7 +159,7 @@ impl Fleet {
 
     /// Those of them who come last.
     pub fn ranked_last(&self, pool: Pool) -> impl Iterator<Item = &Runner> {
-        let first = Rank { is_last: true, fullness: 0, turn: 0, id: NodeId::from_bytes([0; 32]) };
+        let first = Rank { is_last: true, fullness: 0, elders: 0, turn: 0, id: NodeId::from_bytes([0; 32]) };
         self.ranking[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
     }
 
@@ -167,10 +172,12 @@ impl Fleet {
     }
 
     /// Adds a runner that does not take work yet.
-    pub fn insert(&mut self, runner: Runner) {
+    pub fn insert(&mut self, mut runner: Runner) {
         assert!(!runner.takes_work());
         if let Some(account) = runner.account {
-            self.by_account.entry(account).or_default().insert(runner.peer.id);
+            let siblings = self.by_account.entry(account).or_default();
+            runner.elders = siblings.len();
+            siblings.insert(runner.peer.id);
         }
         self.runners.insert(runner.peer.id, runner);
     }

@@ -182,3 +182,15 @@ fn no_misuse_of_sessions_keeps_a_job_from_finalizing() {
         });
     }
 }
+
+#[test]
+fn a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers() {
+    let (mut grid, _) = grid(18, Conduct::Honest);
+    let sybils: Vec<_> =
+        (0..1000).map(|_| grid.add_identity("sybil", Machine::HOME, Conduct::Honest)).collect();
+    grid.step();
+    let job = grid.submit(tidewater_job(1e9, 20, 1, 1).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 20);
+    let sybil = grid.ledger().members().account_of(grid.id_of(sybils[0])).unwrap();
+    assert_eq!(grid.job(job).tasks().filter(|(_, task)| task.involves(sybil)).count(), 1);
+}

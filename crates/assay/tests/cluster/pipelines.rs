@@ -65,16 +65,16 @@ fn the_price_is_told_first_and_the_receipt_states_the_terms() {
     let (cluster, words) = (cluster("--workers 6"), Words::new());
     let terms = words.args("--risk 0.02 --hostile-share 0.1");
     let submitted = cluster.command(["job", "submit"]).args(terms).output().unwrap();
-    assert!(String::from_utf8_lossy(&submitted.stderr).starts_with("Each task will cost 3 runs"));
+    assert!(String::from_utf8_lossy(&submitted.stderr).starts_with("Each task will cost 5 runs"));
     let job = String::from_utf8(submitted.stdout).unwrap().trim().parse().unwrap();
     let status = cluster.wait(job).unwrap();
-    assert!(status.progress.audits >= 2 * status.progress.tasks, "{status:?}");
+    assert!(status.progress.audits >= 4 * status.progress.tasks, "{status:?}");
 
     let out = words.path("result");
     cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
     assay().command(["result", "verify"]).arg(&out).succeed().unwrap();
     let risk = block_on(cluster.client().receipt(job)).unwrap().receipt.risk;
-    assert!((risk.collusion - 13.0 * 0.001).abs() < 1e-12, "{risk:?}");
+    assert!((risk.collusion - 13.0 * 5.0 * 1e-4 * 2.0 / 0.81).abs() < 1e-12, "{risk:?}");
     assert!(risk.assumptions.concat().contains("10.0%"), "{risk:?}");
 }
 

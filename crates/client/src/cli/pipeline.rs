@@ -44,7 +44,7 @@ pub(super) fn price(user: &UserPipeline) -> String {
     let (tasks, runs) = (user.draft.task_count(), u64::from(user.auditors) + 1);
     format!(
         "Each task will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
-         If {:.1}% of accounts collude, the chance of a wrong result is {:.1e}, under your risk of {:e}.",
+         If {:.1}% of accounts collude, the chance of a wrong result is at most {:.1e}, under your risk of {:e}.",
         tasks * runs,
         user.draft.risk.hostile_share * 100.0,
         user.draft.collusion_risk(),

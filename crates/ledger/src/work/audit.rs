@@ -4,12 +4,13 @@
 //! then on the task is owed that many vouchers: an auditor who is silent or convicted is replaced, never waived.
 
 use assay_commit::Root;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{Cover, Risk, TaskId};
 
 use super::Work;
 use crate::{AccountId, Job, Outcome, Silence};
 
 /// After this many silent auditors a notary takes the task, so that nobody can keep the dice rolling.
+/// [`Risk`] counts on there being one new draw at most.
 const SILENCES_MAX: u8 = 2;
 
 impl Job {
@@ -27,7 +28,10 @@ impl Job {
     /// How many accounts must vouch for a task's output for that to prove it.
     pub(super) fn vouchers_needed(&self, id: TaskId) -> usize {
         match self.pipeline.stage(id.stage).cover {
-            Cover::FullAudit(auditors) => usize::from(auditors) + 1,
+            Cover::FullAudit(0) => 1,
+            Cover::FullAudit(auditors) => {
+                1 + usize::from(auditors) + usize::from(Risk::extra_auditors(self.task(id).retries))
+            }
             _ => 0,
         }
     }

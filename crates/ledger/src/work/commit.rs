@@ -120,6 +120,7 @@ impl Work<'_> {
                 counted_by: std::mem::take(&mut task.counted_by),
                 disputed: task.disputed,
                 proven: task.proven,
+                retries: task.retries.saturating_add(earlier.is_some().into()),
                 ..Task::default()
             };
         });

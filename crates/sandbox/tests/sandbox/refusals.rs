@@ -82,8 +82,8 @@ fn unfit_shapes_are_refused() {
 fn stages_run_in_the_order_of_their_data_and_are_fully_audited() {
     let toml = stages(&[("b", "tasks = 1\nfrom = 'a'\nfiles = ['x']"), ("a", "tasks = 999\nfrom = 'input'")]);
     let user = read(&toml, &module("", "")).unwrap();
-    // 1,000 tasks * 0.02^6 is under one in a million, and 1,000 * 0.02^5 is not.
+    // 2 * 1,000 tasks * 7 * 0.02^6 / 0.98^2 is just under one in a million.
     let stages: Vec<_> = user.draft.stages.iter().map(|stage| (stage.name.as_str(), stage.cover)).collect();
-    assert_eq!(stages, [("a", Cover::FullAudit(5)), ("b", Cover::FullAudit(5))]);
+    assert_eq!(stages, [("a", Cover::FullAudit(6)), ("b", Cover::FullAudit(6))]);
     assert_eq!(user.modules.len(), 1);
 }
