@@ -55,7 +55,7 @@ All seven against the commit before them, alternately on an idle 32-core machine
 
 Both of `local`'s differences are within the noise. Of the 1,594 MB, we estimate that 535 are the upload and the notaries' copies,
 and that the limits count 860. So up to a fifth of the workers' traffic is still uncounted: headers, acknowledgements,
-keep-alives and sessions.
+keep-alives and sessions. Since these figures, [all of it is counted](volunteer.md), and the charge of 7 kB is gone.
 
 After that comparison we saw that paying for 2,000 dials at once would take three quarters of a 2 Mbit/s uplink, and leave
 readers in silence long enough to give up and dial again. Now the charge queues among the pieces once they are crowded.

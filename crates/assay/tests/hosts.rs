@@ -38,3 +38,8 @@ fn jobs_finalize_with_every_worker_behind_a_nat() {
 fn the_runbook_works() {
     play("runbook.sh");
 }
+
+#[test]
+fn a_worker_keeps_to_its_rates_on_the_wire() {
+    play("rates.sh");
+}

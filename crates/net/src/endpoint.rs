@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Error, Listener, Relay,
+    Connection, Error, Listener, Relay, Wire,
     connection::CONNECTION_WINDOW_BYTES,
     error::with_causes,
     listen::{self, Routes},
@@ -32,6 +32,9 @@ pub const ADDRESSES_MAX: usize = 4;
 const STREAMS_MAX: u32 = 128;
 /// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
+const LIMITED_WINDOW: Duration = Duration::from_millis(200);
+const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// All that a peer who could be anybody can make us buffer.
 /// A window can grow but never shrink, so all begin with this one.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
@@ -57,15 +60,24 @@ pub struct Config {
     pub relay_only: bool,
     /// A worker's invitation secret, which gets it through the relay before it has enrolled.
     pub invitation: Option<Hash>,
+    /// What the limiters of [`Endpoint::wire`] keep to, in bytes a second.
+    pub upload: Option<u64>,
+    pub download: Option<u64>,
 }
 
 impl Config {
     pub fn at(bind: SocketAddr) -> Self {
-        Self { bind, relay: None, relay_only: false, invitation: None }
+        Self { bind, relay: None, relay_only: false, invitation: None, upload: None, download: None }
     }
 
     pub fn loopback() -> Self {
         Self::at((Ipv4Addr::LOCALHOST, 0).into())
+    }
+
+    fn stream_window_bytes(&self) -> u32 {
+        let limited =
+            self.download.map_or(u32::MAX, |rate| (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32);
+        limited.clamp(STREAM_WINDOW_BYTES_MIN, STREAM_WINDOW_BYTES)
     }
 }
 
@@ -84,6 +96,7 @@ struct Inner {
     relay: Option<Relay>,
     routes: Arc<Routes>,
     open: Arc<OpenConnections>,
+    rates: (Option<u64>, Option<u64>),
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -93,7 +106,7 @@ impl Endpoint {
         if config.relay_only && relay.is_none() {
             return Err(Error::Config("relay_only is set, but the grid has no relay".into()));
         }
-        let mut builder = private_builder().secret_key(iroh::SecretKey::from_bytes(&key.to_bytes()));
+        let mut builder = private_builder(config).secret_key(iroh::SecretKey::from_bytes(&key.to_bytes()));
         if !config.relay_only {
             builder = builder.bind_addr(config.bind).map_err(|why| Error::Config(why.to_string()))?;
         }
@@ -104,11 +117,18 @@ impl Endpoint {
         let iroh = builder.bind().await.map_err(failed)?;
         let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
         let accepting = tokio::spawn(listen::accept(iroh.clone(), routes.clone(), open.clone()));
-        Ok(Self(Arc::new(Inner { iroh, relay, routes, open, _accepting: AbortOnDropHandle::new(accepting) })))
+        let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
+        Ok(Self(Arc::new(Inner { iroh, relay, routes, open, rates, _accepting })))
     }
 
     pub fn id(&self) -> NodeId {
         NodeId::from_bytes(*self.0.iroh.id().as_bytes())
+    }
+
+    /// Begins to count the endpoint's traffic, against the rates that it was configured with.
+    pub fn wire(&self) -> Wire {
+        let (up, down) = self.0.rates;
+        Wire::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), up, down)
     }
 
     /// How others may reach this node, as far as it knows now.
@@ -170,14 +190,14 @@ impl Endpoint {
 }
 
 /// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
-fn private_builder() -> iroh::endpoint::Builder {
+fn private_builder(config: &Config) -> iroh::endpoint::Builder {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
     let mut tls = rustls::crypto::ring::default_provider();
     // The provider's first choice, P-384, halves the handshake rate.
     tls.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     iroh::Endpoint::builder(presets::Minimal)
         .crypto_provider(Arc::new(tls))
-        .transport_config(transport())
+        .transport_config(transport(config))
         .relay_mode(RelayMode::Disabled)
         .clear_address_lookup()
         .portmapper_config(PortmapperConfig::Disabled)
@@ -186,14 +206,14 @@ fn private_builder() -> iroh::endpoint::Builder {
         .clear_ip_transports()
 }
 
-fn transport() -> QuicTransportConfig {
+fn transport(config: &Config) -> QuicTransportConfig {
     let mut one_probe = MtuDiscoveryConfig::default();
     one_probe.upper_bound(PACKET_BYTES_MAX).minimum_change(PACKET_BYTES_MAX - PACKET_BYTES_MIN);
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STREAMS_MAX.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
-        .stream_receive_window(STREAM_WINDOW_BYTES.into())
+        .stream_receive_window(config.stream_window_bytes().into())
         .receive_window(STRANGER_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())

@@ -2,7 +2,7 @@
 //!
 //! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
 //! only to the addresses and the relay that it is given: no public relay, directory or router is ever
-//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Limiter).
+//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Wire).
 
 mod ask;
 mod connection;
@@ -15,6 +15,7 @@ mod moved;
 mod relay;
 mod request;
 mod two_way;
+mod wire;
 
 pub use ask::Asker;
 pub use connection::Connection;
@@ -24,8 +25,9 @@ pub use frame::{
     decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,
 };
 pub use iroh::endpoint::{RecvStream, SendStream};
-pub use limiter::Limiter;
+pub use limiter::{Direction, Limiter, Meter};
 pub use listen::Listener;
 pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};
 pub use two_way::TwoWay;
+pub use wire::Wire;

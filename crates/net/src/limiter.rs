@@ -2,6 +2,9 @@
 //!
 //! Over any period, no more passes than the rate allows for that period plus [`BURST`]. Waiting streams take
 //! turns of one small quantum, so a short transfer is never stuck behind a long one.
+//!
+//! With a [`Meter`], a turn also pays for what has crossed the wire without asking: headers, acknowledgements,
+//! handshakes, the session. None of those ever waits, so they cannot be starved; the streams make way instead.
 
 use std::{
     io,
@@ -24,35 +27,68 @@ const BURST: Duration = Duration::from_millis(25);
 const TURNS_PER_SECOND: u64 = 200;
 const QUANTUM_BYTES_MIN: u64 = 4200;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
+/// A turn pays at most this many quanta of debt, so that streams keep moving under any burst of dials.
+const DEBT_QUANTA_PER_TURN: usize = 2;
+/// Twice what 2,000 dials cost at 2 Mbit/s. More is written off, or a stranger's flood could slow us for days.
+const DEBT_MAX: Duration = Duration::from_secs(120);
 
 /// Clones share the allowance and the count. The default only counts.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Limiter(Arc<Inner>);
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct Inner {
     pace: Option<Pace>,
     bytes: AtomicU64,
 }
 
-#[derive(Debug)]
 struct Pace {
     bytes_per_second: u64,
-    /// When the bytes let through so far are paid for. The lock's queue is the order of turns.
-    paid_until: Mutex<Instant>,
+    meter: Option<Meter>,
+    /// The lock's queue is the order of turns.
+    paid: Mutex<Paid>,
+}
+
+struct Paid {
+    bytes: u64,
+    until: Instant,
+}
+
+/// Reads how many bytes have really crossed the wire.
+pub struct Meter {
+    pub direction: Direction,
+    pub read: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    /// A turn's bytes reach the meter after it.
+    Up,
+    /// They have passed the meter already.
+    Down,
 }
 
 impl Limiter {
+    /// Limits only the bytes that ask.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        let pace = |rate: u64| Pace { bytes_per_second: rate.max(1), paid_until: Mutex::new(Instant::now()) };
-        Self(Arc::new(Inner { pace: bytes_per_second.map(pace), bytes: AtomicU64::new(0) }))
+        Self::paced(bytes_per_second, None)
+    }
+
+    pub fn metered(bytes_per_second: Option<u64>, meter: Meter) -> Self {
+        Self::paced(bytes_per_second, Some(meter))
+    }
+
+    fn paced(bytes_per_second: Option<u64>, meter: Option<Meter>) -> Self {
+        let paid = Mutex::new(Paid { bytes: 0, until: Instant::now() });
+        let pace = bytes_per_second.map(|rate| Pace { bytes_per_second: rate.max(1), meter, paid });
+        Self(Arc::new(Inner { pace, bytes: AtomicU64::new(0) }))
     }
 
     pub fn bytes_per_second(&self) -> Option<u64> {
         self.0.pace.as_ref().map(|pace| pace.bytes_per_second)
     }
 
-    /// How many bytes have passed.
+    /// How many bytes have asked, and passed.
     pub fn bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed)
     }
@@ -64,15 +100,30 @@ impl Limiter {
     }
 
     /// Waits until this many bytes may pass. If cancelled, it has used only the turns that it finished.
-    pub async fn take(&self, mut bytes: usize) {
+    pub async fn take(&self, bytes: usize) {
+        self.take_repaying(bytes, usize::MAX).await;
+    }
+
+    /// Like [`take`](Self::take), but no turn pays more debt than this. The rest is left for later turns.
+    pub async fn take_repaying(&self, mut bytes: usize, debt_bytes_max: usize) {
+        let debt_bytes_max = debt_bytes_max.min(DEBT_QUANTA_PER_TURN * self.quantum());
         while bytes > 0 {
             let turn = bytes.min(self.quantum());
             if let Some(pace) = &self.0.pace {
-                pace.pay(turn).await;
+                pace.pay(turn as u64, debt_bytes_max as u64).await;
             }
             self.0.bytes.fetch_add(turn as u64, Relaxed);
             bytes -= turn;
         }
+    }
+
+    /// Lets idle time pay off debt, and forgets payments for bytes that were never sent. Call it now and then.
+    pub(crate) async fn settle(&self) {
+        let Some(pace @ Pace { meter: Some(meter), .. }) = &self.0.pace else { return };
+        let mut paid = pace.paid.lock().await;
+        let (idle, metered) = (paid.skip_idle_time(), (meter.read)());
+        let least = metered.saturating_sub(pace.bytes_in(DEBT_MAX));
+        paid.bytes = (paid.bytes + pace.bytes_in(idle)).clamp(least, metered);
     }
 
     pub async fn write_all(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -94,15 +145,35 @@ impl Limiter {
 }
 
 impl Pace {
-    async fn pay(&self, bytes: usize) {
-        let mut paid_until = self.paid_until.lock().await;
-        let now = Instant::now();
-        let start = now.checked_sub(BURST).unwrap_or(now).max(*paid_until);
-        let due = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        if due > now {
-            tokio::time::sleep_until(due).await;
+    async fn pay(&self, bytes: u64, debt_bytes_max: u64) {
+        let mut paid = self.paid.lock().await;
+        let price = self.price(bytes, paid.bytes).min(bytes + debt_bytes_max);
+        paid.skip_idle_time();
+        let until = paid.until + Duration::from_secs_f64(price as f64 / self.bytes_per_second as f64);
+        if until > Instant::now() {
+            tokio::time::sleep_until(until).await;
         }
-        *paid_until = due;
+        *paid = Paid { bytes: paid.bytes + price, until };
+    }
+
+    /// What it takes to be out of debt after a turn of this many bytes.
+    fn price(&self, bytes: u64, paid_bytes: u64) -> u64 {
+        let Some(meter) = &self.meter else { return bytes };
+        let debt = (meter.read)().saturating_sub(paid_bytes);
+        if meter.direction == Direction::Up { debt + bytes } else { debt }
+    }
+
+    fn bytes_in(&self, time: Duration) -> u64 {
+        (time.as_secs_f64() * self.bytes_per_second as f64) as u64
+    }
+}
+
+impl Paid {
+    /// Gives up the unused allowance beyond [`BURST`], and says how much that was.
+    fn skip_idle_time(&mut self) -> Duration {
+        let idle = self.until.elapsed().saturating_sub(BURST);
+        self.until += idle;
+        idle
     }
 }
 
@@ -130,5 +201,56 @@ mod tests {
             () = limiter.take(30_000) => panic!("the long transfer went first"),
             () = limiter.take(10_000) => {}
         }
+    }
+
+    fn metered(direction: Direction) -> (Limiter, Arc<AtomicU64>) {
+        let wire = Arc::new(AtomicU64::new(0));
+        let counter = wire.clone();
+        let meter = Meter { direction, read: Box::new(move || counter.load(Relaxed)) };
+        (Limiter::metered(Some(250_000), meter), wire)
+    }
+
+    async fn send(up: &Limiter, wire: &AtomicU64, turns: u32, overhead_bytes: u64) {
+        for _ in 0..turns {
+            up.take(4000).await;
+            wire.fetch_add(4000 + overhead_bytes, Relaxed);
+        }
+    }
+
+    async fn seconds(work: impl Future<Output = ()>) -> f64 {
+        let start = Instant::now();
+        work.await;
+        (start.elapsed().as_secs_f64() * 10.0).round() / 10.0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn streams_make_way_for_the_bytes_that_never_ask() {
+        let (up, wire) = metered(Direction::Up);
+        assert_eq!(seconds(send(&up, &wire, 500, 1000)).await, 10.0);
+
+        // However early the bytes arrive, they are paid for once.
+        let (down, wire) = metered(Direction::Down);
+        wire.store(2_500_000, Relaxed);
+        assert_eq!(seconds(down.take(2_000_000)).await, 10.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_slows_streams_to_a_third_and_not_for_ever() {
+        let (up, wire) = metered(Direction::Up);
+        wire.store(1 << 40, Relaxed);
+        assert_eq!(seconds(up.take(250_000)).await, 3.0);
+        up.settle().await;
+        tokio::time::sleep(DEBT_MAX).await;
+        up.settle().await;
+        assert_eq!(seconds(up.take(250_000)).await, 1.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_were_paid_for_and_never_sent_buy_no_others() {
+        let (up, wire) = metered(Direction::Up);
+        up.take(250_000).await;
+        up.settle().await;
+        wire.store(250_000, Relaxed);
+        assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 3.0);
     }
 }

@@ -6,7 +6,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -21,18 +24,31 @@ const SILENCE: Duration = Duration::from_millis(750);
 
 /// Every open connection of an endpoint, whoever dialled it.
 #[derive(Default)]
-pub(crate) struct OpenConnections(Mutex<BTreeMap<(NodeId, usize), WeakConnectionHandle>>);
+pub(crate) struct OpenConnections {
+    handles: Mutex<BTreeMap<(NodeId, usize), WeakConnectionHandle>>,
+    datagrams_sent_by_closed: AtomicU64,
+}
 
 impl OpenConnections {
     /// Lists a connection until the returned future ends, which is when it closes.
     pub fn track(self: Arc<Self>, connection: &Connection) -> impl Future<Output = ()> + use<> {
         let (key, handle) =
             ((connection.remote(), connection.quic.stable_id()), connection.quic.weak_handle());
-        self.0.lock().unwrap().insert(key, handle.clone());
+        self.handles.lock().unwrap().insert(key, handle.clone());
         async move {
-            handle.closed().await;
-            self.0.lock().unwrap().remove(&key);
+            let datagrams = handle.closed().await.map_or(0, |closed| closed.stats.udp_tx.datagrams);
+            let mut handles = self.handles.lock().unwrap();
+            handles.remove(&key);
+            self.datagrams_sent_by_closed.fetch_add(datagrams, Relaxed);
         }
+    }
+
+    /// By every connection that there has been.
+    pub fn datagrams_sent(&self) -> u64 {
+        let handles = self.handles.lock().unwrap();
+        let open = handles.values().filter_map(WeakConnectionHandle::upgrade);
+        let by_open: u64 = open.map(|connection| connection.stats().udp_tx.datagrams).sum();
+        by_open + self.datagrams_sent_by_closed.load(Relaxed)
     }
 
     /// Runs beside a dial. If that is going down a silent path to some other address, closes every connection to
@@ -64,7 +80,7 @@ impl OpenConnections {
     }
 
     fn to(&self, peer: NodeId) -> Vec<Connection> {
-        let open = self.0.lock().unwrap();
+        let open = self.handles.lock().unwrap();
         let handles = open.range((peer, 0)..=(peer, usize::MAX));
         handles.filter_map(|(_, handle)| handle.upgrade().map(Connection::new)).collect()
     }

@@ -130,7 +130,7 @@ impl Daemon {
                 id: self.worker.id(),
                 state: if leaving { State::Leaving } else { self.state() },
                 limits: self.limits.clone(),
-                status: self.worker.runner().status(),
+                status: self.worker.status(),
             };
             if let Err(error) = self.home.save_report(&report).and(self.home.take_down(Note::StatusWanted)) {
                 tracing::warn!(%error, "cannot write the status");

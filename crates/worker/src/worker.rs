@@ -10,9 +10,9 @@ use std::{
 
 use assay_commit::{NodeId, SecretKey};
 use assay_kernel::Catalog;
-use assay_net::{Asker, Endpoint, Limiter};
+use assay_net::{Asker, Endpoint, Wire};
 use assay_protocol::{Ask, Credit, Invitation, Reply};
-use assay_runner::{Limits, Role, Runner, Setup};
+use assay_runner::{Limits, Role, Runner, Setup, Status};
 
 use crate::{KnownAnswer, Rate, SelfTestError, home::Home};
 
@@ -62,6 +62,8 @@ impl Config {
         let mut network = assay_net::Config::at(self.bind.unwrap_or((host, 0).into()));
         (network.relay, network.relay_only, network.invitation) =
             (relay.clone(), self.relay_only, Some(*secret));
+        (network.upload, network.download) =
+            (self.upload.bytes_per_second(), self.download.bytes_per_second());
         network
     }
 }
@@ -81,6 +83,7 @@ pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
     asker: Asker,
+    wire: Wire,
 }
 
 impl Worker {
@@ -99,11 +102,11 @@ impl Worker {
         let role = Role::Worker(config.invitation);
         let mut setup = Setup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
         setup.limits = config.limits;
-        setup.up = Limiter::new(config.upload.bytes_per_second());
-        setup.down = Limiter::new(config.download.bytes_per_second());
+        let wire = endpoint.wire();
+        (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
         #[cfg(feature = "lab")]
         (setup.mischief = config.mischief);
-        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, asker })
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, asker, wire })
     }
 
     pub fn id(&self) -> NodeId {
@@ -112,6 +115,12 @@ impl Worker {
 
     pub fn runner(&self) -> &Runner {
         &self.runner
+    }
+
+    /// The runner's status, but with all of the traffic, as the limits count it.
+    pub fn status(&self) -> Status {
+        let (sent_bytes, received_bytes) = (self.wire.sent_bytes(), self.wire.received_bytes());
+        Status { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
     /// Asks a coordinator what proven work this worker's account has done.

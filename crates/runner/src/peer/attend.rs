@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    Link, refusal,
+    refusal,
     serve::{Request, read},
 };
 use crate::runner::Node;
@@ -36,33 +36,8 @@ const CONNECTIONS_PER_CALLER_MAX: usize = 5;
 const REQUESTS_PER_CONNECTION_MAX: usize = 128;
 /// Only deposits are long, so they wait their turn.
 const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
-/// What QUIC sends each way to open and close a connection. In a small job that is a fifth of all traffic.
-const CONNECTION_BYTES: usize = 7000;
-/// As many as a worker admits at once. Beyond that, a flood of strangers is not held against the limit.
-const UNPAID_CONNECTIONS_MAX: usize = 2048;
 
-pub async fn serve(node: Arc<Node>, listener: Listener, dialled: mpsc::UnboundedReceiver<TwoWay>) {
-    let unpaid = Semaphore::new(0);
-    tokio::select! {
-        () = attend_all(&node, listener, dialled, &unpaid) => {}
-        () = pay_for_connections(&node.peers.metered, &unpaid) => {}
-    }
-}
-
-/// Charges the rate limits afterwards, one connection at a time, so that a burst of dials starves no transfer.
-async fn pay_for_connections(link: &Link, unpaid: &Semaphore) {
-    while let Ok(connection) = unpaid.acquire().await {
-        connection.forget();
-        tokio::join!(link.up.pay_overhead(CONNECTION_BYTES), link.down.pay_overhead(CONNECTION_BYTES));
-    }
-}
-
-async fn attend_all(
-    node: &Arc<Node>,
-    mut listener: Listener,
-    mut dialled: mpsc::UnboundedReceiver<TwoWay>,
-    unpaid: &Semaphore,
-) {
+pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
     let (callers, mut attending) = (Arc::new(Callers::default()), JoinSet::new());
     let mut sweeps = interval(node.limits.linger);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -79,9 +54,6 @@ async fn attend_all(
                 continue;
             }
         };
-        if node.is_metered(line.connection.remote()) && unpaid.available_permits() < UNPAID_CONNECTIONS_MAX {
-            unpaid.add_permits(1);
-        }
         attending.spawn(attend(node.clone(), callers.clone(), line));
     }
 }

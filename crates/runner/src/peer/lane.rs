@@ -14,6 +14,8 @@ use tokio::{
 
 /// Fits in one packet on any path.
 const TURN_BYTES_MIN: u64 = 1150;
+/// Readers give up after ten seconds of silence.
+const ROUND_SECONDS_MAX: u64 = 8;
 
 #[derive(Default)]
 pub struct Lane {
@@ -35,7 +37,7 @@ impl Lane {
     pub async fn pass(&self, bytes: usize) {
         let is_capped = self.limiter.bytes_per_second().is_some();
         let _turn = if is_capped { Some(self.pieces.lock().await) } else { None };
-        self.limiter.take(bytes).await;
+        self.limiter.take_repaying(bytes, self.debt_bytes_max(bytes)).await;
     }
 
     pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
@@ -48,23 +50,26 @@ impl Lane {
         Ok(())
     }
 
-    /// Pays for bytes that QUIC has sent of its own accord. In a crowd it queues like a piece, since a turn after
-    /// each piece's would stretch the round until readers took us for dead.
-    pub async fn pay_overhead(&self, bytes: usize) {
-        let is_crowded = self.turn_bytes() as u64 == TURN_BYTES_MIN;
-        if is_crowded { self.pass(bytes).await } else { self.limiter.take(bytes).await }
+    /// In a crowd, debts wait: paying them now would stretch the round until readers took us for dead.
+    fn debt_bytes_max(&self, turn_bytes: usize) -> usize {
+        let share = usize::try_from(self.share().saturating_mul(ROUND_SECONDS_MAX)).unwrap_or(usize::MAX);
+        share.saturating_sub(turn_bytes)
+    }
+
+    /// Each writer's bytes a second.
+    fn share(&self) -> u64 {
+        self.limiter.bytes_per_second().unwrap_or(u64::MAX) / Arc::strong_count(&self.writers) as u64
     }
 
     /// Long turns cost less. With many writers they shrink, so that each reader hears from us about once a second.
     fn turn_bytes(&self) -> usize {
-        let share =
-            self.limiter.bytes_per_second().unwrap_or(u64::MAX) / Arc::strong_count(&self.writers) as u64;
-        share.clamp(TURN_BYTES_MIN, self.limiter.quantum() as u64) as usize
+        self.share().clamp(TURN_BYTES_MIN, self.limiter.quantum() as u64) as usize
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use assay_net::{Direction, Meter};
     use futures::future::join_all;
 
     use super::*;
@@ -82,17 +87,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn two_thousand_readers_each_hear_in_one_round_while_their_dials_are_paid_for() {
-        let lane = Lane::from(Limiter::new(Some(250_000)));
+        let dials = Meter { direction: Direction::Up, read: Box::new(|| 2000 * 7000) };
+        let lane = Lane::from(Limiter::metered(Some(250_000), dials));
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..2000).map(|_| tokio::io::duplex(9000)).unzip();
         let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
-        let pay = async {
-            loop {
-                lane.pay_overhead(7000).await;
-            }
-        };
         // The first few writers began before there was a crowd, and took longer turns.
         let round = std::time::Duration::from_secs(11);
-        assert!(tokio::time::timeout(round, async { tokio::join!(serve, pay) }).await.is_err());
+        assert!(tokio::time::timeout(round, serve).await.is_err());
         drop(writers);
         for reader in &mut readers {
             assert!(tokio::io::AsyncReadExt::read_u8(reader).await.is_ok());

@@ -70,11 +70,3 @@ async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
     assert_eq!(worker.report().await, Report::Cores(1));
     grid.map(&mut worker, 1, &part(1)).await;
 }
-
-#[tokio::test]
-async fn a_connection_counts_against_the_link_though_it_carries_nothing() {
-    let (mut grid, _notary) = Grid::start().await;
-    let (worker, caller) = (grid.worker().await, grid::bind(&grid::new_key()).await);
-    let _idle = caller.connect(&worker.peer(), crate::peer::ALPN).await.unwrap();
-    grid::eventually(|| worker.runner.status().sent_bytes > 5000).await;
-}
