@@ -1,7 +1,9 @@
-//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, or to hold audits back.
+//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, to hold audits back, or to
+//! overeat.
 
 use std::{
     future::pending,
+    hint::black_box,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,7 +14,7 @@ use anyhow::{Context, Result};
 use assay_commit::{NodeId, SecretKey};
 use assay_dataflow::{JobId, TaskId};
 use assay_kernel::Catalog;
-use assay_protocol::{Duty, Report, Ticket};
+use assay_protocol::{Assignment, Duty, Report, Ticket};
 use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
 use assay_worker::{Config, Worker, cli::Run};
 use futures::future::try_join_all;
@@ -43,6 +45,9 @@ pub struct Args {
     /// Write down the bytes that it moves
     #[arg(long)]
     metered: bool,
+    /// Take 2 GB of memory in the first task of this stage, whatever the limit
+    #[arg(long, value_name = "STAGE")]
+    glutton: Option<String>,
     #[command(flatten)]
     pub run: Run,
 }
@@ -53,6 +58,7 @@ pub struct Hooks {
     pub meter: Option<Arc<Meter>>,
     /// Audits wait for as long as this file exists.
     pub audit_hold: Option<PathBuf>,
+    pub glutton: Option<String>,
 }
 
 pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
@@ -75,12 +81,22 @@ pub fn audit_hold(lab: &Path) -> PathBuf {
     lab.join("hold-audits")
 }
 
+fn gorge() {
+    let meals: Vec<_> = (0..2000).map(|_| black_box(vec![1u8; 1_000_000])).collect();
+    tracing::warn!("the glutton has had its fill of {} MB", meals.len());
+}
+
 impl Args {
     fn hooked(&self, config: Config, meter: Option<Arc<Meter>>) -> Result<(Config, Option<Arc<Conduct>>)> {
         let id = config.key.as_ref().context("a lab's worker needs --key-file")?.id();
         let conduct = |liar| Arc::new(Conduct::new(liar, id, self.seed, Cabal::of(&self.lab)));
         let conduct = self.liar.clone().map(conduct);
-        let hooks = Hooks { conduct: conduct.clone(), meter, audit_hold: Some(audit_hold(&self.lab)) };
+        let hooks = Hooks {
+            conduct: conduct.clone(),
+            meter,
+            audit_hold: Some(audit_hold(&self.lab)),
+            glutton: self.glutton.clone(),
+        };
         Ok((Config { mischief: Some(Arc::new(hooks)), ..config }, conduct))
     }
 
@@ -109,6 +125,10 @@ impl Mischief for Hooks {
         let is_held = || self.audit_hold.as_ref().is_some_and(|file| file.exists());
         while attempt.assignment().duty == Duty::Audit && is_held() {
             sleep(POLL).await;
+        }
+        let Assignment { task, pipeline, .. } = attempt.assignment();
+        if task.index == 0 && self.glutton.as_ref() == Some(&pipeline.stage(task.stage).name) {
+            attempt.compute(|_| gorge()).await.ok()?;
         }
         self.conduct.as_ref()?.perform(attempt).await
     }

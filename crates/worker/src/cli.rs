@@ -59,7 +59,7 @@ pub struct Run {
     /// How many tasks to compute at once [default: half of the cores, and at most 4]
     #[arg(long, help_heading = "Limits", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub cores: Option<u32>,
-    /// Memory for each of those tasks
+    /// Memory for each of those tasks. The whole worker is held to their sum, plus 500MB
     #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "1GB", value_parser = memory)]
     pub memory: ByteSize,
     /// Disk for job data

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Config, Error, Hours, Worker,
+    ceiling::Ceiling,
     home::{Home, Note},
     report::{Report, State},
 };
@@ -27,6 +28,7 @@ struct Daemon {
     worker: Worker,
     home: Home,
     manners: Manners,
+    ceiling: Arc<Ceiling>,
     limits: String,
 }
 
@@ -35,8 +37,10 @@ pub async fn run(config: Config, manners: Manners, catalog: Arc<dyn Catalog>) ->
     let unusable = |cause| Error::Folder { dir: home.path().to_owned(), cause };
     let _lock = claim(&home).await.map_err(unusable)?;
     home.take_down(Note::Leave).and_then(|()| home.save_invitation(&config.invitation)).map_err(unusable)?;
-    let limits = describe(&config, &manners);
-    let daemon = Daemon { worker: Worker::start(config, catalog).await?, home, manners, limits };
+    let ceiling = Arc::new(Ceiling::over(&config.limits));
+    ceiling.enforce().context("cannot enforce the memory limit")?;
+    let limits = describe(&config, &ceiling, &manners);
+    let daemon = Daemon { worker: Worker::start(config, catalog).await?, home, manners, ceiling, limits };
     let outcome = daemon.live().await;
 
     let Daemon { worker, home, .. } = daemon;
@@ -58,11 +62,15 @@ async fn claim(home: &Home) -> io::Result<std::fs::File> {
     Err(io::Error::other("another worker is running there"))
 }
 
-fn describe(Config { limits, upload, download, .. }: &Config, manners: &Manners) -> String {
-    let [memory, disk] = [limits.memory_bytes, limits.disk_bytes].map(|bytes| ByteSize(bytes).display().si());
+fn describe(
+    Config { limits, upload, download, .. }: &Config,
+    ceiling: &Ceiling,
+    manners: &Manners,
+) -> String {
+    let [memory, disk] = [ceiling.size(), ByteSize(limits.disk_bytes)].map(|size| size.display().si());
     let cores = if limits.cores == 1 { "1 core".into() } else { format!("{} cores", limits.cores) };
     let hours = manners.hours.map_or("at any hour".into(), |hours| hours.to_string());
-    format!("{cores}, {memory} a task, {disk} of disk, {upload} up, {download} down, {hours}")
+    format!("{cores}, {memory} of memory, {disk} of disk, {upload} up, {download} down, {hours}")
 }
 
 impl Daemon {
@@ -75,6 +83,7 @@ impl Daemon {
             never = self.greet() => match never {},
             never = self.answer_status(false) => match never {},
         }
+        self.ceiling.begin_leaving();
         tracing::info!("handing over what this worker holds; interrupt again to stop at once");
         tokio::select! {
             handed_over = self.worker.hand_over(self.manners.hand_over) => match handed_over {

@@ -12,6 +12,7 @@ mod liars;
 mod lineage;
 mod machines;
 mod pipelines;
+mod volunteer;
 
 use std::{
     ffi::OsString,

@@ -1,0 +1,94 @@
+//! The most memory that the worker's process may ever hold.
+//!
+//! Tasks keep to their budgets by spilling, and this is for when one does not. A thread watches the resident size,
+//! which takes in everything: stacks, buffers, what the allocator wastes. A running thread cannot be stopped and its
+//! memory taken back, so at the ceiling the program starts afresh. To the grid that is an ordinary restart: nothing
+//! was signed, the shelf is offered again, and the tasks that were under way go to other machines.
+
+use std::{
+    env, io,
+    path::Path,
+    process::{self, Command},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use assay_runner::Limits;
+use bytesize::ByteSize;
+
+/// Beyond the tasks' budgets: the program, and 2,048 connections with a buffer each, at 230 kB.
+const PROGRAM_BYTES: u64 = 500_000_000;
+/// Faster than one core can touch new pages. The watcher sleeps for as long as that would take to fill the room left.
+const GROWTH_BYTES_PER_SECOND: f64 = 4e9;
+const SLEEP_MIN: Duration = Duration::from_millis(2);
+const SLEEP_MAX: Duration = Duration::from_secs(1);
+
+pub struct Ceiling {
+    bytes: u64,
+    cores: u32,
+    is_leaving: AtomicBool,
+}
+
+impl Ceiling {
+    pub fn over(limits: &Limits) -> Self {
+        let bytes = limits.memory_bytes.saturating_mul(limits.cores.into()).saturating_add(PROGRAM_BYTES);
+        Self { bytes, cores: limits.cores, is_leaving: AtomicBool::new(false) }
+    }
+
+    pub fn size(&self) -> ByteSize {
+        ByteSize(self.bytes)
+    }
+
+    /// For as long as the process lives.
+    pub fn enforce(self: &Arc<Self>) -> io::Result<()> {
+        resident_bytes().ok_or_else(|| io::Error::other("the system does not say how much memory we use"))?;
+        // Asked now, since Linux answers differently once an upgrade has replaced the file.
+        let (ceiling, program) = (self.clone(), env::current_exe()?);
+        thread::Builder::new().name("ceiling".into()).spawn(move || ceiling.watch(&program)).map(drop)
+    }
+
+    /// From now on, reaching the ceiling ends the worker instead of restarting it.
+    pub fn begin_leaving(&self) {
+        self.is_leaving.store(true, Relaxed);
+    }
+
+    fn watch(&self, program: &Path) -> ! {
+        while let Some(room) = self.bytes.checked_sub(resident_bytes().unwrap_or(0)) {
+            let seconds = room as f64 / (GROWTH_BYTES_PER_SECOND * f64::from(self.cores.max(1)));
+            thread::sleep(Duration::from_secs_f64(seconds).clamp(SLEEP_MIN, SLEEP_MAX));
+        }
+        if self.is_leaving.load(Relaxed) {
+            process::exit(0);
+        }
+        tracing::warn!(
+            "the worker has reached its {} of memory, and starts afresh. Its tasks go to other PCs, and nothing is \
+             held against you. If this happens often, give it more with --memory",
+            self.size().display().si()
+        );
+        let error = give_way_to(Command::new(program).args(env::args_os().skip(1)));
+        tracing::error!("cannot start {} again: {error}", program.display());
+        process::exit(1)
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    memory_stats::memory_stats().map(|memory| memory.physical_mem as u64)
+}
+
+/// Keeps the process id, so a terminal or a service manager notices nothing.
+#[cfg(unix)]
+fn give_way_to(successor: &mut Command) -> io::Error {
+    std::os::unix::process::CommandExt::exec(successor)
+}
+
+#[cfg(not(unix))]
+fn give_way_to(successor: &mut Command) -> io::Error {
+    match successor.spawn() {
+        Ok(_) => process::exit(0),
+        Err(error) => error,
+    }
+}
