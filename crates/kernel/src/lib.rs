@@ -13,4 +13,4 @@ pub use input::{CutError, InputFile, InputSummary};
 pub use program::{Catalog, Fault, Program, Room, Sink};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
-pub use tally::{Tallier, Tally, TallyKey};
+pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};

@@ -12,9 +12,9 @@ use aes::{
 };
 
 /// Enough to keep the widest AES instructions busy, and few enough to stay in the fastest cache.
-const BATCH_ITEMS: usize = 512;
+const ROWS: usize = 8;
 /// The cipher takes this many blocks at once, and any left over singly.
-const CIPHER_LANES: usize = 64;
+pub const LANES: usize = 64;
 
 /// One job's secret.
 pub struct TallyKey([u8; 16]);
@@ -59,121 +59,134 @@ impl Sum for Tally {
     }
 }
 
-/// Keeps several tallies at once, called accounts. It encrypts items in batches, whichever accounts they are for.
+/// Keeps several tallies at once, called accounts.
 ///
 /// An item is two words: its kind, such as a bucket, and its name within that kind.
 pub struct Tallier {
     cipher: Aes128Enc,
-    /// Of these, the first `filled` await encryption.
-    kinds: Box<[u64; BATCH_ITEMS]>,
-    names: Box<[u64; BATCH_ITEMS]>,
-    filled: usize,
-    groups: Vec<Group>,
-    values: Vec<Block>,
+    rows: Box<Rows>,
     accounts: Vec<Tally>,
 }
 
-/// Consecutive items of a batch that have the same account and weight.
-struct Group {
-    account: u32,
-    end: u32,
-    weight: u64,
+/// Items, and then their values. No vector of them straddles two cache lines.
+#[repr(align(64))]
+struct Rows([[Block; LANES]; ROWS]);
+
+/// Up to [`LANES`] runs of items. The items of a run share an account, a kind and a weight.
+#[derive(Clone)]
+pub struct Lanes {
+    kinds: [u64; LANES],
+    weights: [u64; LANES],
+    accounts: [u32; LANES],
+    used: usize,
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self { kinds: [0; _], weights: [0; _], accounts: [0; _], used: 0 }
+    }
+}
+
+impl Lanes {
+    /// Returns the run's lane. There must be one left.
+    #[inline(always)]
+    pub fn push(&mut self, account: u32, kind: u64, weight: u64) -> usize {
+        let lane = self.used;
+        (self.accounts[lane], self.kinds[lane], self.weights[lane]) = (account, kind, weight);
+        self.used += 1;
+        lane
+    }
 }
 
 impl Tallier {
     pub fn new(key: &TallyKey, accounts: usize) -> Self {
-        let cipher = Aes128Enc::new(&key.0.into());
-        Self {
-            cipher,
-            kinds: Box::new([0; _]),
-            names: Box::new([0; _]),
-            values: vec![Block::default(); BATCH_ITEMS],
-            filled: 0,
-            groups: Vec::new(),
-            accounts: vec![Tally::default(); accounts],
-        }
-    }
-
-    /// Adds an item to an account, `weight` times.
-    pub fn add(&mut self, account: u32, kind: u64, name: u64, weight: u64) {
-        self.add_first(account, kind, [name], 1, weight);
-    }
-
-    /// Adds the first `count` of `names`, each `weight` times. A fixed size lets the copy do without a loop.
-    #[inline(always)]
-    pub fn add_first<const N: usize>(
-        &mut self,
-        account: u32,
-        kind: u64,
-        names: [impl Into<u64>; N],
-        count: usize,
-        weight: u64,
-    ) {
-        if self.filled + N > BATCH_ITEMS || self.groups.len() == BATCH_ITEMS {
-            self.settle();
-        }
-        let start = self.filled;
-        self.kinds[start..start + N].fill(kind);
-        for (slot, name) in self.names[start..start + N].iter_mut().zip(names) {
-            *slot = name.into();
-        }
-        self.filled = start + count.min(N);
-        self.groups.push(Group { account, end: self.filled as u32, weight });
+        let rows = Box::new(Rows([[Block::default(); _]; _]));
+        Self { cipher: Aes128Enc::new(&key.0.into()), rows, accounts: vec![Tally::default(); accounts] }
     }
 
     /// Adds many items, each with its own weight.
     #[inline(always)]
     pub fn add_each(&mut self, account: u32, kind: u64, names: &[impl Into<u64> + Copy], weights: &[u64]) {
         assert_eq!(names.len(), weights.len());
-        let mut sum = self.accounts[account as usize];
-        for (names, weights) in names.chunks(BATCH_ITEMS).zip(weights.chunks(BATCH_ITEMS)) {
-            let values = prf(&self.cipher, names.iter().map(|&name| (kind, name.into())), &mut self.values);
-            for (value, &weight) in values.iter().zip(weights) {
-                sum = sum + Tally(u128::from_le_bytes(value.0).wrapping_mul(weight.into()));
+        let (blocks, mut sum) = (self.rows.0.as_flattened_mut(), self.accounts[account as usize]);
+        for (names, weights) in names.chunks(ROWS * LANES).zip(weights.chunks(ROWS * LANES)) {
+            for (block, &name) in blocks.iter_mut().zip(names) {
+                put_item(block, kind, name.into());
+            }
+            self.cipher.encrypt_blocks(&mut blocks[..names.len().next_multiple_of(LANES)]);
+            for (value, &weight) in blocks.iter().zip(weights) {
+                sum = sum + weighed(u128::from_le_bytes(value.0), weight);
             }
         }
         self.accounts[account as usize] = sum;
     }
 
-    pub fn finish(mut self) -> Vec<Tally> {
-        self.settle();
+    /// Adds runs of one length, and empties `lanes`. It asks `name` for each item's, by its lane and its index in
+    /// the run. It asks for unused lanes too, and ignores the answers.
+    #[inline(always)]
+    pub fn add_lanes(&mut self, lanes: &mut Lanes, length: u32, name: impl Fn(usize, u32) -> u64) {
+        let mut sums = Sums { wrapped: [0; _], upper: [0; _] };
+        for start in (0..length).step_by(ROWS) {
+            let rows = &mut self.rows.0[..ROWS.min((length - start) as usize)];
+            for (index, row) in (start..).zip(&mut *rows) {
+                let mut names = [0; LANES];
+                for (lane, slot) in names.iter_mut().enumerate() {
+                    *slot = name(lane, index);
+                }
+                for ((block, &kind), name) in row.iter_mut().zip(&lanes.kinds).zip(names) {
+                    put_item(block, kind, name);
+                }
+            }
+            self.cipher.encrypt_blocks(rows.as_flattened_mut());
+            sums.add(rows);
+        }
+        for lane in 0..std::mem::take(&mut lanes.used).min(LANES) {
+            let account = &mut self.accounts[lanes.accounts[lane] as usize];
+            *account = *account + weighed(sums.of(lane), lanes.weights[lane]);
+        }
+    }
+
+    pub fn finish(self) -> Vec<Tally> {
         self.accounts
+    }
+}
+
+/// Each lane's sum of under 2^32 values. Vectors cannot carry from one word to the next, so every word is summed
+/// twice, whole and its upper half alone, and the carries are worked out afterwards.
+struct Sums {
+    wrapped: [u64; 2 * LANES],
+    upper: [u64; 2 * LANES],
+}
+
+impl Sums {
+    #[inline(always)]
+    fn add(&mut self, rows: &[[Block; LANES]]) {
+        for row in rows {
+            let words = Block::slice_as_flattened(row).as_chunks().0;
+            for ((wrapped, upper), &word) in self.wrapped.iter_mut().zip(&mut self.upper).zip(words) {
+                let word = u64::from_le_bytes(word);
+                (*wrapped, *upper) = (wrapped.wrapping_add(word), upper.wrapping_add(word >> 32));
+            }
+        }
     }
 
     #[inline(always)]
-    fn settle(&mut self) {
-        let items = self.kinds.iter().zip(&self.names[..self.filled]).map(|(&kind, &name)| (kind, name));
-        let values = prf(&self.cipher, items, &mut self.values);
-        // With running totals, a group's sum is one subtraction, and needs no loop of unpredictable length.
-        let mut total = 0u128;
-        for value in &mut *values {
-            total = total.wrapping_add(u128::from_le_bytes(value.0));
-            value.0 = total.to_le_bytes();
-        }
-        let mut before = 0;
-        for group in self.groups.drain(..) {
-            let after = values[..group.end as usize].last().map_or(0, |total| u128::from_le_bytes(total.0));
-            let account = &mut self.accounts[group.account as usize];
-            *account = *account + Tally(after.wrapping_sub(before).wrapping_mul(group.weight.into()));
-            before = after;
-        }
-        self.filled = 0;
+    fn of(&self, lane: usize) -> u128 {
+        let (low, upper, high) = (self.wrapped[2 * lane], self.upper[2 * lane], self.wrapped[2 * lane + 1]);
+        let carries = (upper >> 32) + u64::from(low < upper << 32);
+        u128::from(high.wrapping_add(carries)) << 64 | u128::from(low)
     }
 }
 
 #[inline(always)]
-fn prf<'a>(
-    cipher: &Aes128Enc,
-    items: impl ExactSizeIterator<Item = (u64, u64)>,
-    blocks: &'a mut [Block],
-) -> &'a mut [Block] {
-    let count = items.len();
-    for (block, (kind, name)) in blocks.iter_mut().zip(items) {
-        block[..8].copy_from_slice(&name.to_le_bytes());
-        block[8..].copy_from_slice(&kind.to_le_bytes());
-    }
-    cipher.encrypt_blocks(&mut blocks[..count.next_multiple_of(CIPHER_LANES)]);
-    &mut blocks[..count]
+fn put_item(block: &mut Block, kind: u64, name: u64) {
+    block[..8].copy_from_slice(&name.to_le_bytes());
+    block[8..].copy_from_slice(&kind.to_le_bytes());
+}
+
+#[inline(always)]
+fn weighed(value: u128, weight: u64) -> Tally {
+    Tally(value.wrapping_mul(weight.into()))
 }
 
 #[cfg(test)]
@@ -182,7 +195,7 @@ mod tests {
 
     fn tally(secret: u8, entries: &[(u64, u64)]) -> Tally {
         let mut tallier = Tallier::new(&TallyKey::new([secret; 16]), 1);
-        entries.iter().for_each(|&(item, weight)| tallier.add(0, 0, item, weight));
+        entries.iter().for_each(|&(item, weight)| tallier.add_each(0, 0, &[item], &[weight]));
         tallier.finish()[0]
     }
 
@@ -190,7 +203,7 @@ mod tests {
     fn one_item_tallies_to_its_aes_encryption() {
         // FIPS 197, appendix C.1.
         let mut tallier = Tallier::new(&TallyKey::new(std::array::from_fn(|i| i as u8)), 1);
-        tallier.add(0, 0xffee_ddcc_bbaa_9988, 0x7766_5544_3322_1100, 1);
+        tallier.add_each(0, 0xffee_ddcc_bbaa_9988, &[0x7766_5544_3322_1100_u64], &[1]);
         assert_eq!(
             tallier.finish()[0].to_secret_bytes(),
             0x69c4e0d86a7b0430d8cdb78070b4c55a_u128.to_be_bytes()
@@ -200,9 +213,12 @@ mod tests {
     #[test]
     fn grouping_batching_and_order_do_not_matter() {
         let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 2);
-        for start in (0..1000).rev().map(|group| 7 * group) {
-            tallier.add_first(1, 0, std::array::from_fn::<_, 9, _>(|at| start + at as u64), 7, 2);
-            tallier.add(0, 0, start, 9);
+        // Runs of 35, which is over a batch. The last lanes are not all used.
+        for runs in Vec::from_iter(0..200u64).chunks(LANES - 1).rev() {
+            let mut lanes = Lanes::default();
+            runs.iter().for_each(|_| _ = lanes.push(1, 0, 2));
+            lanes.push(0, 0, 9);
+            tallier.add_lanes(&mut lanes, 35, |lane, index| 35 * (runs[0] + lane as u64) + u64::from(index));
         }
         tallier.add_each(1, 0, &Vec::from_iter(0..7000u64), &[1; 7000]);
         let singly: Vec<_> = (0..7000).map(|item| (item, 3)).collect();

@@ -44,11 +44,6 @@ impl Job {
         share(reducer, self.reducers(), BUCKETS)
     }
 
-    #[inline]
-    pub fn reducer_of(&self, bucket: u32) -> u32 {
-        (((u64::from(bucket) + 1) * u64::from(self.reducers()) - 1) / u64::from(BUCKETS)) as u32
-    }
-
     /// The buckets of each piece of a reducer's table that a graph task reads.
     pub fn table_pieces(&self, reducer: u32) -> impl ExactSizeIterator<Item = Range<u32>> {
         let pieces = self.pipeline.consumers(TaskId::new(SHUFFLE, reducer)).len() as u32;
@@ -119,6 +114,11 @@ impl Program for Job {
     fn seal(&self) -> Option<&dyn Seal> {
         Some(self)
     }
+}
+
+#[inline(always)]
+pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
+    (((u64::from(bucket) + 1) * u64::from(reducers) - 1) / u64::from(BUCKETS)) as u32
 }
 
 pub fn cut(

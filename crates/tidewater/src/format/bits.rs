@@ -92,6 +92,12 @@ impl<'a> BitReader<'a> {
         self.position > self.bytes.len() * 8
     }
 
+    /// Whether all that is left is the zeros that fill the last byte.
+    #[inline(always)]
+    pub fn is_at_padding(&self) -> bool {
+        self.position.div_ceil(8) == self.bytes.len() && self.peek() == 0
+    }
+
     /// At least the next 56 bits.
     #[inline(always)]
     pub fn peek(&self) -> u64 {
@@ -131,19 +137,31 @@ impl<'a> BitReader<'a> {
         self.get_unary().min(1 << 20) << low_bits | self.get(low_bits)
     }
 
-    /// `order` is at most 31. A number too large for 64 bits comes out as some other number.
+    /// `order` is at most 31. A number too large for 64 bits overruns.
     #[inline(always)]
     pub fn get_number(&mut self, order: u32) -> u64 {
         let word = self.peek();
         let zeros = word.trailing_zeros();
         let bits = zeros + order;
         if zeros + 1 + bits > WORD_BITS {
-            let bits = (self.get_unary() + u64::from(order)).min(64) as u32;
-            let low = u128::from(self.get(bits / 2)) | u128::from(self.get(bits - bits / 2)) << (bits / 2);
-            return (low + (1 << bits) - (1 << order)) as u64;
+            let (number, position) = large_number(self.bytes, self.position, order);
+            self.position = position;
+            return number;
         }
         self.skip(zeros + 1 + bits);
         (word >> (zeros + 1) & ((1 << bits) - 1)) + (1 << bits) - (1 << order)
+    }
+}
+
+/// Returns it and where it ends. It takes no reader, so that its caller's can stay in registers.
+#[cold]
+fn large_number(bytes: &[u8], position: usize, order: u32) -> (u64, usize) {
+    let mut from = BitReader { bytes, position };
+    let bits = (from.get_unary() + u64::from(order)).min(65) as u32;
+    let low = u128::from(from.get(bits / 2)) | u128::from(from.get(bits - bits / 2)) << (bits / 2);
+    match u64::try_from(low + (1 << bits) - (1 << order)) {
+        Ok(number) => (number, from.position),
+        Err(_) => (0, 8 * bytes.len() + 1),
     }
 }
 

@@ -38,15 +38,16 @@ impl FrameWriter {
 }
 
 pub struct FrameReader<R> {
-    pub source: R,
+    source: R,
     /// From the last frame's bucket on.
     buckets: Range<u32>,
     payload: Vec<u8>,
+    has_end_mark: bool,
 }
 
 impl<R: BufRead> FrameReader<R> {
     pub fn new(source: R, buckets: Range<u32>) -> Self {
-        Self { source, buckets, payload: Vec::new() }
+        Self { source, buckets, payload: Vec::new(), has_end_mark: false }
     }
 
     /// Reads a frame and returns its bucket. Not to be called again once it has returned `None`.
@@ -54,7 +55,10 @@ impl<R: BufRead> FrameReader<R> {
         if at_end(&mut self.source)? {
             return Ok(None);
         }
-        let Some(gap) = get_varint(&mut self.source)?.checked_sub(1) else { return Ok(None) };
+        let Some(gap) = get_varint(&mut self.source)?.checked_sub(1) else {
+            self.has_end_mark = true;
+            return Ok(None);
+        };
         require(gap < self.buckets.len() as u64, "a bucket lies outside its task's range")?;
         self.buckets.start += gap as u32;
         let bytes = get_varint(&mut self.source)?;
@@ -65,6 +69,22 @@ impl<R: BufRead> FrameReader<R> {
 
     pub fn payload(&self) -> &[u8] {
         &self.payload
+    }
+
+    /// Hands over the payload, for a buffer to read the next one into.
+    pub fn swap_payload(&mut self, buffer: &mut Vec<u8>) {
+        std::mem::swap(&mut self.payload, buffer);
+    }
+
+    /// What follows a list that has been read to its end mark.
+    pub fn rest(self) -> Result<R, Fault> {
+        require(self.has_end_mark, "it ends too soon")?;
+        Ok(self.source)
+    }
+
+    /// For a list that ends with its source, and has been read to there.
+    pub fn finish(self) -> Result<(), Fault> {
+        require(!self.has_end_mark, "bytes follow the last frame")
     }
 }
 
@@ -87,6 +107,7 @@ pub fn get_varint(source: &mut impl BufRead) -> Result<u64, Fault> {
         source.consume(1);
         value |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
+            require(value >> shift == u64::from(byte) && (byte > 0 || shift == 0), "a number is too long")?;
             return Ok(value);
         }
     }

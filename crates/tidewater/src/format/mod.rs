@@ -9,7 +9,7 @@
 //! | [`spectrum`], [`digest`] | figures and hashes | a graph task, the summary |
 //!
 //! Decoders take hostile bytes. They hold one bounded frame at a time, do work in proportion to the bytes read,
-//! and reject what they cannot make sense of. They need not insist on the one right encoding: the seal does.
+//! and reject what they cannot make sense of. Those of sealed outputs take one spelling only of what they read.
 
 pub mod bits;
 pub mod block;

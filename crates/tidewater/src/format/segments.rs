@@ -10,7 +10,7 @@ use assay_kernel::{Fault, Sink};
 
 use super::{
     bits::{BitReader, BitWriter},
-    frame::{FrameReader, FrameWriter, at_end},
+    frame::{FrameReader, FrameWriter},
     require, shape,
 };
 use crate::{
@@ -102,5 +102,5 @@ pub fn read(
             each(segment, weight)?;
         }
     }
-    require(at_end(&mut frames.source)?, "bytes follow the last frame")
+    frames.finish()
 }

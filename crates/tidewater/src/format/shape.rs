@@ -26,8 +26,9 @@ pub fn put(to: &mut BitWriter, Segment { head, more, .. }: Segment, geometry: Ge
 #[inline(always)]
 pub fn get(from: &mut BitReader, bucket: u32, geometry: Geometry) -> Result<Segment, Fault> {
     let side = |word: u64| {
-        let inset = (word >> 2 & 31) as u32;
-        std::hint::select_unpredictable(word & 1 == 1, (0, true, 1), (inset, word & 2 != 0 || inset == 0, 7))
+        // The long form is not for an inset of zero, so that comes out as one too large for any flank.
+        let inset = (((word >> 2) as u32).wrapping_sub(1) & 31) + 1;
+        std::hint::select_unpredictable(word & 1 == 1, (0, true, 1), (inset, word & 2 != 0, 7))
     };
     let word = from.peek();
     let (first, left_foreign, left_bits) = side(word);

@@ -9,7 +9,7 @@ use super::{
     frame::{END, get_varint, put_varint},
     require,
 };
-use crate::kmer::Counted;
+use crate::kmer::Kmer;
 
 /// Bounds memory, at about 120 MB. So many different counts add up to nine trillion k-mers, and only if the reads
 /// were made for the purpose.
@@ -33,12 +33,12 @@ impl Spectrum {
     }
 
     #[inline(always)]
-    pub fn add_all(&mut self, all: &Counted) -> Result<(), Fault> {
+    pub fn add_all(&mut self, kmers: &[Kmer], counts: &[u64]) -> Result<(), Fault> {
         // Three k-mers in four are errors that were seen once, and their blocks are summed by vectors.
-        if all.counts.iter().fold(true, |once, &count| once & (count == 1)) {
-            return self.add(1, all.kmers.iter().map(|kmer| kmer.halves()).sum());
+        if counts.iter().fold(true, |once, &count| once & (count == 1)) {
+            return self.add(1, kmers.iter().map(|kmer| kmer.halves()).sum());
         }
-        all.iter().try_for_each(|(kmer, count)| self.add(count, kmer.halves()))
+        kmers.iter().zip(counts).try_for_each(|(kmer, &count)| self.add(count, kmer.halves()))
     }
 
     #[cold]

@@ -25,6 +25,13 @@ pub enum Side {
     Right = 1,
 }
 
+impl Side {
+    #[inline(always)]
+    pub fn other(self) -> Self {
+        if self == Self::Left { Self::Right } else { Self::Left }
+    }
+}
+
 /// One copy of a k-mer, within a bucket. From the low end: its window, its place, and which sides are foreign.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Kmer(pub u64);
@@ -35,8 +42,19 @@ impl Kmer {
 
     #[inline(always)]
     pub fn new(place: u32, window: u64, foreign: [bool; 2]) -> Self {
-        let foreign = u64::from(foreign[0]) | u64::from(foreign[1]) << 1;
-        Self(window | u64::from(place) << WINDOW_BITS | foreign << FOREIGN_SHIFT)
+        Self::of_fields(place.into(), window, u64::from(foreign[0]) | u64::from(foreign[1]) << 1)
+    }
+
+    /// `foreign` has a bit for each [`Side`].
+    #[inline(always)]
+    pub fn of_fields(place: u64, window: u64, foreign: u64) -> Self {
+        Self(window | place << WINDOW_BITS | foreign << FOREIGN_SHIFT)
+    }
+
+    /// The k-mer at the low end of a sorting key.
+    #[inline(always)]
+    pub fn of_low_bits(key: u128) -> Self {
+        Self(key as u64 & ((1 << Self::BITS) - 1))
     }
 
     #[inline(always)]
@@ -123,6 +141,11 @@ impl Segment {
     #[inline(always)]
     pub fn len(self) -> u32 {
         self.more + 1
+    }
+
+    #[inline(always)]
+    pub fn first(self) -> Kmer {
+        Kmer(self.head.0 & !(u64::from(self.more > 0) * FOREIGN_RIGHT))
     }
 
     #[inline(always)]

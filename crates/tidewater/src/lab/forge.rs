@@ -20,7 +20,7 @@ use crate::{
     result::local_room,
     stage::{
         graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
-        shuffle::{self, Content, Table},
+        shuffle::Table,
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
     },
 };
@@ -174,15 +174,10 @@ impl Contents {
     pub fn of(job: &Job, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
         let mut contents = Self::default();
         let mut keep = |block: &Decoded| {
-            contents.kmers.extend(block.kmers.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
+            contents.kmers.extend(block.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
         };
         if task.stage == SHUFFLE {
-            shuffle::read(job, task.index, output, |_, content| {
-                if let Content::Block(block) = content {
-                    keep(block);
-                }
-                Ok(())
-            })?;
+            read_table(job, task.index, output, keep)?;
         } else {
             let mut shard = output[SHARD_PIECE as usize].reader();
             let buckets = Header::read(&mut shard)?.buckets;
@@ -213,6 +208,25 @@ impl Contents {
         }
         Ok(output)
     }
+}
+
+fn read_table(job: &Job, reducer: u32, table: &[Piece], mut each: impl FnMut(&Decoded)) -> Result<(), Fault> {
+    let (witness, pieces) = table.split_last().expect("a table has a witness");
+    let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
+    for (piece, buckets) in pieces.iter().zip(job.table_pieces(reducer)) {
+        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
+        loop {
+            let next_solid = solid.peek().unwrap_or(buckets.end);
+            while weak.peek().is_some_and(|bucket| bucket < next_solid)
+                && let Some(block) = weak.next(Some(solid.last()))?
+            {
+                each(block);
+            }
+            let Some(block) = solid.next(None)? else { break };
+            each(block);
+        }
+    }
+    Ok(())
 }
 
 /// A segment of one k-mer.

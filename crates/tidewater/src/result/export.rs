@@ -54,7 +54,7 @@ impl Folder {
     /// An error from `each` is the output's, and not the shard's.
     fn each_block(&self, mut each: impl FnMut(u32, &Paths) -> io::Result<()>) -> Result<(), Error> {
         let mut failed_to_write = false;
-        let read = self.each_shard(|_, header, blocks| {
+        let read = self.each_shard(|header, blocks| {
             let mut blocks = BlockReader::new(blocks, header.buckets, header.params, Class::Solid)?;
             while let Some(block) = blocks.next(None)? {
                 each(block.bucket, &block.paths).inspect_err(|_| failed_to_write = true)?;

@@ -12,17 +12,16 @@ use std::{
 };
 
 use assay_commit::Hash;
-use assay_kernel::{Fault, Room, Scratch, Sink};
+use assay_kernel::{Fault, Room, Scratch};
 pub use export::{Export, export};
 
 use self::tree::Forest;
 use crate::{
     Error, Params, VERSION,
-    format::{digest::Digest, frame::at_end, malformed, require, shard::Header, spectrum::Spectrum},
+    format::{digest::Digest, malformed, require, shard::Header},
     kmer::BUCKETS,
     plan::{SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
-    seal::{NOT_CANONICAL, expect},
-    stage::graph::{self, SHARD_PIECE, Shard},
+    seal::check_shard,
 };
 
 /// For one thread of work outside the grid.
@@ -40,35 +39,15 @@ pub fn root(spectrum: Hash, summary: Hash, graph: Forest) -> Hash {
 pub fn root_of(result: &Path) -> Result<Hash, Error> {
     let folder = Folder::open(result)?;
     let mut whole = Digest::new(0..BUCKETS);
-    folder.each_shard(|path, header, blocks| {
-        let mut again = SameShard { shard: BufReader::new(File::open(path)?), digest: Vec::new() };
-        let room = local_room(&std::env::temp_dir());
-        let mut shard = Shard::start(header.params, header.buckets.clone(), u64::MAX, &mut again, &room)?;
-        graph::feed(&mut shard, header.params, blocks, header.buckets)?;
-        shard.finish()?.finish(Spectrum::default())?;
-        require(at_end(&mut again.shard)?, NOT_CANONICAL)?;
-        whole.absorb(&again.digest[..])
+    let room = local_room(&std::env::temp_dir());
+    folder.each_shard(|header, blocks| {
+        let digest = check_shard(blocks, header.params, header.buckets, u64::MAX, &room, |_| ())?;
+        whole.absorb(&digest.encode()[..])
     })?;
     let hash = |name| {
         at(&result.join(name), |path| Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize()))
     };
     Ok(root(hash(SPECTRUM_FILE)?.into(), hash(SUMMARY_FILE)?.into(), whole.forest))
-}
-
-/// Accepts only an existing shard, and keeps its digest.
-struct SameShard {
-    shard: BufReader<File>,
-    digest: Vec<u8>,
-}
-
-impl Sink for SameShard {
-    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
-        if piece == SHARD_PIECE {
-            return expect(&mut self.shard, bytes);
-        }
-        self.digest.extend_from_slice(bytes);
-        Ok(())
-    }
 }
 
 struct Folder {
@@ -89,7 +68,7 @@ impl Folder {
     /// Visits the shards in order, each opened past its header. Together they must hold every bucket once.
     fn each_shard(
         &self,
-        mut each: impl FnMut(&Path, Header, BufReader<File>) -> Result<(), Fault>,
+        mut each: impl FnMut(Header, BufReader<File>) -> Result<(), Fault>,
     ) -> Result<(), Error> {
         let list = |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect();
         let mut shards: Vec<PathBuf> = at(&self.graph, list)?;
@@ -102,7 +81,7 @@ impl Folder {
                 require(header.params == self.params, "its parameters are not the summary's")?;
                 require(header.buckets.start == covered, "it does not start where the previous shard ends")?;
                 covered = header.buckets.end;
-                each(path, header, blocks)
+                each(header, blocks)
             })?;
         }
         at(&self.graph, |_| require(covered == BUCKETS, "the last shards are missing"))

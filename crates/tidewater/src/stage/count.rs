@@ -7,7 +7,7 @@ use super::bytes;
 use crate::{
     cpu,
     format::{part::Chunk, segments::SegmentWriter},
-    job::Job,
+    job::{Job, reducer_of},
     kmer::{Geometry, Scanner, Segment},
     sorter::Sorter,
 };
@@ -27,7 +27,7 @@ pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Re
         |key, weight| {
             let segment = Segment::from_key(key);
             if segment.bucket >= writer_end {
-                let reducer = job.reducer_of(segment.bucket);
+                let reducer = reducer_of(segment.bucket, job.reducers());
                 let buckets = job.reducer_buckets(reducer);
                 writer.switch(reducer, buckets.start, output)?;
                 writer_end = buckets.end;
@@ -51,7 +51,7 @@ pub fn scan(
         cpu::fastest(
             #[inline(always)]
             || {
-                for &(segment, weight) in segments {
+                for (segment, weight) in segments {
                     each(segment, weight)?;
                 }
                 Ok::<_, Fault>(())

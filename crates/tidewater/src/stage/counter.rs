@@ -10,7 +10,7 @@ use super::index::Index;
 use crate::{
     Params, cpu,
     format::{
-        block::{BLOCK_KMERS_MAX, Class},
+        block::{BLOCK_KMERS_MAX, Class, Decoded},
         require,
     },
     kmer::{Counted, Geometry, Kmer, Segment, dna::mask},
@@ -22,7 +22,7 @@ pub struct Block<'a> {
     pub bucket: u32,
     pub class: Class,
     pub kmers: &'a Counted,
-    /// False if there were too many, and this is a stretch of them in the order of their [`neighbourhood`]s.
+    /// False if there were too many, and this is a stretch of them in [`block_order`].
     pub is_whole: bool,
 }
 
@@ -72,10 +72,10 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         Ok(())
     }
 
-    pub fn add_block(&mut self, bucket: u32, block: &Counted) -> Result<(), Fault> {
-        self.make_room(bucket, block.len())?;
+    pub fn add_block(&mut self, block: &Decoded) -> Result<(), Fault> {
+        self.make_room(block.bucket, block.kmers.len())?;
         self.pending.kmers.extend(&block.kmers);
-        self.pending.counts.extend(&block.counts);
+        self.pending.counts.extend(&block.paths.counts);
         Ok(())
     }
 
@@ -133,7 +133,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         let (kmers, min_count) = (numbering.keys(), self.min_count);
         let counts = &totals[1..=kmers.len()];
         let [solid, weak] = &mut self.classes;
-        // Blocks that are counted again for a seal come with the solid k-mers first, and need only be cut in two.
+        // If the solid k-mers come first, as when a graph task has no others, the list need only be cut in two.
         let solids = counts.iter().filter(|&&count| count >= min_count).count();
         if counts[..solids].iter().fold(true, |all, &count| all & (count >= min_count)) {
             for (class, range) in [(solid, 0..solids), (weak, solids..counts.len())] {
@@ -155,8 +155,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
             require(class.len() as u64 <= self.allowance, "it has more k-mers than the whole input")?;
             self.allowance -= class.len() as u64;
             for (kmer, count) in class.iter() {
-                let key = u128::from(neighbourhood(kmer, self.geometry)) << Kmer::BITS | u128::from(kmer.0);
-                self.overflow.push(key, count)?;
+                self.overflow.push(block_order(kmer, self.geometry), count)?;
             }
             class.clear();
         }
@@ -177,7 +176,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
                 self.sink.take(Block { bucket: self.bucket, class, kmers, is_whole: false })?;
                 kmers.clear();
             }
-            kmers.push(Kmer(key as u64 & ((1 << Kmer::BITS) - 1)), count);
+            kmers.push(Kmer::of_low_bits(key), count);
             Ok(())
         })?;
         Ok(is_whole)
@@ -199,8 +198,15 @@ fn select(kmers: &[u64], counts: &[u64], into: &mut Counted, wanted: impl Fn(u64
     into.counts.pop();
 }
 
+/// The order in which a bucket that is too large for one block is cut.
+#[inline(always)]
+pub fn block_order(kmer: Kmer, geometry: Geometry) -> u128 {
+    u128::from(neighbourhood(kmer, geometry)) << Kmer::BITS | u128::from(kmer.0)
+}
+
 /// The half flank next to the anchor, on the side where the k-mer has more bases. The k-mers of a junction all
 /// have the same one, unless it is the junction at which the longer side changes.
+#[inline(always)]
 pub fn neighbourhood(kmer: Kmer, geometry: Geometry) -> u64 {
     let half = geometry.flank / 2;
     let leans_right = kmer.place() > half;

@@ -4,7 +4,7 @@
 //! and every other junction is where paths end. So it stands for all of its junctions' records at about a tenth of
 //! their size, and unitigs come of gluing paths.
 
-use std::{io::BufRead, ops::Range};
+use std::ops::Range;
 
 use assay_commit::Piece;
 use assay_kernel::{Fault, Room, Sink};
@@ -24,7 +24,7 @@ use crate::{
         spectrum::Spectrum,
     },
     job::Job,
-    kmer::Geometry,
+    kmer::{Geometry, Paths},
     result::{junctions::Junctions, tree::Leaf},
 };
 
@@ -35,38 +35,24 @@ pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room:
     let mut shard = Shard::start(job.params, job.graph_buckets(index), job.kmers_max(), output, room)?;
     let mut spectrum = Spectrum::default();
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
-        let mut rest = feed(&mut shard, job.params, table.reader(), buckets)?;
+        let mut blocks = BlockReader::new(table.reader(), buckets, job.params, Class::Solid)?;
+        while let Some(block) = blocks.next(None)? {
+            shard.add_block(block)?;
+        }
+        let mut rest = blocks.rest()?;
         spectrum.absorb(&mut rest)?;
         require(at_end(&mut rest)?, "bytes follow a table's spectrum")?;
     }
     shard.finish()?.finish(spectrum)
 }
 
-/// Adds a list of solid blocks to a shard, and returns what follows the list.
-pub fn feed<R: BufRead>(
-    shard: &mut Counter<Shard>,
-    params: Params,
-    blocks: R,
-    buckets: Range<u32>,
-) -> Result<R, Fault> {
-    let mut blocks = BlockReader::new(blocks, buckets, params, Class::Solid)?;
-    while let Some(block) = blocks.next(None)? {
-        shard.add_block(block.bucket, &block.kmers)?;
-    }
-    Ok(blocks.rest())
-}
-
 /// Writes the one shard, and the one digest, that a set of solid k-mers has.
 pub struct Shard<'a> {
-    geometry: Geometry,
     output: &'a mut dyn Sink,
     linker: Linker,
     writer: BlockWriter,
     frames: FrameWriter,
-    leaf: Option<Leaf>,
-    /// The junctions at which paths end.
-    ends: Junctions<'a>,
-    digest: Digest,
+    digester: Digester<'a>,
 }
 
 impl<'a> Shard<'a> {
@@ -80,22 +66,65 @@ impl<'a> Shard<'a> {
         let geometry = Geometry::new(params.k);
         output.write(SHARD_PIECE, &Header { params, buckets: buckets.clone() }.encode())?;
         let shard = Self {
-            geometry,
             output,
             linker: Linker::new(geometry),
             writer: BlockWriter::new(params, Class::Solid),
             frames: FrameWriter::new(buckets.start),
-            leaf: None,
-            ends: Junctions::new(geometry, room),
-            digest: Digest::new(buckets),
+            digester: Digester::new(geometry, buckets, room),
         };
         Ok(Counter::new(params, kmers_max, room, shard))
     }
 
     /// The spectrum passes through, since it counts weak k-mers too.
-    pub fn finish(mut self, spectrum: Spectrum) -> Result<(), Fault> {
+    pub fn finish(self, spectrum: Spectrum) -> Result<(), Fault> {
+        self.output.write(DIGEST_PIECE, &Digest { spectrum, ..self.digester.finish()? }.encode())
+    }
+}
+
+impl BlockSink for Shard<'_> {
+    fn take(&mut self, block: Block) -> Result<(), Fault> {
+        let (linker, writer) = (&mut self.linker, &mut self.writer);
+        let (paths, payload) = cpu::fastest(
+            #[inline(always)]
+            || {
+                let paths = linker.link(&block, Rule::Unbranched);
+                (paths, writer.encode(paths, &[]))
+            },
+        );
+        self.digester.add_block(block.bucket, paths, payload)?;
+        self.output.write(SHARD_PIECE, self.frames.frame(block.bucket, payload))
+    }
+}
+
+/// Derives the degrees, overlaps and hashes of a shard from its blocks.
+pub struct Digester<'a> {
+    geometry: Geometry,
+    leaf: Option<Leaf>,
+    /// The junctions at which paths end.
+    ends: Junctions<'a>,
+    digest: Digest,
+}
+
+impl<'a> Digester<'a> {
+    pub fn new(geometry: Geometry, buckets: Range<u32>, room: &'a Room) -> Self {
+        Self { geometry, leaf: None, ends: Junctions::new(geometry, room), digest: Digest::new(buckets) }
+    }
+
+    pub fn add_block(&mut self, bucket: u32, paths: &Paths, payload: &[u8]) -> Result<(), Fault> {
+        if self.leaf.is_some_and(|leaf| leaf.bucket != bucket) {
+            self.end_bucket()?;
+        }
+        let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
+        self.digest.degrees[1][1] += inner_junctions;
+        self.digest.overlaps += inner_junctions;
+        self.leaf.get_or_insert_with(|| Leaf::new(bucket)).add_block(payload);
+        paths.iter().try_for_each(|(path, counts)| self.ends.add_ends(path, counts))
+    }
+
+    /// Its spectrum is empty.
+    pub fn finish(mut self) -> Result<Digest, Fault> {
         self.end_bucket()?;
-        self.output.write(DIGEST_PIECE, &Digest { spectrum, ..self.digest }.encode())
+        Ok(self.digest)
     }
 
     fn end_bucket(&mut self) -> Result<(), Fault> {
@@ -108,27 +137,5 @@ impl<'a> Shard<'a> {
             self.digest.overlaps += junction.overlaps(self.geometry);
             Ok(())
         })
-    }
-}
-
-impl BlockSink for Shard<'_> {
-    fn take(&mut self, block: Block) -> Result<(), Fault> {
-        if self.leaf.is_some_and(|leaf| leaf.bucket != block.bucket) {
-            self.end_bucket()?;
-        }
-        let (linker, writer) = (&mut self.linker, &mut self.writer);
-        let (paths, payload) = cpu::fastest(
-            #[inline(always)]
-            || {
-                let paths = linker.link(&block, Rule::Unbranched);
-                (paths, writer.encode(paths, &[]))
-            },
-        );
-        let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
-        self.digest.degrees[1][1] += inner_junctions;
-        self.digest.overlaps += inner_junctions;
-        paths.iter().try_for_each(|(path, counts)| self.ends.add_ends(path, counts))?;
-        self.leaf.get_or_insert_with(|| Leaf::new(block.bucket)).add_block(payload);
-        self.output.write(SHARD_PIECE, self.frames.frame(block.bucket, payload))
     }
 }

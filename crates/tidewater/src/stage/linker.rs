@@ -29,12 +29,49 @@ pub enum Rule {
     Unbranched,
 }
 
+/// The k-mer that may leave one junction and the one that may enter it: each a number, under its merit.
+#[derive(Clone, Copy, Default)]
+pub struct Meeting([u64; 2]);
+
+impl Meeting {
+    /// Considers a k-mer that has this junction on its `side`. Its `id` is not zero.
+    #[inline(always)]
+    pub fn offer(&mut self, rule: Rule, side: Side, id: u32, kmer: Kmer, count: u64, geometry: Geometry) {
+        let (chosen, far) = (&mut self.0[side as usize], side.other());
+        *chosen = match rule {
+            Rule::Heaviest => {
+                let tie_break = kmer.base_at(far, geometry) << 1 | u64::from(kmer.is_foreign(far));
+                (*chosen).max((count.min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | u64::from(id))
+            }
+            // A second k-mer leaves a mark, but no number.
+            Rule::Unbranched => select_unpredictable(*chosen == 0, id.into(), 1 << ID_BITS),
+        };
+    }
+
+    /// The numbers of the k-mers by which a path enters and leaves, if one goes through.
+    pub fn link(self) -> Option<(u32, u32)> {
+        let [leaves, enters] = self.ids();
+        (enters != 0 && leaves != 0).then_some((enters as u32, leaves as u32))
+    }
+
+    #[inline(always)]
+    fn ids(self) -> [u64; 2] {
+        [self.0[0] & ID_MASK, self.0[1] & ID_MASK]
+    }
+}
+
+/// In a block that is part of a bucket, a junction may have further k-mers in another, so it cannot be known to
+/// be unbranched. Given the block's first and last k-mers, this tells which k-mers enter such a junction.
+pub fn closed_junctions(outermost: [Kmer; 2], geometry: Geometry) -> impl Fn(Kmer) -> bool {
+    let shared = outermost.map(|kmer| neighbourhood(kmer, geometry));
+    move |kmer| kmer.place() == geometry.flank / 2 || shared.contains(&neighbourhood(kmer, geometry))
+}
+
 pub struct Linker {
     geometry: Geometry,
     stretches: Stretches,
     index: Index,
-    /// For each junction, the stretch that may leave it and the one that may enter it, each under its merit.
-    junctions: Vec<[u64; 2]>,
+    junctions: Vec<Meeting>,
     /// For each stretch, its two junctions.
     ends: Vec<[u32; 2]>,
     starts: Vec<u64>,
@@ -68,36 +105,25 @@ impl Linker {
         let stretches = self.stretches.iter();
         let mut numbering = self.index.start(2 * stretches.len());
         self.junctions.clear();
-        self.junctions.resize(2 * stretches.len() + 1, [0; 2]);
+        self.junctions.resize(2 * stretches.len() + 1, Meeting::default());
         self.ends.resize(stretches.len(), [0; 2]);
         let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
         let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
         for ((id, Range { start, end }), ends) in (1..).zip(stretches).zip(&mut self.ends) {
-            for (at, side, far) in [(start, Side::Left, Side::Right), (end - 1, Side::Right, Side::Left)] {
-                let kmer = kmers[at];
-                let junction = numbering.number(kmer.junction(side, geometry));
-                let chosen = &mut junctions[junction][side as usize];
-                *chosen = match rule {
-                    Rule::Heaviest => {
-                        let tie_break = kmer.base_at(far, geometry) << 1 | u64::from(kmer.is_foreign(far));
-                        (*chosen).max((counts[at].min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | id)
-                    }
-                    // A second k-mer leaves a mark, but no number.
-                    Rule::Unbranched => select_unpredictable(*chosen == 0, id, 1 << ID_BITS),
-                };
+            for (at, side) in [(start, Side::Left), (end - 1, Side::Right)] {
+                let junction = numbering.number(kmers[at].junction(side, geometry));
+                junctions[junction].offer(rule, side, id, kmers[at], counts[at], geometry);
                 ends[side as usize] = junction as u32;
             }
         }
     }
 
-    /// A junction may have further k-mers in another block, so it cannot be known to be unbranched.
     #[cold]
     fn close_incomplete_junctions(&mut self, kmers: &[Kmer]) {
-        let shared = [kmers[0], kmers[kmers.len() - 1]].map(|kmer| neighbourhood(kmer, self.geometry));
+        let is_closed = closed_junctions([kmers[0], kmers[kmers.len() - 1]], self.geometry);
         for (&kmer, ends) in kmers.iter().zip(&self.ends) {
-            if kmer.place() == self.geometry.flank / 2 || shared.contains(&neighbourhood(kmer, self.geometry))
-            {
-                self.junctions[ends[Side::Right as usize] as usize] = [0; 2];
+            if is_closed(kmer) {
+                self.junctions[ends[Side::Right as usize] as usize] = Meeting::default();
             }
         }
     }
@@ -107,9 +133,9 @@ impl Linker {
         self.starts.resize(self.ends.len(), 0);
         let (junctions, starts, mut found) = (&self.junctions[..], &mut self.starts[..], 0);
         for ((id, stretch), ends) in (1..).zip(self.stretches.iter()).zip(&self.ends) {
-            let [leaves, enters] = junctions[ends[Side::Left as usize] as usize];
+            let [leaves, enters] = junctions[ends[Side::Left as usize] as usize].ids();
             starts[found] = kmers[stretch.start].by_window() << ID_BITS | id;
-            found += usize::from((leaves & ID_MASK != id) | (enters & ID_MASK == 0));
+            found += usize::from((leaves != id) | (enters == 0));
         }
         self.starts.truncate(found);
         self.starts.sort_unstable();
@@ -129,11 +155,11 @@ impl Linker {
                     None => self.paths.counts.extend(&counts[stretch.clone()]),
                 }
                 let [leaves, enters] =
-                    self.junctions[self.ends[id as usize - 1][Side::Right as usize] as usize];
-                if (enters & ID_MASK != id) | (leaves & ID_MASK == 0) {
+                    self.junctions[self.ends[id as usize - 1][Side::Right as usize] as usize].ids();
+                if (enters != id) | (leaves == 0) {
                     break kmers[stretch.end - 1];
                 }
-                id = leaves & ID_MASK;
+                id = leaves;
             };
             self.paths.paths.push(Segment::between(block.bucket, first, last, self.geometry));
         }

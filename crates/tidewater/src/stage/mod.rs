@@ -3,8 +3,8 @@
 pub mod count;
 pub mod counter;
 pub mod graph;
-mod index;
-mod linker;
+pub mod index;
+pub mod linker;
 pub mod shuffle;
 mod stretches;
 pub mod summarize;

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     cpu,
     format::{
-        block::{BlockReader, BlockWriter, Class, Decoded},
+        block::{BlockWriter, Class},
         frame::{END, FrameWriter},
         segments,
         spectrum::Spectrum,
@@ -68,7 +68,7 @@ pub struct Table<'a> {
     solid: (BlockWriter, FrameWriter),
     weak: Option<(BlockWriter, FrameWriter)>,
     linker: Linker,
-    /// The bucket of the last solid block.
+    /// The bucket of the last solid block, if that was its only one.
     solid_bucket: Option<u32>,
 }
 
@@ -111,14 +111,14 @@ impl BlockSink for Table<'_> {
         }
         cpu::fastest(
             #[inline(always)]
-            || self.spectrum.add_all(block.kmers),
+            || self.spectrum.add_all(&block.kmers.kmers, &block.kmers.counts),
         )?;
         let (piece, (writer, frames), solid) = match (block.class, &mut self.weak) {
             (Class::Solid, _) => {
-                self.solid_bucket = Some(block.bucket);
+                self.solid_bucket = block.is_whole.then_some(block.bucket);
                 (self.piece, &mut self.solid, &[][..])
             }
-            // A bucket's only weak block comes after its last solid one. Others may come before.
+            // Where a class has several blocks, the two classes' do not cover the same k-mers.
             (Class::Weak, Some(weak)) if block.is_whole && self.solid_bucket == Some(block.bucket) => {
                 (self.pieces.len(), weak, self.solid.0.written())
             }
@@ -132,37 +132,4 @@ impl BlockSink for Table<'_> {
         );
         self.output.write(piece as u32, frames.frame(block.bucket, payload))
     }
-}
-
-/// Hands over what a table holds, in bucket order, each with the piece that it is in.
-pub fn read(
-    job: &Job,
-    reducer: u32,
-    table: &[Piece],
-    mut each: impl FnMut(u32, Content) -> Result<(), Fault>,
-) -> Result<(), Fault> {
-    let (witness, pieces) = table.split_last().expect("a table has a witness");
-    let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
-    for ((index, piece), buckets) in (0..).zip(pieces).zip(job.table_pieces(reducer)) {
-        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
-        loop {
-            let next_solid = solid.peek().unwrap_or(buckets.end);
-            while weak.peek().is_some_and(|bucket| bucket < next_solid)
-                && let Some(block) = weak.next(Some(solid.last()))?
-            {
-                each(pieces.len() as u32, Content::Block(block))?;
-            }
-            let Some(block) = solid.next(None)? else { break };
-            each(index, Content::Block(block))?;
-        }
-        let mut spectrum = Spectrum::default();
-        spectrum.absorb(&mut solid.rest())?;
-        each(index, Content::Spectrum(&spectrum))?;
-    }
-    Ok(())
-}
-
-pub enum Content<'a> {
-    Block(&'a Decoded),
-    Spectrum(&'a Spectrum),
 }

@@ -11,10 +11,7 @@ use crate::{
         spectrum::Spectrum,
     },
     kmer::{BUCKETS, Kmer, Paths, Segment, Side},
-    lab::{
-        Lie, forge,
-        forge::{Contents, alone},
-    },
+    lab::{Lie, forge, forge::alone},
     plan::{COUNT, GRAPH},
 };
 

@@ -1,6 +1,7 @@
 //! One harness for every test of the whole job: a grid in memory, with a notary's view of each sealed task.
 
 mod attacks;
+mod forms;
 mod hostile;
 mod hostile_numbers;
 mod input;
@@ -19,7 +20,7 @@ use tempfile::TempDir;
 use crate::{
     Export, Params, export,
     job::{self, Job},
-    lab::{Shape, write_reads},
+    lab::{Shape, forge::Contents, write_reads},
     plan::{self, Fleet, Overrides, SHUFFLE},
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
 };
@@ -120,12 +121,30 @@ impl Grid {
 
     fn verdict(&self, task: TaskId) -> Verdict {
         let key = TallyKey::new(SECRET);
-        match self.job.tally_output(&key, task, &self.outputs[&task], &self.room) {
-            Ok(tallied) if tallied.tally == self.expected(task, &key) => Verdict::Proven,
-            Ok(_) => Verdict::Broken,
-            Err(Fault::Rejected(_)) => Verdict::Malformed,
-            Err(Fault::Local(cause)) => panic!("{cause}"),
+        match self.tally(task, &self.outputs[&task]) {
+            Some(tally) if tally == self.expected(task, &key) => Verdict::Proven,
+            Some(_) => Verdict::Broken,
+            None => Verdict::Malformed,
         }
+    }
+
+    fn is_well_formed(&self, task: TaskId, output: &[Piece]) -> bool {
+        self.tally(task, output).is_some()
+    }
+
+    /// `None` if the seal refuses the form. It must do so exactly if writing the output again changes it.
+    fn tally(&self, task: TaskId, output: &[Piece]) -> Option<Tally> {
+        let tally = match self.job.tally_output(&TallyKey::new(SECRET), task, output, &self.room) {
+            Ok(tallied) => Some(tallied.tally),
+            Err(Fault::Rejected(_)) => None,
+            Err(Fault::Local(cause)) => panic!("{cause}"),
+        };
+        let is_rewritten = output.len() == self.job.pipeline.pieces(task) as usize
+            && Contents::of(&self.job, task, output)
+                .and_then(|contents| contents.encode(&self.job, task))
+                .is_ok_and(|again| pieces(again).iter().map(Piece::name).eq(output.iter().map(Piece::name)));
+        assert_eq!(tally.is_some(), is_rewritten, "the seal, and writing it again");
+        tally
     }
 
     fn unproven(&self) -> Vec<TaskId> {

@@ -129,9 +129,7 @@ fn a_bucket_of_many_blocks_is_still_right() {
 
     let table = TaskId::new(SHUFFLE, 0);
     let mut sizes = BTreeMap::<_, usize>::new();
-    for (bucket, _, count) in
-        crate::lab::forge::Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers
-    {
+    for (bucket, _, count) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
         *sizes.entry((bucket, count >= 2)).or_default() += 1;
     }
     assert_eq!(sizes.values().filter(|&&kmers| kmers > BLOCK_KMERS_MAX).count(), 2, "both classes overflow");

@@ -51,12 +51,14 @@ impl CountCode {
         append(counts, [count; _], kmers);
         let mut fits = self.0.contains(&count);
         if fits && bits.get(1) == 1 {
-            let order = step_order(count);
+            let (order, mut steps) = (step_order(count), 0);
             for next in &mut counts[start + 1..] {
-                count = count.wrapping_add(unzigzag(bits.get_number(order)));
+                let step = bits.get_number(order);
+                (count, steps) = (count.wrapping_add(unzigzag(step)), steps | step);
                 fits &= self.0.contains(&count);
                 *next = count;
             }
+            require(steps != 0, "counts that are said to vary do not")?;
         }
         require(fits, "a count is in the wrong class")
     }

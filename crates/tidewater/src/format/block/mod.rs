@@ -8,10 +8,12 @@
 //!   from its model, and its counts. A model is an original or, for weak k-mers, a path of the bucket's solid block.
 
 mod counts;
+mod models;
 mod reader;
 mod variant;
 mod writer;
 
+pub use models::Models;
 pub use reader::{BlockReader, Decoded};
 pub use writer::BlockWriter;
 

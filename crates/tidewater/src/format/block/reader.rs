@@ -1,28 +1,45 @@
 //! Reads a list of blocks.
+//!
+//! It takes one spelling only of any list of originals and variants. Whether that list is the one that its k-mers
+//! should have is for the seal to say.
 
 use std::{io::BufRead, ops::Range};
 
 use assay_kernel::Fault;
 
-use super::{BLOCK_KMERS_MAX, Class, counts::CountCode, gap_bits, variant};
+use super::{BLOCK_KMERS_MAX, Class, counts::CountCode, gap_bits, models::ORIGINAL, variant};
 use crate::{
     Params, cpu,
     format::{bits::BitReader, frame::FrameReader, malformed, require, shape},
-    kmer::{Counted, Geometry, Paths, Segment, append, dna::mask},
+    kmer::{Geometry, Kmer, Paths, Segment, append, dna::mask},
 };
+
+const OUT_OF_ORDER: &str = "a block's paths are out of order";
 
 /// One block, both as paths and as k-mers.
 #[derive(Default)]
 pub struct Decoded {
     pub bucket: u32,
     pub paths: Paths,
-    pub kmers: Counted,
+    /// Those of the paths, path after path.
+    pub kmers: Vec<Kmer>,
+    /// Each path's, numbered as [`Models`](super::Models) does.
+    pub models: Vec<u32>,
+    pub has_solid_models: bool,
+}
+
+impl Decoded {
+    pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
+        self.kmers.iter().copied().zip(self.paths.counts.iter().copied())
+    }
 }
 
 pub struct BlockReader<R> {
     frames: FrameReader<R>,
     /// The bucket of the frame that has been read but not decoded.
     upcoming: Option<u32>,
+    /// What `block` was decoded from.
+    payload: Vec<u8>,
     decoder: Decoder,
 }
 
@@ -39,6 +56,7 @@ impl<R: BufRead> BlockReader<R> {
         Ok(Self {
             upcoming: frames.advance()?,
             frames,
+            payload: Vec::new(),
             decoder: Decoder { geometry, counts, block: Decoded::default() },
         })
     }
@@ -52,9 +70,10 @@ impl<R: BufRead> BlockReader<R> {
     pub fn next(&mut self, solid: Option<&Decoded>) -> Result<Option<&Decoded>, Fault> {
         let Some(bucket) = self.upcoming else { return Ok(None) };
         let solid = solid.filter(|solid| solid.bucket == bucket).map_or(&[][..], |solid| &solid.paths.paths);
+        self.frames.swap_payload(&mut self.payload);
         cpu::fastest(
             #[inline(always)]
-            || self.decoder.decode(bucket, self.frames.payload(), solid),
+            || self.decoder.decode(bucket, &self.payload, solid),
         )?;
         self.upcoming = self.frames.advance()?;
         Ok(Some(self.last()))
@@ -65,9 +84,18 @@ impl<R: BufRead> BlockReader<R> {
         &self.decoder.block
     }
 
-    /// What follows the list.
-    pub fn rest(self) -> R {
-        self.frames.source
+    pub fn last_payload(&self) -> &[u8] {
+        &self.payload
+    }
+
+    /// What follows a list that has been read to its end mark.
+    pub fn rest(self) -> Result<R, Fault> {
+        self.frames.rest()
+    }
+
+    /// For a list that ends with its source.
+    pub fn finish(self) -> Result<(), Fault> {
+        self.frames.finish()
     }
 }
 
@@ -75,29 +103,33 @@ impl Decoder {
     #[inline(always)]
     fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[Segment]) -> Result<(), Fault> {
         let mut bits = BitReader::new(payload);
-        let solid = if bits.get(1) == 1 { solid } else { &[] };
+        self.block.has_solid_models = bits.get(1) == 1;
+        let solid = if self.block.has_solid_models { solid } else { &[] };
         let (originals, variants) = (bits.get_number(2), bits.get_number(2));
         require(originals.max(variants) <= BLOCK_KMERS_MAX as u64, "a block is too large")?;
+        require(originals + variants > 0, "a block is empty")?;
         self.block.bucket = bucket;
         self.block.paths.clear();
         self.block.kmers.clear();
+        self.block.models.clear();
         self.get_originals(&mut bits, originals as usize)?;
         self.get_variants(&mut bits, variants as usize, solid)?;
-        self.block.kmers.counts.extend(&self.block.paths.counts);
-        Ok(())
+        require(bits.is_at_padding(), "a block does not end with its last path")
     }
 
     #[inline(always)]
     fn get_originals(&mut self, bits: &mut BitReader, originals: usize) -> Result<(), Fault> {
         let last_window = mask(self.geometry.flank);
-        let (gap_bits, mut window) = (gap_bits(last_window + 1, originals), 0);
+        let (gap_bits, mut window, mut least) = (gap_bits(last_window + 1, originals), 0, 0);
         for _ in 0..originals {
             window += bits.get_gap(gap_bits);
             require(window <= last_window, "a k-mer is too long")?;
             let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
             path.head.0 |= window;
             path.tail = bits.get(2 * path.more);
-            self.finish_path(bits, path)?;
+            require(path.first().by_window() >= least, OUT_OF_ORDER)?;
+            least = path.first().by_window() + 1;
+            self.finish_path(bits, path, ORIGINAL)?;
         }
         Ok(())
     }
@@ -111,6 +143,7 @@ impl Decoder {
     ) -> Result<(), Fault> {
         let originals = self.block.paths.paths.len();
         let (gap_bits, mut index) = (gap_bits((solid.len() + originals) as u64, variants), 0usize);
+        let mut least = 0;
         for _ in 0..variants {
             index = index.saturating_add(bits.get_gap(gap_bits).try_into().unwrap_or(usize::MAX));
             let model =
@@ -118,16 +151,20 @@ impl Decoder {
             let model = *model.ok_or_else(|| malformed("a variant has no model"))?;
             let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
             variant::get(bits, &mut path, model, self.geometry)?;
-            self.finish_path(bits, path)?;
+            let key = (index as u64) << Kmer::BITS | path.first().by_window();
+            require(key >= least, OUT_OF_ORDER)?;
+            least = key + 1;
+            self.finish_path(bits, path, index as u32)?;
         }
         Ok(())
     }
 
     #[inline(always)]
-    fn finish_path(&mut self, bits: &mut BitReader, path: Segment) -> Result<(), Fault> {
-        let Decoded { paths, kmers, .. } = &mut self.block;
+    fn finish_path(&mut self, bits: &mut BitReader, path: Segment, model: u32) -> Result<(), Fault> {
+        let Decoded { paths, kmers, models, .. } = &mut self.block;
         paths.paths.push(path);
-        append(&mut kmers.kmers, path.spread(self.geometry), path.len());
+        models.push(model);
+        append(kmers, path.spread(self.geometry), path.len());
         self.counts.get(bits, path.len(), &mut paths.counts)?;
         require(!bits.has_overrun(), "a block ends too soon")?;
         require(paths.counts.len() <= BLOCK_KMERS_MAX, "a block is too large")

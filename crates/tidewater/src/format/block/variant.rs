@@ -8,7 +8,7 @@ use assay_kernel::Fault;
 use crate::{
     format::{
         bits::{BitReader, BitWriter},
-        malformed,
+        malformed, require,
     },
     kmer::{Geometry, Segment, dna::mask},
 };
@@ -18,6 +18,9 @@ const SUBSTITUTIONS: [u32; 5] = [1, 2, 0, 3, 4];
 const SUBSTITUTIONS_CODE: [u32; 5] = [2, 0, 1, 3, 4];
 /// Forty places, and three other bases.
 const SUBSTITUTION_BITS: u32 = 7;
+const NEAR_BASES: u32 = 6;
+/// The low bit of every base.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
 
 /// A path's bases at their places, so that paths can be compared a flank at a time.
 #[derive(Clone, Copy, Default)]
@@ -39,12 +42,12 @@ impl Flanks {
         }
     }
 
-    /// The few bases next to the anchor on one side, if the path has them. Paths of one locus mostly share them.
+    /// The few bases next to the anchor on one side, and whether the path has them. Paths of one locus mostly share them.
     #[inline(always)]
-    pub fn near(self, side: usize, geometry: Geometry) -> Option<u64> {
+    pub fn near(self, side: usize, geometry: Geometry) -> (u64, bool) {
         let near = NEAR_BASES.min(geometry.flank / 2);
         let wanted = mask(near) << if side == 0 { 2 * (geometry.flank - near) } else { 0 };
-        (self.known[side] & wanted == wanted).then_some(self.bases[side] & wanted)
+        (self.bases[side] & wanted, self.known[side] & wanted == wanted)
     }
 
     /// How many bits fewer than its bases it takes to tell this path from `model`. It may be negative.
@@ -61,7 +64,7 @@ impl Flanks {
     #[inline(always)]
     fn substituted(self, model: Self, side: usize) -> u64 {
         let differs = (self.bases[side] ^ model.bases[side]) & self.known[side] & model.known[side];
-        (differs | differs >> 1) & 0x5555_5555_5555_5555
+        (differs | differs >> 1) & LOW_BITS
     }
 
     /// The bits on one side that the model lacks, as the lowest and how many.
@@ -71,8 +74,6 @@ impl Flanks {
         (beyond.trailing_zeros() % 64, beyond.count_ones())
     }
 }
-
-const NEAR_BASES: u32 = 6;
 
 /// The saving must not be negative.
 #[inline(always)]
@@ -104,9 +105,14 @@ pub fn get(
     let (shape, model) = (Flanks::of(*path, geometry), Flanks::of(model, geometry));
     let substitutions = usize::try_from(bits.get_unary()).ok().and_then(|code| SUBSTITUTIONS.get(code));
     let mut bases = model.bases;
+    // Where the next one may be: within both paths, and after the last.
+    let mut open =
+        shape.known[0] & model.known[0] & LOW_BITS | (shape.known[1] & model.known[1] & LOW_BITS) << 1;
     for _ in 0..*substitutions.ok_or_else(|| malformed("a variant has too many substitutions"))? {
         let code = bits.get(SUBSTITUTION_BITS);
         let (at, change) = (code / 3, code % 3 + 1);
+        require(open >> at & 1 == 1, "a substitution is out of place")?;
+        open &= !1 << at;
         bases[at as usize % 2] ^= change << (at & !1);
     }
     for (side, bases) in bases.iter_mut().enumerate() {

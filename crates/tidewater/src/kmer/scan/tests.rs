@@ -3,6 +3,11 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::kmer::{
+    Kmer,
+    anchor::Anchor,
+    dna::{mask, reverse_complement},
+};
 
 /// The copies of one k-mer, straight from the definition of an anchor.
 fn copies(geometry: Geometry, bases: u64) -> Vec<(u32, Kmer)> {
@@ -62,7 +67,7 @@ proptest! {
         let mut expected: Vec<_> = kmers.flat_map(|kmer| copies(geometry, word(kmer))).collect();
         expected.sort();
 
-        let scans = cpu::at_every_level(|| Scanner::new(geometry).scan(&chunk).to_vec());
+        let scans = cpu::at_every_level(|| Scanner::new(geometry).scan(&chunk).collect::<Vec<_>>());
         prop_assert!(scans.iter().all(|scan| *scan == scans[0]));
         let mut found = Vec::new();
         for &(segment, weight) in &scans[0] {

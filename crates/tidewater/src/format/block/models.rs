@@ -1,0 +1,122 @@
+//! Chooses a model for each path of a block. The choice does not depend on the order in which the paths come.
+//!
+//! Paths that share the bases next to the anchor on one side meet in a slot of a small table, and the heaviest
+//! keeps it. A path that keeps all of its slots is an original. Any other becomes a variant of a slot's keeper, if
+//! the keeper is an original and that saves bits.
+
+use std::hint::select_unpredictable as select;
+
+use super::variant::Flanks;
+use crate::kmer::{Geometry, Kmer, Paths, Segment};
+
+/// In place of a model's number.
+pub const ORIGINAL: u32 = u32::MAX;
+
+const SLOTS_PER_PATH: usize = 8;
+/// Part of the format, as a collision changes which model is found. It costs no time, so it need not be secret.
+const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+/// A variant names its model, and an original's first window is cheaper for being sorted.
+const SAVING_MIN: i32 = 8;
+/// What fits in a merit beside a length and a k-mer. One more is for the paths of a solid block.
+const COUNT_MAX: u64 = (1 << 12) - 2;
+
+/// Paths are numbered from the solid block's, if they serve as models, on to this block's.
+pub struct Models {
+    geometry: Geometry,
+    entries: Vec<Entry>,
+    /// One more than the number of each slot's keeper. Slot 0 is for sides that are too short, and is never asked.
+    keepers: Vec<u32>,
+    /// What `choose` last returned.
+    pub(super) chosen: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    flanks: Flanks,
+    merit: u64,
+    slots: [u32; 2],
+    can_be_model: bool,
+}
+
+impl Models {
+    pub fn new(geometry: Geometry) -> Self {
+        Self { geometry, entries: Vec::new(), keepers: Vec::new(), chosen: Vec::new() }
+    }
+
+    /// The number of each path's model, or [`ORIGINAL`]. No two paths start with the same k-mer.
+    #[inline(always)]
+    pub fn choose(&mut self, block: &Paths, solid: &[Segment]) -> &[u32] {
+        self.compete(block, solid);
+        let (keepers, entries) = (&self.keepers[..], &mut self.entries[..=solid.len() + block.paths.len()]);
+        for (id, entry) in (0..).zip(&mut *entries).skip(solid.len() + 1) {
+            entry.can_be_model =
+                (keepers[entry.slots[0] as usize] == id) & (keepers[entry.slots[1] as usize] == id);
+        }
+        self.chosen.resize(block.paths.len(), 0);
+        for (entry, chosen) in entries[solid.len() + 1..].iter().zip(&mut self.chosen) {
+            let offer = |slot: u32| {
+                let keeper = keepers[slot as usize];
+                let model = &entries[keeper as usize];
+                (select(model.can_be_model, entry.flanks.saving(model.flanks), 0), keeper - 1)
+            };
+            let (left, right) = (offer(entry.slots[0]), offer(entry.slots[1]));
+            let (saving, model) = select(left.0 >= right.0, left, right);
+            *chosen = select((saving >= SAVING_MIN) & !entry.can_be_model, model, ORIGINAL);
+        }
+        &self.chosen
+    }
+
+    #[inline(always)]
+    pub fn flanks(&self, path: usize) -> Flanks {
+        self.entries[path + 1].flanks
+    }
+
+    #[inline(always)]
+    fn compete(&mut self, block: &Paths, solid: &[Segment]) {
+        let paths = solid.len() + block.paths.len();
+        let slots = (SLOTS_PER_PATH * paths).next_power_of_two();
+        self.keepers.clear();
+        self.keepers.resize(slots + 1, 0);
+        if self.entries.len() <= paths {
+            self.entries.resize(paths + 1, Entry::default());
+        }
+        let mut table =
+            Table { geometry: self.geometry, keepers: &mut self.keepers, entries: &mut self.entries };
+        for (id, &path) in (1..).zip(solid) {
+            // The first wins, so the solid block's originals are preferred to its variants.
+            table.enter(id, path, u64::MAX - u64::from(id));
+        }
+        let mut counts_at = 0;
+        for (id, &path) in (solid.len() as u32 + 1..).zip(&block.paths) {
+            let weight = block.counts[counts_at].min(COUNT_MAX) << 5 | u64::from(path.more);
+            table.enter(id, path, weight << Kmer::BITS | path.first().0);
+            counts_at += path.len() as usize;
+        }
+    }
+}
+
+struct Table<'a> {
+    geometry: Geometry,
+    keepers: &'a mut [u32],
+    entries: &'a mut [Entry],
+}
+
+impl Table<'_> {
+    #[inline(always)]
+    fn enter(&mut self, id: u32, path: Segment, merit: u64) {
+        let (flanks, mut slots) = (Flanks::of(path, self.geometry), [0; 2]);
+        let shift = 64 - (self.keepers.len() - 1).trailing_zeros();
+        for (side, slot) in slots.iter_mut().enumerate() {
+            let (near, is_long_enough) = flanks.near(side, self.geometry);
+            let hash = (2 * near + side as u64).wrapping_mul(SLOT_FACTOR) >> shift;
+            *slot = select(is_long_enough, hash as u32 + 1, 0);
+        }
+        // Every path has enough bases on one side.
+        let slots = [select(slots[0] == 0, slots[1], slots[0]), select(slots[1] == 0, slots[0], slots[1])];
+        self.entries[id as usize] = Entry { flanks, merit, slots, can_be_model: true };
+        for slot in slots {
+            let keeper = &mut self.keepers[slot as usize];
+            *keeper = select(merit > self.entries[*keeper as usize].merit, id, *keeper);
+        }
+    }
+}
