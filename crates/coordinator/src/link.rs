@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Assignment, Inventory, Report};
+use assay_protocol::{Assignment, Inventory, Report, Ticket};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -18,7 +18,7 @@ use tokio::{
 use crate::{pulse::Pulse, shared::View};
 
 /// It carries the version, so a gateway never talks to a leader that it would misunderstand.
-pub(crate) const ALPN: &[u8] = b"assay/link/1";
+pub(crate) const ALPN: &[u8] = b"assay/link/2";
 
 /// A full queue up makes sessions wait, and that slows their runners.
 const UP_QUEUE_MAX: usize = 4096;
@@ -50,6 +50,8 @@ pub(crate) enum Up {
 pub(crate) enum Down {
     /// The gateway adds the ticket, which keeps signing off the leader's loop.
     Assign(SessionId, Box<Assignment>),
+    /// Likewise unsigned.
+    Renew(SessionId, Box<Ticket>),
     /// One encoded `ToRunner`, for all of these.
     Send(Vec<SessionId>, Bytes),
     /// The runner has since been heard of through another session.

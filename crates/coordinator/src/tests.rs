@@ -5,8 +5,10 @@ mod harness;
 use assay_commit::Hash;
 use assay_ledger::{Admin, Command};
 use assay_net::Asker;
-use assay_protocol::{Ask, Inventory, JobState, Join, Reply, ToCoordinator, ToRunner, VERSION};
+use assay_protocol::{Ask, Inventory, JobState, Join, Reply, Ticket, ToCoordinator, ToRunner, VERSION};
 use harness::{Grid, JOB, answer, fresh_key, until};
+
+use crate::shared::unix_time;
 
 async fn refusal(grid: &Grid, version: u32, invitation: Option<Hash>) -> String {
     match grid.dial(grid.follower(), fresh_key(), Join { version, invitation }).await.hear().await {
@@ -47,13 +49,30 @@ async fn a_running_task_outlives_the_leader_that_assigned_it() {
     let mut worker = grid.join(follower, fresh_key(), Some(grid.invite(None).await)).await;
     grid.submit(1).await;
     let Some(ToRunner::Assign { assignment, ticket }) = worker.hear().await else { panic!("no assignment") };
-    assert_eq!(ticket.verify(grid.roster.grid_key).unwrap(), &assignment.ticket(worker.key.id()));
+    let issued = ticket.body.expires - Ticket::LIFETIME_SECONDS;
+    assert_eq!(ticket.verify(grid.roster.grid_key).unwrap(), &assignment.ticket(worker.key.id(), issued));
 
     grid.crash(leader);
     assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
     worker.say(ToCoordinator::Inventory(Inventory { running: vec![*ticket], ..worker.inventory() }));
     worker.say(answer(&worker.key, &assignment));
     until(|| committed(&grid, follower) == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticket_runs_out_and_is_renewed_while_its_attempt_is_open() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { ticket: first, .. }) = worker.hear().await else { panic!("no assignment") };
+    assert!(first.body.expires <= unix_time() + Ticket::LIFETIME_SECONDS);
+
+    let old = grid.node(0).config.grid_key.sign(Ticket { expires: unix_time(), ..first.body.clone() });
+    worker.say(ToCoordinator::Inventory(Inventory { running: vec![old.clone()], ..worker.inventory() }));
+    let Some(ToRunner::Renewed(renewed)) = worker.hear().await else { panic!("no renewal") };
+    let expires = renewed.body.expires;
+    assert!(expires > old.body.expires + Ticket::LIFETIME_SECONDS / 2);
+    assert_eq!(renewed.verify(grid.roster.grid_key).unwrap(), &Ticket { expires, ..old.body });
 }
 
 #[tokio::test(flavor = "multi_thread")]

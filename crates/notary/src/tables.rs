@@ -107,7 +107,15 @@ mod tests {
     fn is_admitted(job: &Job, attempt: u64, index: u32, sizes: &[u64]) -> bool {
         let (task, attempt, bearer) =
             (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
-        let ticket = Ticket { job: job.id, task, attempt, duty: Duty::Produce, bearer, grant: Grant::Output };
+        let ticket = Ticket {
+            job: job.id,
+            task,
+            attempt,
+            duty: Duty::Produce,
+            bearer,
+            grant: Grant::Output,
+            expires: 0,
+        };
         let table = PieceTable(sizes.iter().map(|&bytes| PieceRef { hash: Hash([0; 32]), bytes }).collect());
         admit(job, &ticket, &table, table.root()).is_ok()
     }

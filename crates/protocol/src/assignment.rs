@@ -78,6 +78,9 @@ pub struct Ticket {
     pub duty: Duty,
     pub bearer: NodeId,
     pub grant: Grant,
+    /// In seconds since 1970, by the grid's clock. The leader renews it for as long as the attempt is open, so a
+    /// worker that is convicted, or has finished, is soon served no more.
+    pub expires: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,17 +96,25 @@ impl Statement for Ticket {
 }
 
 impl Assignment {
-    pub fn ticket(&self, bearer: NodeId) -> Ticket {
-        let grant = if self.duty.runs_kernel() {
-            Grant::Inputs(self.pipeline.reads(self.task))
-        } else {
-            Grant::Output
-        };
-        Ticket { job: self.job, task: self.task, attempt: self.attempt, duty: self.duty, bearer, grant }
+    /// A ticket that is issued at `time`.
+    pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
+        let Self { job, task, attempt, duty, .. } = *self;
+        let grant = Grant::of(duty, &self.pipeline, task);
+        Ticket { job, task, attempt, duty, bearer, grant, expires: time + Ticket::LIFETIME_SECONDS }
+    }
+}
+
+impl Grant {
+    pub fn of(duty: Duty, pipeline: &Pipeline, task: TaskId) -> Self {
+        if duty.runs_kernel() { Self::Inputs(pipeline.reads(task)) } else { Self::Output }
     }
 }
 
 impl Ticket {
+    /// Renewed after a third of this, a ticket outlasts ten minutes without a leader. For 100,000 long attempts
+    /// that is 330 signatures a second.
+    pub const LIFETIME_SECONDS: u64 = 15 * 60;
+
     /// Whether the bearer may read this piece of `producer`'s output.
     pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
         match &self.grant {

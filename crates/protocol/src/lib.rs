@@ -18,7 +18,7 @@ pub use session::{
 };
 
 /// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// Names of the protocols that a coordinator accepts.
 pub mod alpn {

@@ -107,12 +107,16 @@ pub enum ToRunner {
     Forget(JobId),
     /// Nothing depends on a leaving runner any more.
     Released,
+    /// Takes the place of an open attempt's ticket.
+    Renewed(Box<Signed<Ticket>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
     pub roster: Roster,
     pub beat: Duration,
+    /// In seconds since 1970. Tickets expire by this, since a volunteer's own clock may say anything.
+    pub time: u64,
 }
 
 impl Welcome {

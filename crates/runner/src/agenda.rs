@@ -77,6 +77,15 @@ impl Agenda {
         }
     }
 
+    pub fn renew(&self, ticket: Signed<Ticket>) {
+        self.0.lock().unwrap().entries.entry(ticket.body.attempt).and_modify(|entry| entry.ticket = ticket);
+    }
+
+    /// The latest ticket of an attempt that has not ended.
+    pub fn ticket(&self, attempt: AttemptId) -> Option<Signed<Ticket>> {
+        self.0.lock().unwrap().entries.get(&attempt).map(|entry| entry.ticket.clone())
+    }
+
     /// Passes news of a stage's outputs to the attempts that read that stage.
     pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
         for Entry { ticket: Signed { body: ticket, .. }, progress } in self.0.lock().unwrap().entries.values()

@@ -3,7 +3,11 @@
 //! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the shelf is served,
 //! and the next coordinator learns all of it from one inventory.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use assay_commit::NodeId;
 use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
@@ -46,12 +50,27 @@ pub struct Link {
     pub beat: Duration,
     pub released: bool,
     pub refusal: Option<Refusal>,
+    /// The grid's time at the last welcome, and when that was.
+    clock: (u64, Instant),
+}
+
+impl Link {
+    /// What tickets expire by.
+    pub fn time(&self) -> u64 {
+        self.clock.0.saturating_add(self.clock.1.elapsed().as_secs())
+    }
 }
 
 impl Default for Link {
     fn default() -> Self {
         let offline = Some("still dialling".to_owned());
-        Self { offline, beat: Duration::from_secs(1), released: false, refusal: None }
+        Self {
+            offline,
+            beat: Duration::from_secs(1),
+            released: false,
+            refusal: None,
+            clock: (0, Instant::now()),
+        }
     }
 }
 
@@ -142,13 +161,14 @@ async fn join(
     }
 }
 
-fn accept(node: &Node, Welcome { roster, beat }: Welcome) -> Result<(), Break> {
+fn accept(node: &Node, Welcome { roster, beat, time }: Welcome) -> Result<(), Break> {
     let (expected, found) = (node.roster().grid_key, roster.grid_key);
     if expected != found {
         return Err(Refusal::WrongGrid { expected, found }.into());
     }
     *node.roster.write().unwrap() = Arc::new(roster);
-    node.link.send_modify(|link| (link.offline, link.beat) = (None, beat));
+    node.link
+        .send_modify(|link| (link.offline, link.beat, link.clock) = (None, beat, (time, Instant::now())));
     Ok(())
 }
 
@@ -186,6 +206,7 @@ fn obey(
         }
         ToRunner::Assign { assignment, ticket } => node.agenda.assign(node, *assignment, *ticket),
         ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
+        ToRunner::Renewed(ticket) => node.agenda.renew(*ticket),
         ToRunner::End(attempt) => node.agenda.end(attempt),
         ToRunner::Forget(job) => {
             node.agenda.forget(job);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use assay_commit::{NodeId, Root};
 use assay_dataflow::{Edge, JobId, TaskId};
-use assay_ledger::{AccountId, Job, SealState};
-use assay_protocol::{Assignment, AttemptId, Duty, ToRunner};
+use assay_ledger::{AccountId, Job, Ledger, SealState, UnixTime};
+use assay_protocol::{Assignment, AttemptId, Duty, Grant, Ticket, ToRunner};
 
 use crate::{
     Effect, Scheduler,
@@ -25,6 +25,7 @@ pub(crate) struct Attempt {
     /// How many of the job's outputs had been replaced by then.
     pub recomputed: u64,
     pub started: Duration,
+    pub ticket_expires: UnixTime,
     /// Since when it has been able to fetch all that it reads. Time spent waiting for others is not its fault.
     pub unblocked: Option<Duration>,
     /// It may go on, but is no longer counted on.
@@ -78,6 +79,7 @@ impl Scheduler {
             root: job.task(task).root(),
             recomputed: job.progress.recomputed,
             started: self.now,
+            ticket_expires: self.date() + Ticket::LIFETIME_SECONDS,
             unblocked: self.can_fetch(job, task, duty).then_some(self.now),
             is_overdue: false,
             is_reported: false,
@@ -92,6 +94,18 @@ impl Scheduler {
         board.stage_mut(task.stage).judging += u32::from(duty == Duty::Judge);
         board.slot_mut(task).attempts.push(id);
         board.slot_mut(task).was_tried = true;
+    }
+
+    pub(crate) fn renew_tickets(&mut self, ledger: &Ledger) {
+        let expires = self.date() + Ticket::LIFETIME_SECONDS;
+        let stale_before = expires - Ticket::LIFETIME_SECONDS / 3;
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.ticket_expires < stale_before) {
+            let Attempt { id, job, task, duty, runner: bearer, .. } = *attempt;
+            let Some(running) = ledger.running_job(job) else { continue };
+            let grant = Grant::of(duty, &running.pipeline, task);
+            self.effects.push(Effect::Renew(Ticket { job, task, attempt: id, duty, bearer, grant, expires }));
+            attempt.ticket_expires = expires;
+        }
     }
 
     /// Ends an attempt, however it went, and tells its runner.

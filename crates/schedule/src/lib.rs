@@ -30,7 +30,7 @@ pub use activity::{Activity, JobActivity, StageActivity};
 use assay_commit::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Change, Command, Ledger, Outcome, UnixTime};
-use assay_protocol::{Assignment, AttemptId, Inventory, Report, ToRunner};
+use assay_protocol::{Assignment, AttemptId, Inventory, Report, Ticket, ToRunner};
 use attempts::Attempt;
 use board::Board;
 use complaints::Accusations;
@@ -72,6 +72,8 @@ pub enum Effect {
         to: NodeId,
         assignment: Assignment,
     },
+    /// Sign this later ticket for an open attempt, and send it to its bearer.
+    Renew(Ticket),
     Send {
         to: Vec<NodeId>,
         message: ToRunner,

@@ -35,6 +35,7 @@ impl Scheduler {
     pub(crate) fn patrol(&mut self, ledger: &Ledger) {
         let runners = self.patrol_runners(ledger);
         self.dirty.append(&mut self.parked);
+        self.renew_tickets(ledger);
         let is_late = |attempt: &&Attempt| {
             ledger.running_job(attempt.job).is_some_and(|job| self.is_late(job, attempt))
         };

@@ -122,7 +122,7 @@ impl Scheduler {
 
     fn take_attempts(&mut self, ledger: &Ledger, runner: NodeId, tickets: Vec<Ticket>) {
         let mut forgotten = self.fleet.get(runner).map(|runner| runner.attempts.clone()).unwrap_or_default();
-        for Ticket { job, task, attempt, duty, .. } in tickets {
+        for Ticket { job, task, attempt, duty, expires, .. } in tickets {
             let Some(job) = ledger.running_job(job).filter(|job| self.boards.contains_key(&job.id)) else {
                 self.send(vec![runner], ToRunner::End(attempt));
                 continue;
@@ -138,6 +138,7 @@ impl Scheduler {
                 }
                 self.track(job, task, duty, runner, attempt);
             }
+            self.attempts.entry(attempt).and_modify(|attempt| attempt.ticket_expires = expires);
             self.uninformed.insert(attempt);
             self.dirty.insert((job.id, task));
         }

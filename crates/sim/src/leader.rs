@@ -124,6 +124,7 @@ impl Sim {
                         self.begin(index_of(to), assignment);
                     }
                 }
+                Effect::Renew(_) => self.totals.messages_to_runners += 1,
                 Effect::Send { to, message } => {
                     to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
                 }

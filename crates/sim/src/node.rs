@@ -89,7 +89,7 @@ impl Node {
             running: self
                 .attempts
                 .values()
-                .map(|attempt| self.sign(attempt.assignment.ticket(self.id)))
+                .map(|attempt| self.sign(attempt.assignment.ticket(self.id, 0)))
                 .collect(),
             holding: self.shelf.iter().map(|(&(job, task), &root)| Holding { job, task, root }).collect(),
         }

@@ -17,7 +17,7 @@ use assay_net::{
     Connection, Error, RecvStream, SendStream, decode, encode_frame, read_content, read_frame_bytes,
     read_length, write_frame,
 };
-use assay_protocol::{Assignment, Join, ToCoordinator, ToRunner, Welcome};
+use assay_protocol::{Assignment, Join, Ticket, ToCoordinator, ToRunner, Welcome};
 use bytes::Bytes;
 use tokio::{
     sync::{Notify, mpsc},
@@ -30,7 +30,10 @@ use super::{
     allowance::Allowance,
     vetting::{Breach, vet_inventory, vet_report},
 };
-use crate::link::{SessionId, Up};
+use crate::{
+    link::{SessionId, Up},
+    shared::unix_time,
+};
 
 /// All the time that a stranger gets, and the longest that we wait for a goodbye to be read.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,6 +72,7 @@ pub(super) struct Session {
 pub(super) enum Outgoing {
     Frame(Bytes),
     Assign(Box<Assignment>),
+    Renew(Box<Ticket>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -293,7 +297,8 @@ impl Session {
         mut to: SendStream,
         mut outbox: mpsc::Receiver<Outgoing>,
     ) -> Result<(), Ending> {
-        let welcome = Welcome { roster: gateway.shared.config.roster.clone(), beat: self.beat() };
+        let welcome =
+            Welcome { roster: gateway.shared.config.roster.clone(), beat: self.beat(), time: unix_time() };
         write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
         loop {
             let mut batch = Vec::new();
@@ -316,12 +321,14 @@ impl Session {
     }
 
     fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {
+        let sign = |ticket| Box::new(gateway.shared.config.grid_key.sign(ticket));
         match message {
             Outgoing::Frame(frame) => frame,
+            Outgoing::Renew(ticket) => encode_frame(&ToRunner::Renewed(sign(*ticket))),
             Outgoing::Assign(assignment) => {
                 gateway.shared.metrics.assignments.inc();
                 self.allowance.lock().unwrap().reward_assignment();
-                let ticket = Box::new(gateway.shared.config.grid_key.sign(assignment.ticket(self.runner)));
+                let ticket = sign(assignment.ticket(self.runner, unix_time()));
                 encode_frame(&ToRunner::Assign { assignment, ticket })
             }
         }

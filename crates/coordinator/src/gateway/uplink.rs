@@ -74,19 +74,24 @@ async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) 
 /// A message for a session that has ended is dropped: the leader is about to hear of that.
 fn deliver(gateway: &Gateway, message: Down) {
     let sessions = gateway.sessions();
-    let session = |id| sessions.by_id.get(&id).into_iter();
+    let session = |id| sessions.by_id.get(&id);
     match message {
         Down::Assign(id, assignment) => {
-            if let Some(session) = session(id).next() {
+            if let Some(session) = session(id) {
                 session.send(Outgoing::Assign(assignment));
+            }
+        }
+        Down::Renew(id, ticket) => {
+            if let Some(session) = session(id) {
+                session.send(Outgoing::Renew(ticket));
             }
         }
         Down::Send(ids, frame) => {
             ids.into_iter()
-                .flat_map(session)
+                .filter_map(session)
                 .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
         }
-        Down::Evict(id) => session(id).for_each(|session| session.end(Ending::Displaced)),
+        Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(Ending::Displaced)),
         Down::View(view) => drop(gateway.shared.view.send_replace(view)),
     }
 }

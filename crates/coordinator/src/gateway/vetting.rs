@@ -162,8 +162,15 @@ mod tests {
     async fn an_inventory_shows_only_the_runners_own_address_and_genuine_tickets() {
         let passes = async |named: u8, signer: u8, bearer: u8| {
             let (duty, grant, bearer) = (Duty::Audit, Grant::Output, key(bearer).id());
-            let ticket =
-                key(signer).sign(Ticket { job: JOB, task: TASK, attempt: ATTEMPT, duty, bearer, grant });
+            let ticket = key(signer).sign(Ticket {
+                job: JOB,
+                task: TASK,
+                attempt: ATTEMPT,
+                duty,
+                bearer,
+                grant,
+                expires: 0,
+            });
             let mut inventory =
                 Inventory { peer: peer(named), cores: 1, running: vec![ticket], holding: vec![] };
             vet_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()

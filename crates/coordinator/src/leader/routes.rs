@@ -13,7 +13,7 @@ use std::{
 
 use assay_commit::NodeId;
 use assay_net::encode_frame;
-use assay_protocol::{Assignment, Inventory, Report, ToRunner};
+use assay_protocol::{Assignment, Inventory, Report, Ticket, ToRunner};
 
 use crate::{
     link::{Down, LeaderEnd, SessionId, Up},
@@ -96,6 +96,12 @@ impl Routes {
     pub fn assign(&mut self, runner: NodeId, assignment: Box<Assignment>) {
         if let Some(&Route { seat, session }) = self.routes.get(&runner) {
             self.send_down(seat, Down::Assign(session, assignment));
+        }
+    }
+
+    pub fn renew(&mut self, ticket: Box<Ticket>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&ticket.bearer) {
+            self.send_down(seat, Down::Renew(session, ticket));
         }
     }
 

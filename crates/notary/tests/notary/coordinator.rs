@@ -66,7 +66,8 @@ async fn converse(
 ) -> Result<(), Error> {
     let (mut send, mut receive) = connection.accept().await?;
     let (outbox, mut outgoing) = mpsc::unbounded_channel();
-    write_frame(&mut send, &ToRunner::Welcome(Welcome { roster, beat: Duration::from_secs(600) })).await?;
+    write_frame(&mut send, &ToRunner::Welcome(Welcome { roster, beat: Duration::from_secs(600), time: 0 }))
+        .await?;
     write_frame(&mut send, &ToRunner::TakeInventory).await?;
     tokio::spawn(async move {
         while let Some(message) = outgoing.recv().await {

@@ -232,7 +232,7 @@ impl Grid {
     pub async fn attempt(&self, runner: &Peer, duty: Duty, task: TaskId) -> Report {
         let (assignment, (waiter, report)) = (Box::new(self.assignment(duty, task)), oneshot::channel());
         self.coordinator.lock().unwrap().awaited.insert(assignment.attempt, waiter);
-        let ticket = Box::new(self.key.sign(assignment.ticket(runner.id)));
+        let ticket = Box::new(self.key.sign(assignment.ticket(runner.id, 0)));
         self.tell(runner, ToRunner::Assign { assignment, ticket }).await;
         tokio::time::timeout(PATIENCE, report).await.expect("the attempt hangs").unwrap()
     }

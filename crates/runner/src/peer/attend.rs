@@ -1,6 +1,6 @@
 //! Taking requests from connections, whichever end dialled them.
 //!
-//! Nothing is read past the ticket until it is found to be the grid's, and the caller's own.
+//! Nothing is read past the ticket until it is found to be the grid's, the caller's own, and still good.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -123,6 +123,9 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
         let is_notary = roster.is_notary(caller);
         if !is_notary && !tickets.check(&ticket, roster.grid_key, caller) {
             return Err(refusal("that is not your ticket from this grid").into());
+        }
+        if !is_notary && ticket.body.expires < node.link.borrow().time() {
+            return Err(refusal("your ticket has expired").into());
         }
         is_stranger = false;
         // A notary's requests must not wait behind parts that a worker reads slowly, so notaries share nothing.

@@ -131,10 +131,11 @@ pub struct Errand<'a> {
 }
 
 impl Errand<'_> {
-    /// Sends the ticket and these frames on a new stream.
+    /// Sends the attempt's latest ticket and these frames on a new stream.
     async fn request(self, connection: &Connection, frames: &[u8]) -> Result<RecvStream, Error> {
         let (mut send, receive) = connection.open().await?;
-        let request = [&encode_frame(self.ticket)[..], frames].concat();
+        let latest = self.node.agenda.ticket(self.ticket.body.attempt);
+        let request = [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat();
         self.node.link_with(connection.remote()).up.limiter.write_all(&mut send, &request).await?;
         Ok(receive)
     }

@@ -130,7 +130,10 @@ async fn a_coordinator_of_another_grid_is_refused() {
     let worker = grid.worker().await;
     let roster = assay_protocol::Roster { grid_key: new_key().id(), ..grid.roster.clone() };
     let expected = Refusal::WrongGrid { expected: grid.key.id(), found: roster.grid_key };
-    worker
-        .tell(ToRunner::Welcome(assay_protocol::Welcome { roster, beat: std::time::Duration::from_secs(1) }));
+    worker.tell(ToRunner::Welcome(assay_protocol::Welcome {
+        roster,
+        beat: std::time::Duration::from_secs(1),
+        time: 0,
+    }));
     assert_eq!(worker.runner.stopped().await, expected);
 }

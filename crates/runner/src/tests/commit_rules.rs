@@ -146,7 +146,8 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
     let self_made = me.sign(genuine.body.clone());
     let stolen = grid.ticket(&new_key(), REDUCER, Duty::Produce);
     let altered = Signed { body: genuine.body.clone(), ..stolen.clone() };
-    for ticket in [self_made, stolen, altered] {
+    let expired = grid.key.sign(Ticket { expires: TIME - 1, ..genuine.body.clone() });
+    for ticket in [self_made, stolen, altered, expired] {
         assert!(ask(ticket).await.is_err());
     }
 
@@ -157,6 +158,18 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
     for ticket in [other_reducer, its_auditor, other_copier, other_job] {
         assert_eq!(ask(ticket).await.unwrap(), [PIECE_MISSING]);
     }
+}
+
+#[tokio::test]
+async fn an_attempt_goes_on_with_its_renewed_ticket() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut mapper = grid.worker().await;
+    let assignment = Box::new(grid.assignment(MAPPER, Duty::Produce, &[grid.upload(0, &part(0))]));
+    let [expired, renewed] =
+        [0, TIME].map(|time| Box::new(grid.key.sign(assignment.ticket(mapper.key.id(), time))));
+    mapper.tell(assay_protocol::ToRunner::Assign { assignment, ticket: expired });
+    mapper.tell(assay_protocol::ToRunner::Renewed(renewed));
+    assert_eq!(mapper.answer().await.commitment.body.root, table_of(&part(0)).root());
 }
 
 #[tokio::test]

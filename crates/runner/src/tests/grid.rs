@@ -25,6 +25,8 @@ use super::toy::{self, Drawer, Toy};
 use crate::{Limits, Role, Runner, Setup};
 
 pub const JOB: JobId = JobId(7);
+/// The grid's clock, which is decades from that of the machine.
+pub const TIME: u64 = 1_000_000;
 const BEAT: Duration = Duration::from_millis(500);
 /// Only turns a hang into a failure.
 const HANG: Duration = Duration::from_secs(120);
@@ -150,7 +152,11 @@ impl Grid {
                 connection = second.accept() => (1, connection.unwrap()),
             };
             let mut session = Session::over(connection);
-            let _ = session.down.send(ToRunner::Welcome(Welcome { roster: self.roster.clone(), beat: BEAT }));
+            let _ = session.down.send(ToRunner::Welcome(Welcome {
+                roster: self.roster.clone(),
+                beat: BEAT,
+                time: TIME,
+            }));
             let _ = session.down.send(ToRunner::TakeInventory);
             // On a busy machine a runner may have tired of this dial already.
             if let Some(ToCoordinator::Inventory(inventory)) = session.up.recv().await {
@@ -174,12 +180,13 @@ impl Grid {
     }
 
     pub fn ticket(&self, bearer: &SecretKey, task: TaskId, duty: Duty) -> Signed<Ticket> {
-        self.key.sign(self.assignment(task, duty, &[]).ticket(bearer.id()))
+        self.key.sign(self.assignment(task, duty, &[]).ticket(bearer.id(), TIME))
     }
 
     pub fn assign(&self, to: &Node, task: TaskId, duty: Duty, sources: &[Source]) -> AttemptId {
         let assignment = Box::new(self.assignment(task, duty, sources));
-        let (attempt, ticket) = (assignment.attempt, Box::new(self.key.sign(assignment.ticket(to.key.id()))));
+        let (attempt, ticket) =
+            (assignment.attempt, Box::new(self.key.sign(assignment.ticket(to.key.id(), TIME))));
         to.tell(ToRunner::Assign { assignment, ticket });
         attempt
     }

@@ -9,7 +9,7 @@ mod toy;
 use assay_dataflow::TaskId;
 use assay_protocol::Source;
 
-use self::grid::{Grid, Node, noise};
+use self::grid::{Grid, Node, TIME, noise};
 
 const MAPPER: TaskId = TaskId::new(0, 0);
 const REDUCER: TaskId = TaskId::new(1, 5);
