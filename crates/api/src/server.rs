@@ -1,4 +1,9 @@
 //! Serving an HTTP API, with or without TLS, to clients that may be slow or hostile.
+//!
+//! A server that is filling up asks idle connections to leave. One that is full all the same, of clients that will
+//! not finish, throws one out (`seats`).
+
+mod seats;
 
 use std::{
     io,
@@ -24,15 +29,17 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::watch,
-    task::JoinSet,
 };
 use tokio_rustls::TlsAcceptor;
 
-/// Below the usual limit of 1,024 open files, so that clients cannot keep a node from its own disk.
-const CONNECTIONS_MAX: usize = 768;
+use self::seats::Seats;
+
+/// A server with this many connections is crowded, and with half as many again it is full. That is below the usual
+/// limit of 1,024 open files, so that clients cannot keep a node from its own disk.
+const CROWD: usize = 512;
 /// For the handshake, and for each request's headers. It also ends idle connections.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
-/// When every seat is taken, connections get this long to ask for something before they must make room.
+/// In a crowd, connections get this long to ask for something before they must make room.
 const CROWDED_GRACE: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
@@ -72,22 +79,19 @@ impl Server {
 
     /// Serves for ever. Dropping this future ends every connection.
     pub async fn serve(self, router: Router) {
-        self.serve_at_most(CONNECTIONS_MAX, router).await;
+        self.serve_at_most(CROWD, router).await;
     }
 
-    async fn serve_at_most(self, seats: usize, router: Router) {
-        let (mut connections, crowded) = (JoinSet::new(), watch::Sender::new(()));
+    async fn serve_at_most(self, crowd: usize, router: Router) {
+        let (mut seats, crowded) = (Seats::new(crowd + crowd / 2), watch::Sender::new(()));
         loop {
-            while connections.try_join_next().is_some() {}
-            if connections.len() >= seats {
+            let Ok((stream, from)) = self.listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            seats.offer(from.ip(), greet(stream, self.tls.clone(), router.clone(), crowded.subscribe()));
+            if seats.taken() >= crowd {
                 crowded.send_replace(());
-                connections.join_next().await;
-            }
-            match self.listener.accept().await {
-                Ok((stream, _)) => {
-                    connections.spawn(greet(stream, self.tls.clone(), router.clone(), crowded.subscribe()));
-                }
-                Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             }
         }
     }
@@ -109,7 +113,7 @@ impl Tls {
     }
 }
 
-/// Ends a little after the server is next full.
+/// Ends a little after the server is next crowded.
 async fn dismissal(mut crowded: watch::Receiver<()>) {
     let _ = crowded.changed().await;
     tokio::time::sleep(CROWDED_GRACE).await;
@@ -198,5 +202,20 @@ mod tests {
             upload.write_all(b"2").await.unwrap();
             expect_echo(&mut upload, "#2").await;
         }
+    }
+
+    /// Other systems have only one loopback address.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn requests_that_never_finish_cannot_keep_another_address_out() {
+        let (address, mut stalled) = (echo_server().await, Vec::new());
+        for _ in 0..2 * SEATS {
+            stalled.push(say(address, &format!("{ASK}#")).await);
+        }
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut other = socket.connect(address).await.unwrap();
+        other.write_all(format!("{ASK}hi").as_bytes()).await.unwrap();
+        expect_echo(&mut other, "hi").await;
     }
 }
