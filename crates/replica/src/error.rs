@@ -44,7 +44,7 @@ pub enum StartError {
     #[error("{0} is in use by another process; stop that one first")]
     InUse(PathBuf),
     #[error(
-        "cannot use {dir}: {source}. If it is damaged and the other members are well, empty it and restart"
+        "cannot use {dir}: {source}. Check the disk, and that this is the version of assay that wrote it"
     )]
     Storage { dir: PathBuf, source: io::Error },
 }

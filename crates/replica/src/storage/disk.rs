@@ -1,10 +1,13 @@
 //! The log's durable copy, in redb. It is read once, at boot.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{collections::BTreeMap, io, panic::catch_unwind, path::Path};
 
-use redb::{CompactionMode, Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{
+    CompactionMode, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition,
+};
 use serde::de::DeserializeOwned;
 
+use super::damage;
 use crate::types::{Entry, LogId, Vote, encode, entry_bytes};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -69,10 +72,19 @@ impl Contents {
 
 impl Disk {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let builder =
-            Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
-        let mut disk = Self(builder.map_err(|error| match error {
+        let open =
+            || Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        // redb takes some kinds of damage for bugs of its own.
+        let opened = catch_unwind(open).map_err(|_| damage("the log makes redb panic"))?;
+        let mut disk = Self(opened.map_err(|error| match error {
             DatabaseError::DatabaseAlreadyOpen => io::ErrorKind::ResourceBusy.into(),
+            DatabaseError::Storage(StorageError::Corrupted(why)) => damage(why),
+            DatabaseError::Storage(StorageError::Io(error))
+                if error.kind() == io::ErrorKind::UnexpectedEof =>
+            {
+                damage(error)
+            }
+            DatabaseError::Storage(StorageError::Io(error)) => error,
             error => io::Error::other(error),
         })?);
         // Creates the tables, and shows now that the disk can be written.

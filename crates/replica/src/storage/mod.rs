@@ -5,7 +5,12 @@ mod disk;
 mod log;
 mod snapshots;
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    error::Error,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use openraft::entry::RaftPayload;
 
@@ -21,6 +26,10 @@ use crate::{
     gate::Trust,
     types::{MEMBERS_MAX, Vote, genesis},
 };
+
+const LOG_NAME: &str = "log.redb";
+/// Holds the last files that were found damaged, for the operator to look at and delete.
+const DAMAGED_NAME: &str = "damaged";
 
 /// Prepares one member's folder for a brand-new cluster. Do it once on each member, and never again: an empty
 /// folder is otherwise taken for a lost disk, which is what keeps a wiped cluster from quietly starting afresh.
@@ -46,7 +55,16 @@ pub struct Storage<M: Machine> {
 impl<M: Machine> Storage<M> {
     pub async fn open(dir: &Path, members: usize) -> Result<Self, StartError> {
         let dir = dir.to_owned();
-        blocking(move || Self::load(&dir, members)).await
+        blocking(move || match Self::load(&dir, members) {
+            // To the gate it is then one more lost disk. A lone member has nobody to catch up from.
+            Err(StartError::Storage { source, .. }) if is_damage(&source) && members > 1 => {
+                let kept = set_aside(&dir).map_err(|source| StartError::Storage { dir: dir.clone(), source })?;
+                tracing::error!(%source, ?kept, "the ledger's files are damaged: set them aside, and catching up afresh; check the disk");
+                Self::load(&dir, members)
+            }
+            loaded => loaded,
+        })
+        .await
     }
 
     fn load(dir: &Path, members: usize) -> Result<Self, StartError> {
@@ -56,7 +74,7 @@ impl<M: Machine> Storage<M> {
         let (snapshots, published) = (Arc::new(Snapshots::new(dir)), Arc::new(Published::new()));
         let applier = Applier::load(snapshots.clone(), published.clone()).map_err(failed)?;
         if contents.purged > applier.meta().last_log_id {
-            return Err(failed(io::Error::other("its snapshot is older than its log")));
+            return Err(failed(damage("its snapshot is older than its log")));
         }
         let first = contents.entries.values().next().and_then(|entry| entry.payload.get_membership());
         let stored =
@@ -74,7 +92,7 @@ fn open_disk(dir: &Path, members: usize) -> Result<Disk, StartError> {
         return Err(StartError::MemberCount(members));
     }
     let opened = fs::create_dir_all(dir).and_then(|()| {
-        let disk = Disk::open(&dir.join("log.redb"))?;
+        let disk = Disk::open(&dir.join(LOG_NAME))?;
         // Synced data is still lost in a power cut if the names that lead to it are not.
         std::path::absolute(dir)?.ancestors().skip(1).for_each(|above| _ = sync_dir(above));
         sync_dir(dir).map(|()| disk)
@@ -83,6 +101,27 @@ fn open_disk(dir: &Path, members: usize) -> Result<Disk, StartError> {
         io::ErrorKind::ResourceBusy => StartError::InUse(dir.into()),
         _ => StartError::Storage { dir: dir.into(), source },
     })
+}
+
+/// The disk has changed what was written. Files that are whole and still cannot be read, perhaps a later version's,
+/// are not damaged: every member would find the same, and throw the only good copies away.
+fn damage(cause: impl Into<Box<dyn Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// The log goes last, so after a crash in between it is still found damaged, or is whole without the snapshot.
+fn set_aside(dir: &Path) -> io::Result<PathBuf> {
+    let kept = dir.join(DAMAGED_NAME);
+    fs::create_dir_all(&kept)?;
+    for name in [snapshots::NAME, LOG_NAME].into_iter().filter(|name| dir.join(name).exists()) {
+        fs::rename(dir.join(name), kept.join(name))?;
+        sync_dir(dir)?;
+    }
+    Ok(kept)
 }
 
 /// Windows cannot open a folder, and journals names by itself.

@@ -11,10 +11,10 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{blocking, sync_dir};
+use super::{blocking, damage, sync_dir};
 use crate::types::{Snapshot, SnapshotMeta};
 
-const NAME: &str = "snapshot";
+pub const NAME: &str = "snapshot";
 const DRAFT_NAME: &str = "snapshot.draft";
 const HASH_BYTES: usize = blake3::OUT_LEN;
 /// The metadata is a few numbers for each member.
@@ -54,7 +54,9 @@ impl Snapshots {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        Ok(Some(Snapshot { meta: read_meta(&mut file)?, snapshot: file }))
+        // Only its hash can tell whether a file that cannot be read is damaged.
+        let meta = read_meta(&mut file).or_else(|_| verify(&mut file))?;
+        Ok(Some(Snapshot { meta, snapshot: file }))
     }
 
     /// Does nothing if the file is already as new: a slow build may finish after the leader has sent a later one.
@@ -143,9 +145,9 @@ fn read_meta(file: &mut File) -> io::Result<SnapshotMeta> {
     file.rewind()?;
     Read::take(&mut *file, META_BYTES_MAX).read_to_end(&mut head)?;
     file.rewind()?;
-    postcard::from_bytes(&head).map_err(|_| damaged())
+    postcard::from_bytes(&head).map_err(io::Error::other)
 }
 
 fn damaged() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "the snapshot is damaged")
+    damage("the snapshot is damaged")
 }

@@ -12,7 +12,7 @@ use openraft::{
 use proptest::prelude::*;
 use tempfile::TempDir;
 
-use super::harness::{Cluster, Diary, wait};
+use super::harness::{Cluster, Diary, values, wait};
 use crate::{
     StartError, format,
     storage::{Applier, Log, Storage, verify},
@@ -46,7 +46,7 @@ async fn a_folder_is_formatted_once_for_one_cluster_and_one_process() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_or_missing_snapshot_is_refused_at_boot() {
+async fn a_damaged_or_missing_snapshot_is_refused_by_a_lone_member() {
     let cluster: Cluster = Cluster::ready(1).await;
     cluster.at(0).propose(7).await.unwrap();
     wait(20).await;
@@ -59,6 +59,44 @@ async fn a_damaged_or_missing_snapshot_is_refused_at_boot() {
     assert!(matches!(Storage::<Diary>::open(&dir, 1).await, Err(StartError::Storage { .. })));
     fs::remove_file(&path).unwrap();
     assert!(matches!(Storage::<Diary>::open(&dir, 1).await, Err(StartError::Storage { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_sets_damaged_files_aside_and_catches_up() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    let harms: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes.truncate(bytes.len() / 2),
+        |bytes| bytes[..8].fill(0xff),
+        |bytes| bytes.iter_mut().skip(20).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.iter_mut().rev().step_by(7).for_each(|byte| *byte ^= 0x80),
+    ];
+    let cases = ["log.redb", "snapshot"].into_iter().flat_map(|name| harms.map(|harm| (name, harm)));
+    for (value, (name, harm)) in (0..).zip(cases) {
+        let [leader, victim] = cluster.roles().await;
+        cluster.at(leader).propose(value).await.unwrap();
+        wait(20).await;
+        cluster.stop([victim]).await;
+        let mut bytes = fs::read(cluster.dir(victim).join(name)).unwrap();
+        harm(&mut bytes);
+        fs::write(cluster.dir(victim).join(name), &bytes).unwrap();
+
+        cluster.start([victim]).await;
+        cluster.settle(0..3).await;
+        assert_eq!(cluster.at(victim).read(values).await, Ok((0..=value).collect()));
+        assert!(cluster.dir(victim).join("damaged").join(name).exists(), "case {value}");
+        fs::remove_dir_all(cluster.dir(victim).join("damaged")).unwrap();
+    }
+}
+
+/// After a bad upgrade every member would do the same, and the grid would have no ledger left.
+#[tokio::test]
+async fn a_whole_snapshot_that_this_version_cannot_read_is_left_alone() {
+    let (dir, foreign) = (TempDir::new().unwrap(), [0xff; 100]);
+    format(dir.path(), 3).unwrap();
+    fs::write(dir.path().join("snapshot"), [&foreign[..], blake3::hash(&foreign).as_bytes()].concat())
+        .unwrap();
+    assert!(matches!(Storage::<Diary>::open(dir.path(), 3).await, Err(StartError::Storage { .. })));
+    assert!(!dir.path().join("damaged").exists());
 }
 
 proptest! {
