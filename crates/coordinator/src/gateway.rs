@@ -28,7 +28,10 @@ use assay_protocol::alpn;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 pub(crate) use self::admission::would_admit;
-use self::session::{Ending, Session};
+use self::{
+    allowance::Allowances,
+    session::{Ending, Session},
+};
 use crate::{
     beat::beat_for,
     leader::Lobby,
@@ -48,6 +51,7 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
+    allowances: Allowances,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: Limiter,
     long_frames: Semaphore,
@@ -66,6 +70,7 @@ pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
     let gateway = Arc::new(Gateway {
         shared,
         sessions: Mutex::default(),
+        allowances: Allowances::default(),
         uplink: watch::Sender::new(None),
         inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
         long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
@@ -116,6 +121,7 @@ impl Gateway {
     async fn review_admissions(&self) {
         loop {
             tokio::time::sleep(REVIEW_PERIOD).await;
+            self.allowances.forget_settled();
             let members = self.shared.replica.peek(|ledger| ledger.members().clone());
             let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
             for session in sessions.iter().filter(|session| !session.is_notary) {

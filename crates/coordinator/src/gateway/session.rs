@@ -64,7 +64,7 @@ pub(super) struct Session {
     beat: Mutex<Duration>,
     /// How many times the usual beat this runner gets, for having been late.
     slack: AtomicU32,
-    allowance: Mutex<Allowance>,
+    allowance: Arc<Mutex<Allowance>>,
     ending: OnceLock<Ending>,
     ended: Notify,
 }
@@ -170,7 +170,7 @@ impl Session {
             outbox,
             beat: Mutex::new(gateway.beat()),
             slack: AtomicU32::new(1),
-            allowance: Mutex::new(Allowance::new()),
+            allowance: gateway.allowances.of(runner),
             ending: OnceLock::new(),
             ended: Notify::new(),
         };
@@ -224,7 +224,15 @@ impl Session {
     ) -> Result<(), Ending> {
         let roster = &gateway.shared.config.roster;
         loop {
+            let debt = self.allowance.lock().unwrap().debt();
+            if !debt.is_zero() {
+                tokio::time::sleep(debt).await;
+            }
             let bytes = self.next_frame(gateway, id, &mut from, uplink).await?;
+            // It pays first, since it can end the session before the frame has been dealt with.
+            if !self.is_notary {
+                self.allowance.lock().unwrap().spend(bytes);
+            }
             let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
             let news = match message {
@@ -242,10 +250,6 @@ impl Session {
             if let (Some(news), Some(uplink)) = (news, &uplink) {
                 // If the link has broken, the next one asks for everything again.
                 let _ = uplink.send(news).await;
-            }
-            let debt = self.allowance.lock().unwrap().spend(bytes);
-            if !self.is_notary && !debt.is_zero() {
-                tokio::time::sleep(debt).await;
             }
         }
     }
