@@ -22,4 +22,11 @@ impl Catalog for Programs {
             }
         }
     }
+
+    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+        match pipeline.program.name.as_str() {
+            assay_sandbox::NAME => self.sandbox.vet(pipeline, at_hand),
+            _ => self.load(pipeline, &[]).map(drop),
+        }
+    }
 }

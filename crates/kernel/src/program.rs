@@ -12,6 +12,12 @@ pub trait Catalog: Send + Sync {
     /// Loads the program that `pipeline` names, bound to that pipeline's widths. A name or version that this
     /// build lacks is a [`Fault::Local`]: it says nothing about the job.
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;
+
+    /// Refuses, before there is a job, what can be seen to be unfit in a pipeline and in those of its attachments
+    /// that are at hand.
+    fn vet(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
+        if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
+    }
 }
 
 pub trait Program: Send + Sync {
@@ -35,6 +41,11 @@ pub trait Program: Send + Sync {
 /// Where a kernel writes. Pieces may be appended to in any order; one never written is empty.
 pub trait Sink {
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault>;
+
+    /// False once the attempt has ended. Writes fail then too, so only a kernel that may go long without one asks.
+    fn is_wanted(&self) -> bool {
+        true
+    }
 }
 
 /// Collects small outputs in memory, a buffer for each piece.

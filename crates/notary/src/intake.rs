@@ -26,22 +26,32 @@ impl Notary {
         if is_first_sealed(draft, 1) {
             self.tally_part(draft, &self.vault(job, 0), part.clone()).await?;
         }
-        self.save_input(job, &part).await
+        self.save_input(job, draft, &part).await
     }
 
     pub async fn take_attachment(
         &self,
         job: JobId,
-        draft: &Pipeline,
+        draft: &Arc<Pipeline>,
         piece: Piece,
     ) -> Result<Signed<Saved>, Error> {
         if !draft.program.attachments.contains(&piece.name()) {
             return Err(Error::Invalid(format!("the pipeline has no attachment {}", piece.name().hash)));
         }
-        self.save_input(job, &piece).await
+        self.save_input(job, draft, &piece).await
     }
 
-    async fn save_input(&self, job: JobId, piece: &Piece) -> Result<Signed<Saved>, Error> {
+    /// A slip does not say what its piece is for, so a module is vetted even if it comes as a part.
+    async fn save_input(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        piece: &Piece,
+    ) -> Result<Signed<Saved>, Error> {
+        if draft.program.attachments.contains(&piece.name()) {
+            let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
+            self.compute(move || Ok(catalog.vet(&draft, &[module])?)).await?;
+        }
         self.store.save(job, Kind::Input, piece).await?;
         self.metrics.input_bytes.inc_by(piece.name().bytes);
         Ok(self.key.sign(Saved { job, piece: piece.name() }))

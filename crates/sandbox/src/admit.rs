@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use assay_commit::Piece;
+use assay_kernel::Fault;
 use wasmparser::{
     BinaryReaderError, FunctionBody, Operator, Parser, Payload, ValType, Validator, WasmFeatures,
     types::{EntityType, TypesRef},
 };
 
-use crate::{abi, depth, params::Kernel};
+use crate::{abi, depth, fault::rejected, params::Kernel};
 
 /// What today's C and Rust compilers emit, less floats. Without reference types no table can grow, and without
 /// tail calls or exceptions every frame is left by way of its caller, which `depth` relies on.
@@ -44,6 +46,12 @@ pub struct Admitted<'a> {
 pub struct Exports {
     kernels: BTreeSet<String>,
     initial_memory_bytes: u64,
+}
+
+/// Reads a module, unless it is too large to be admitted.
+pub fn read(module: &Piece) -> Result<Vec<u8>, Fault> {
+    check_size(module.name().bytes).map_err(rejected)?;
+    Ok(module.to_bytes()?.into())
 }
 
 pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {

@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    io::Read,
     sync::{Arc, Mutex, PoisonError},
 };
 
@@ -64,6 +63,7 @@ impl Cache {
             .wasm_features(WasmFeatures::all(), false)
             .wasm_features(admit::FEATURES, true)
             .consume_fuel(true)
+            .epoch_interruption(true)
             .max_wasm_stack(depth::NATIVE_STACK_BYTES)
             .async_stack_size(depth::NATIVE_STACK_BYTES)
             .wasm_backtrace_max_frames(None);
@@ -72,9 +72,7 @@ impl Cache {
 }
 
 fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
-    admit::check_size(module.name().bytes).map_err(rejected)?;
-    let mut wasm = Vec::new();
-    module.reader().read_to_end(&mut wasm)?;
+    let wasm = admit::read(module)?;
     let admitted = admit::admit(&wasm).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
     let module = Module::from_binary(engine, &depth::limit(admitted.wasm, admitted.globals).map_err(local)?)

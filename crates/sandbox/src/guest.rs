@@ -3,15 +3,24 @@
 //! Only an outcome known to be the same everywhere becomes a rejection, which is signed. Anything else, including
 //! any error we did not foresee, is this machine's fault and is not.
 
-use std::{panic, sync::mpsc, thread};
+use std::{
+    io, panic,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
+    thread,
+    time::Duration,
+};
 
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 use assay_kernel::{Fault, Room, Sink};
-use wasmtime::{Error, Instance, Store, Trap};
+use wasmtime::{Error, Instance, Store, Trap, UpdateDeadline};
 
 use crate::{
-    abi::{self, Host, Inputs, Outputs},
+    abi::{self, Batch, Host, Inputs, Outputs},
     depth,
     engine::Compiled,
     fault::{local, rejected},
@@ -22,6 +31,8 @@ use crate::{
 /// For our own frames, under and over the module's.
 const HOST_STACK_BYTES: usize = 2 << 20;
 const BATCHES_QUEUED_MAX: usize = 4;
+/// How soon a module that writes nothing is stopped, once its attempt has ended.
+const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Guest<'a> {
     pub module: &'a Compiled,
@@ -42,17 +53,26 @@ impl Guest<'_> {
             inputs: Inputs::new(inputs),
             outputs: Outputs::new(self.pipeline.pieces(self.task), bytes_max, to_sink),
         };
+        let stopped = Arc::new(AtomicBool::new(false));
         thread::scope(|scope| {
             let thread = thread::Builder::new().stack_size(depth::NATIVE_STACK_BYTES + HOST_STACK_BYTES);
-            let running = thread.name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
-            let delivered = batches.into_iter().try_for_each(|batch| batch.deliver(sink));
+            let running =
+                thread.name("sandbox".into()).spawn_scoped(scope, || self.call(host, stopped.clone()))?;
+            let delivered = deliver(batches, sink);
+            // One epoch is not enough: it may pass just before the module's next deadline is set.
+            while delivered.is_err() && !running.is_finished() {
+                stopped.store(true, Relaxed);
+                self.module.code.module().engine().increment_epoch();
+                thread::sleep(Duration::from_millis(1));
+            }
             delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
         })
     }
 
-    fn call(&self, host: Host) -> Result<(), Fault> {
+    fn call(&self, host: Host, stopped: Arc<AtomicBool>) -> Result<(), Fault> {
         let mut store = Store::new(self.module.code.module().engine(), host);
         store.limiter(|host| &mut host.memory_limit);
+        stop_when(&mut store, stopped);
         // Setting up memory is free: whether it is copied or mapped depends on the operating system.
         store.set_fuel(u64::MAX).map_err(local)?;
         let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
@@ -88,6 +108,30 @@ impl Guest<'_> {
             _ => error.downcast::<Fault>().unwrap_or_else(local),
         }
     }
+}
+
+/// Passes on what the module writes, until it ends or the sink wants no more.
+fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+    while sink.is_wanted() {
+        match batches.recv_timeout(STOP_CHECK_PERIOD) {
+            Ok(batch) => batch.deliver(sink)?,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
+    Err(ended())
+}
+
+/// A new epoch interrupts every module of the engine. Those that were not meant go on, and cannot tell.
+fn stop_when(store: &mut Store<Host>, stopped: Arc<AtomicBool>) {
+    store.set_epoch_deadline(1);
+    store.epoch_deadline_callback(move |_| {
+        if stopped.load(Relaxed) { Err(ended().into()) } else { Ok(UpdateDeadline::Continue(1)) }
+    });
+}
+
+fn ended() -> Fault {
+    io::Error::other("the attempt was ended").into()
 }
 
 fn is_too_deep(instance: &Instance, store: &mut Store<Host>) -> bool {

@@ -7,7 +7,7 @@ use assay_dataflow::{Pipeline, TaskId};
 use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
 
 use crate::{
-    cut,
+    admit, cut,
     engine::Compiler,
     fault::rejected,
     guest::Guest,
@@ -20,32 +20,51 @@ pub struct Sandbox(Arc<Compiler>);
 
 impl Catalog for Sandbox {
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
-        let program = &pipeline.program;
-        if (program.name.as_str(), program.version) != (NAME, VERSION) {
-            let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
-            return Err(io::Error::other(cause).into());
-        }
-        if !attachments.iter().map(Piece::name).eq(program.attachments.iter().copied()) {
+        let params = params_of(pipeline)?;
+        if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
             return Err(io::Error::other("these are not the modules that the job pins").into());
         }
         Ok(Arc::new(Modules {
             compiler: self.0.clone(),
-            params: params_of(pipeline),
+            params,
             pipeline: pipeline.clone(),
             modules: attachments.to_vec(),
         }))
+    }
+
+    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+        let kernels = params_of(pipeline)?.kernels;
+        for module in at_hand {
+            let wasm = admit::read(module)?;
+            let exports = admit::admit(&wasm).map_err(rejected)?.exports;
+            let is_its_own = |kernel: &&Kernel| pipeline.program.attachments[kernel.module] == module.name();
+            kernels
+                .iter()
+                .filter(is_its_own)
+                .try_for_each(|kernel| exports.check(kernel))
+                .map_err(rejected)?;
+        }
+        Ok(())
     }
 }
 
 struct Modules {
     compiler: Arc<Compiler>,
-    /// A job that was submitted with unfit parameters still loads, and fails by having its tasks rejected.
-    params: Result<Params, String>,
+    params: Params,
     pipeline: Pipeline,
     modules: Vec<Piece>,
 }
 
-fn params_of(pipeline: &Pipeline) -> Result<Params, String> {
+fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
+    let program = &pipeline.program;
+    if (program.name.as_str(), program.version) != (NAME, VERSION) {
+        let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
+        return Err(io::Error::other(cause).into());
+    }
+    parse_params(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
+}
+
+fn parse_params(pipeline: &Pipeline) -> Result<Params, String> {
     let params: Params = serde_json::from_str(&pipeline.program.params).map_err(|error| error.to_string())?;
     params.input.check()?;
     params.kernels.iter().try_for_each(Kernel::check)?;
@@ -56,12 +75,6 @@ fn params_of(pipeline: &Pipeline) -> Result<Params, String> {
     Ok(params)
 }
 
-impl Modules {
-    fn params(&self) -> Result<&Params, Fault> {
-        self.params.as_ref().map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
-    }
-}
-
 impl Program for Modules {
     /// The pipeline's own part size is used, so that the grid and the reference cut alike.
     fn cut(
@@ -70,12 +83,11 @@ impl Program for Modules {
         _part_bytes: usize,
         emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
     ) -> Result<Vec<InputSummary>, CutError> {
-        let params = self.params().map_err(|unfit| CutError::Emit(io::Error::other(unfit)))?;
-        cut::cut(params.input, files, emit)
+        cut::cut(self.params.input, files, emit)
     }
 
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-        let kernel = &self.params()?.kernels[usize::from(task.stage)];
+        let kernel = &self.params.kernels[usize::from(task.stage)];
         let module = self.compiler.compile(&self.modules[kernel.module])?;
         module.exports.check(kernel).map_err(rejected)?;
         Guest { module: &module, kernel, pipeline: &self.pipeline, task }.run(inputs, output, room)

@@ -2,7 +2,11 @@
 
 use std::{env, process::Command};
 
+use assay_client::{Input, JobRequest};
+use assay_commit::Piece;
 use assay_lab::waiting::block_on;
+use assay_sandbox::{Sandbox, UserPipeline};
+use indicatif::ProgressBar;
 
 use super::*;
 
@@ -97,6 +101,31 @@ fn a_module_that_traps_loops_or_floods_fails_its_job_and_convicts_nobody() {
     let status = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap();
     assert_eq!(status.root, Some(assay().reference(words.args("")).unwrap()));
     assert_eq!((status.activity.workers_online, cluster.panicked()), (6, vec![]));
+}
+
+/// The command line would refuse these itself, so they go through the library, which trusts its caller.
+#[test]
+fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
+    let (cluster, words) = (cluster("--workers 1"), Words::new());
+    let spoilers: [(fn(&mut UserPipeline), _); 2] = [
+        (|user| user.modules[0] = Piece::from_bytes(b"junk".to_vec()), "not a WebAssembly module"),
+        (
+            |user| user.draft.program.params = user.draft.program.params.replace("merge", "mangle"),
+            "no function",
+        ),
+    ];
+    for (spoil, cause) in spoilers {
+        let mut user = UserPipeline::read(&words.path("words.toml"), Default::default()).unwrap();
+        spoil(&mut user);
+        user.draft.program.attachments = user.modules.iter().map(Piece::name).collect();
+        let input = Input::inspect(&[words.path("text")]).unwrap();
+        let request = JobRequest { plan: Box::new(user), input, key: JobRequest::fresh_key() };
+        let submitted =
+            block_on(cluster.client().submit(&request, &Sandbox::default(), &ProgressBar::hidden()));
+        let refusal = format!("{:#}", submitted.unwrap_err());
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    assert_eq!(block_on(cluster.client().jobs()).unwrap(), []);
 }
 
 #[test]

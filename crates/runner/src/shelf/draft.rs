@@ -136,6 +136,10 @@ impl<'a> Draft<'a> {
 }
 
 impl Sink for Draft<'_> {
+    fn is_wanted(&self) -> bool {
+        !self.stopped.is_cancelled()
+    }
+
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
         if self.fault.is_some() || piece as usize >= self.buffers.len() {
             return Err(self.refuse(Fault::Rejected(format!("the task has no piece {piece} to write to"))));

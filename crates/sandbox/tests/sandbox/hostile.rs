@@ -153,3 +153,39 @@ proptest::proptest! {
         assert!(!matches!(outcome, Err(Fault::Local(_))), "{outcome:?}");
     }
 }
+
+/// An attempt that ends once its module has written something.
+struct Fickle(bool);
+
+impl Sink for Fickle {
+    fn write(&mut self, _: u32, _: &[u8]) -> Result<(), Fault> {
+        self.0 = false;
+        Ok(())
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.0
+    }
+}
+
+/// Left alone, the first would spin for ten minutes. The second shares its engine, and so its interruptions.
+#[test]
+fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
+    let write = "(call $write (i32.const 0) (i32.const 0) (i32.const 262144))";
+    let (sandbox, room) =
+        (Sandbox::default(), Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) });
+    let [endless, patient] =
+        ["(i32.const 1)", "(local.tee $n (i32.add (local.get $n) (i32.const 16)))"].map(|goes_on| {
+            let wasm = module(&format!("{write} (loop $again (br_if $again {goes_on}))"), "");
+            let user = read(&format!("{ONE_STAGE}fuel = 2_000_000_000_000"), &wasm).unwrap();
+            sandbox.load(&user.draft, &user.modules).unwrap()
+        });
+    thread::scope(|scope| {
+        let bystander = scope.spawn(|| patient.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &room));
+        for _ in 0..20 {
+            let outcome = endless.run(TaskId::new(0, 0), &[], &mut Fickle(true), &room);
+            assert!(matches!(outcome, Err(Fault::Local(_))), "{outcome:?}");
+        }
+        bystander.join().unwrap().unwrap();
+    });
+}

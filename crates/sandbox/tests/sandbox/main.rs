@@ -54,7 +54,7 @@ fn run_in(memory_bytes: usize, mut user: UserPipeline, inputs: &[&[u8]]) -> Resu
     user.draft.parts = inputs.len() as u32;
     let inputs: Vec<_> = inputs.iter().map(|input| Piece::from_bytes(input.to_vec())).collect();
     let mut output = vec![Vec::new()];
-    load(&user).run(
+    Sandbox::default().load(&user.draft, &user.modules)?.run(
         TaskId::new(0, 0),
         &inputs,
         &mut output,
