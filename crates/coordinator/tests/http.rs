@@ -296,3 +296,22 @@ async fn every_refusal_is_json_and_every_schema_is_defined() {
         assert!(document["components"]["schemas"][name].is_object(), "{name}");
     }
 }
+
+#[tokio::test]
+async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
+    let grid = Grid::start().await;
+    let submitter =
+        async |name| client(&grid.url, &grid.root.create_token(name, Scope::Submit).await.unwrap().token);
+    let (ada, ada_again, eve) = (submitter("ada").await, submitter("ada").await, submitter("eve").await);
+    let upload = |key: &str| NewUpload { key: key.into(), fingerprint: Hash::of(b""), draft: pipeline() };
+    for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
+        let id = ada.open_upload(&upload(key)).await.unwrap().id;
+        assert_eq!(cause(eve.open_upload(&upload(key)).await), Some(Cause::Conflict));
+        assert_eq!(cause(eve.upload_pass(id).await), Some(Cause::Forbidden));
+        assert_eq!(cause(eve.abandon_upload(id).await), Some(Cause::Forbidden));
+        assert_eq!(cause(eve.submit_upload(&submission(id, b"junk")).await), Some(Cause::Forbidden));
+        ada.submit_upload(&submission(id, b"reads")).await.unwrap();
+        assert_eq!(cause(eve.cancel(id).await), Some(Cause::Forbidden));
+        assert_eq!(canceller.cancel(id).await.unwrap().phase, Phase::Failed);
+    }
+}

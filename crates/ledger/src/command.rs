@@ -87,7 +87,7 @@ pub enum Refusal {
     UnknownJob,
     #[error("the job has already ended")]
     JobEnded,
-    #[error("this key was used for other input or parameters; choose another key")]
+    #[error("this key was used for other input or parameters, or by another submitter; choose another key")]
     KeyReused,
     #[error("the job cannot run: {0}")]
     InvalidJob(String),

@@ -16,6 +16,8 @@ use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
     pub job: JobId,
+    /// The name of the token that opened it. A token that replaces another under its name inherits its jobs.
+    pub owner: String,
     /// The client's idempotency key.
     pub key: String,
     /// Stands for the request, so that a retry can be told from a reuse of the key.
@@ -44,6 +46,11 @@ impl Ledger {
         self.uploads.values()
     }
 
+    /// Whose upload or job this is.
+    pub fn owner(&self, id: JobId) -> Option<&str> {
+        self.job(id).map(|job| &*job.owner).or_else(|| self.upload(id).map(|upload| &*upload.owner))
+    }
+
     /// What the store should hold for `id`.
     pub fn job_state(&self, id: JobId) -> JobState {
         match (self.job(id), self.upload(id)) {
@@ -61,7 +68,7 @@ impl Ledger {
     pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
         if let Some(&id) = self.keys.get(&upload.key) {
             let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
-            let same = earlier == upload.fingerprint;
+            let same = earlier == upload.fingerprint && self.owner(id) == Some(&upload.owner);
             return if same { Outcome::Opened(id) } else { Outcome::Refused(Refusal::KeyReused) };
         }
         if let Err(invalid) = upload.draft.validate() {

@@ -16,6 +16,7 @@ pub struct Job {
     pub id: JobId,
     /// Its place in the order of submission.
     pub number: u64,
+    pub(crate) owner: String,
     pub fingerprint: Hash,
     /// What its upload was cut by. A retry under the same key must cut alike to recognise its input.
     pub draft: Arc<Pipeline>,
@@ -130,6 +131,7 @@ impl Job {
         Self {
             id,
             number,
+            owner: upload.owner.clone(),
             fingerprint: upload.fingerprint,
             draft: upload.draft.clone(),
             submitted: at,

@@ -48,7 +48,15 @@ fn pipeline(first: Cover, last: Cover) -> Pipeline {
 fn open(job: JobId, fingerprint: u8) -> Command {
     let draft = pipeline(Cover::NotaryRun, Cover::NotaryRun).into();
     Command::Open(
-        Upload { job, key: "key".into(), fingerprint: Hash([fingerprint; 32]), draft, opened: 0 }.into(),
+        Upload {
+            job,
+            key: "key".into(),
+            fingerprint: Hash([fingerprint; 32]),
+            draft,
+            owner: String::new(),
+            opened: 0,
+        }
+        .into(),
     )
 }
 
@@ -61,7 +69,8 @@ impl Grid {
         }
         let (draft, fingerprint) = (pipeline.clone().into(), Hash([0; 32]));
         grid.apply(Command::Open(
-            Upload { job: JOB, key: "key".into(), fingerprint, draft, opened: 0 }.into(),
+            Upload { job: JOB, key: "key".into(), fingerprint, draft, owner: String::new(), opened: 0 }
+                .into(),
         ));
         let audits = AuditPolicy::Weighted;
         grid.apply(Command::Submit(

@@ -127,8 +127,14 @@ impl Sim {
         };
         let (pipeline, parts, fingerprint) =
             (model.pipeline(), (0..model.parts).map(part).collect(), Hash([0; 32]));
-        let upload =
-            Upload { job, key: job.to_string(), fingerprint, draft: pipeline.clone().into(), opened: 0 };
+        let upload = Upload {
+            job,
+            key: job.to_string(),
+            fingerprint,
+            draft: pipeline.clone().into(),
+            owner: String::new(),
+            opened: 0,
+        };
         self.leader.append(Command::Open(upload.into()));
         let submission = Submission { job, pipeline, parts, inputs: Vec::new(), audits: model.audits, at: 0 };
         self.leader.append(Command::Submit(submission.into()));

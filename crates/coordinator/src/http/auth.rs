@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use assay_api::{Cause, Problem};
 use assay_commit::Hash;
+use assay_dataflow::JobId;
 use assay_ledger::{Ledger, Scope};
 use axum::{
     extract::FromRequestParts,
@@ -19,8 +20,25 @@ use crate::shared::Shared;
 const DIAGNOSIS_PATIENCE: Duration = Duration::from_millis(300);
 
 pub struct Reader(pub Ledger);
-pub struct Submitter(pub Ledger);
 pub struct Operator(pub Ledger);
+
+pub struct Submitter {
+    pub ledger: Ledger,
+    /// The name of its token. The root token's is empty, which no other may be.
+    pub name: String,
+    is_operator: bool,
+}
+
+impl Submitter {
+    /// Only its owner or an operator may add to, give up or cancel an upload or a job.
+    pub fn may_change(&self, id: JobId) -> Result<(), Problem> {
+        match self.ledger.owner(id) {
+            Some(owner) if owner != self.name && !self.is_operator => Err(Cause::Forbidden
+                .because(format!("{id} is another submitter's; ask them, or the grid's operator"))),
+            _ => Ok(()),
+        }
+    }
+}
 
 impl FromRequestParts<Arc<Shared>> for Reader {
     type Rejection = Problem;
@@ -34,7 +52,10 @@ impl FromRequestParts<Arc<Shared>> for Submitter {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        authorize(shared, &request.headers, Scope::Submit).await.map(Self)
+        let ledger = authorize(shared, &request.headers, Scope::Submit).await?;
+        let token = ledger.members().tokens().get(&presented(&request.headers)?);
+        let name = token.map(|token| token.name.clone()).unwrap_or_default();
+        Ok(Self { name, is_operator: token.is_none_or(|token| token.scope == Scope::Admin), ledger })
     }
 }
 

@@ -29,15 +29,21 @@ const INPUT_LIST_BYTES_MAX: usize = 8 << 20;
 
 /// Open an upload, or find the upload or job that has this key.
 #[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
-pub async fn open(State(shared): Api, _: Submitter, Json(request): Json<NewUpload>) -> Reply<Upload> {
+pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<NewUpload>) -> Reply<Upload> {
     let NewUpload { key, fingerprint, mut draft } = request;
     check_name("the key", &key, KEY_BYTES_MAX)?;
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.settle_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
     let (fresh, draft) = (JobId(rand::random()), Arc::new(draft));
-    let upload =
-        assay_ledger::Upload { job: fresh, key, fingerprint, draft: draft.clone(), opened: unix_time() };
+    let upload = assay_ledger::Upload {
+        job: fresh,
+        owner: submitter.name,
+        key,
+        fingerprint,
+        draft: draft.clone(),
+        opened: unix_time(),
+    };
     let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
     let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
         return Err(try_again());
@@ -56,19 +62,17 @@ pub async fn open(State(shared): Api, _: Submitter, Json(request): Json<NewUploa
 /// Get a fresh pass for an upload that has outlasted its first.
 #[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
-pub async fn renew(
-    State(shared): Api,
-    Submitter(ledger): Submitter,
-    Path(id): Path<JobId>,
-) -> Reply<Admission> {
-    ledger.upload(id).ok_or_else(|| no_upload(id))?;
+pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<Admission> {
+    submitter.may_change(id)?;
+    submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     Ok(Json(admission(&shared, id, Access::Upload)))
 }
 
 /// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.
 #[utoipa::path(delete, path = "/v1/uploads/{id}", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn abandon(State(shared): Api, _: Submitter, Path(id): Path<JobId>) -> Reply<()> {
+pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<()> {
+    submitter.may_change(id)?;
     propose(&shared, Command::Abandon(id)).await?;
     Ok(Json(()))
 }
@@ -77,10 +81,11 @@ pub async fn abandon(State(shared): Api, _: Submitter, Path(id): Path<JobId>) ->
 #[utoipa::path(post, path = "/v1/jobs", tag = "submitting", responses((status = OK, body = Acknowledged)))]
 pub async fn submit(
     State(shared): Api,
-    _: Submitter,
+    submitter: Submitter,
     Json(request): Json<Submission>,
 ) -> Reply<Acknowledged> {
     let id = request.id;
+    submitter.may_change(id)?;
     // 36,000 signatures take seconds, which the threads that carry Raft's heartbeats do not have.
     let checker = shared.clone();
     let checking = tokio::task::spawn_blocking(move || {
@@ -151,9 +156,6 @@ fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Prob
             "its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}"
         )));
     }
-    // A coordinator holds no job data, so it can try only the programs that are built in.
-    if pipeline.program.attachments.is_empty() {
-        catalog.load(pipeline, &[]).map_err(invalid)?;
-    }
-    Ok(())
+    // A coordinator holds no job data. A notary vets each module, before it signs for it.
+    catalog.vet(pipeline, &[]).map_err(invalid)
 }

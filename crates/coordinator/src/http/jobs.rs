@@ -57,15 +57,13 @@ async fn ended(shared: &Shared, job: JobId) {
     }
 }
 
-/// Stop a job. It ends as failed, unless it is finalized first.
+/// Stop a job of your own. It ends as failed, unless it is finalized first.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = JobStatus)))]
-pub async fn cancel(
-    State(shared): Api,
-    Submitter(ledger): Submitter,
-    Path(id): Path<String>,
-) -> Reply<JobStatus> {
-    let cancel = Command::Fail { job: find(&ledger, &id)?.id, reason: "cancelled".into(), at: unix_time() };
+pub async fn cancel(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+    let job = find(&submitter.ledger, &id)?.id;
+    submitter.may_change(job)?;
+    let cancel = Command::Fail { job, reason: "cancelled".into(), at: unix_time() };
     match propose(&shared, cancel).await {
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
         _cancelled_or_already_over => {}

@@ -83,7 +83,14 @@ impl Grid {
 
     fn submit(&mut self) {
         let (key, fingerprint, draft) = ("key".into(), Hash::of(b""), pipeline().into());
-        self.apply(Command::Open(Box::new(Upload { job: JOB, key, fingerprint, draft, opened: NOW })));
+        self.apply(Command::Open(Box::new(Upload {
+            job: JOB,
+            key,
+            fingerprint,
+            draft,
+            owner: String::new(),
+            opened: NOW,
+        })));
         self.apply(Command::Submit(Box::new(Submission {
             job: JOB,
             pipeline: pipeline(),
