@@ -17,6 +17,10 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         if pipeline.program.name == NAME { Ok(Arc::new(Empty)) } else { self.0.load(pipeline, attachments) }
     }
+
+    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+        if pipeline.program.name == NAME { Ok(()) } else { self.0.vet(pipeline, at_hand) }
+    }
 }
 
 struct Empty;
