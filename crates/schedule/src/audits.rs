@@ -3,7 +3,7 @@
 //! A draw is among *accounts*, each in the hat once, and is made only when the commitment is in the ledger. So
 //! identities, eagerness and timing buy nothing. Nobody hears of a draw before it is logged too.
 
-use assay_dataflow::TaskId;
+use assay_dataflow::{Cover, TaskId};
 use assay_ledger::{AccountId, AuditPolicy, Command, Job, Ledger, Silence, Task};
 use assay_protocol::Duty;
 use rand::{RngExt, seq::IndexedRandom};
@@ -12,6 +12,12 @@ use crate::{Proposal, Scheduler, attempts::pool_for};
 
 /// An account with no proven work has its first commitment audited at this rate.
 const NEWCOMER_AUDIT_RATE: f64 = 0.25;
+/// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
+/// many bytes. An ordinary k-mer table is about 3 shares.
+const OUTSIZED_SHARES: u64 = 64;
+const OUTSIZED_BYTES_MIN: u64 = 64 << 20;
+/// With 2% hostile, a liar then gives up 2,500 accounts for each such output that reaches a notary.
+const OUTSIZED_AUDITORS: usize = 2;
 
 impl Scheduler {
     pub(crate) fn see_to_audits(&mut self, ledger: &Ledger, job: &Job, id: TaskId) {
@@ -46,6 +52,7 @@ impl Scheduler {
                 usize::from(self.dice.random::<f64>() < rate)
             }
         };
+        let wanted = if is_outsized(job, id) { OUTSIZED_AUDITORS } else { wanted };
         wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
     }
 
@@ -103,4 +110,17 @@ impl Scheduler {
         let command = Command::EndAudit { job: job.id, task, auditor, why };
         self.propose_once(Proposal::EndAudit(job.id, task, auditor), command);
     }
+}
+
+/// Skew may put a whole job's bytes in one task, so no limit can keep a liar from claiming as many, and pouring
+/// them onto a notary's disk. A notary reads such an output only once auditors have come to the same.
+pub(crate) fn must_be_audited_first(job: &Job, id: TaskId) -> bool {
+    let task = job.task(id);
+    is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
+}
+
+fn is_outsized(job: &Job, id: TaskId) -> bool {
+    let stage = job.pipeline.stage(id.stage);
+    let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);
+    stage.cover == Cover::Seal && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
 }

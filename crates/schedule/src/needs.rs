@@ -7,6 +7,7 @@ use assay_protocol::Duty;
 use crate::{
     Scheduler,
     attempts::{Attempt, pool_for},
+    audits::must_be_audited_first,
     board::{Outlook, Queued},
     reports::NOTARY_FAILURES_MAX,
 };
@@ -121,7 +122,8 @@ impl Scheduler {
         let must_wait = self.now < self.boards[&job.id].slot(id).retry_at
             || self.awaits_stragglers(job, id, duty)
             || self.awaits_diagnosis(job, id, duty)
-            || awaits_repairs(job, id, duty);
+            || awaits_repairs(job, id, duty)
+            || duty == Duty::Seal && must_be_audited_first(job, id);
         if must_wait {
             self.parked.insert((job.id, id));
         }

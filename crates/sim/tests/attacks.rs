@@ -134,6 +134,19 @@ fn claiming_a_huge_output_buys_no_patience() {
     withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
 
+#[test]
+fn a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in() {
+    let (mut grid, liar) = grid(0, Conduct::LiesOnce(1, Spread::Pieces(1)));
+    let mut model = tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0);
+    model.stages[1].forward_bytes = 100 * model.input_bytes;
+    let job = grid.submit(model);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 1);
+    (0..2).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    assert!(grid.run_until(100 * HOUR, |grid| grid.is_convicted(liar)));
+    assert!(grid.totals().bytes_to_notaries < grid.job(job).counts(1).bytes / 10);
+    withstand(&mut grid, job, 100 * HOUR, |_| {});
+}
+
 /// Says or shows anything that a gateway would let through, from all the papers that the worker has ever had.
 fn misuse_session(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: &mut StdRng) {
     let now = grid.inventory(who);
