@@ -43,3 +43,8 @@ fn the_runbook_works() {
 fn a_worker_keeps_to_its_rates_on_the_wire() {
     play("rates.sh");
 }
+
+#[test]
+fn workers_without_root_call_no_third_party_and_can_hide_behind_the_relay() {
+    play("privacy.sh");
+}

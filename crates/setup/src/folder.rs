@@ -7,13 +7,14 @@
 //! ```
 
 use std::{
+    collections::BTreeSet,
     fs::{self, OpenOptions},
     io::Write,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use assay_api::server::Tls;
 use assay_commit::NodeId;
 use serde::Serialize;
@@ -78,7 +79,7 @@ impl Folder {
             (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
         }
         ensure_distinct(&grid)?;
-        self.certify(&Authority::from_key(&self.read("ca.key")?)?, new)?;
+        self.certify(&self.authority()?, new)?;
         self.write_grid(&grid)?;
         if new.name != old {
             let _ = fs::remove_dir_all(self.0.join(old));
@@ -87,8 +88,32 @@ impl Folder {
     }
 
     /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
+    ///
+    /// A host that has a certificate keeps it, since it may be from a public authority.
     pub fn reconfigure(&self) -> Result<()> {
-        self.write_grid(&self.read_grid()?)
+        let grid = self.read_grid()?;
+        ensure_distinct(&grid)?;
+        if let Some(seats) = self.seats().filter(|&seats| seats != grid.coordinators.len()) {
+            bail!("this grid has {seats} coordinators for good. Add notaries, or use `assay replace-host`");
+        }
+        for node in grid.nodes() {
+            let host: Host =
+                format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
+            if !self.0.join(&host.name).join("tls.crt").exists() {
+                self.certify(&self.authority()?, &host)?;
+            }
+        }
+        self.write_grid(&grid)
+    }
+
+    /// How many coordinators there were when the folder was last written.
+    fn seats(&self) -> Option<usize> {
+        let client: toml::Table = self.read("client.toml").ok()?.parse().ok()?;
+        Some(client.get("api")?.as_array()?.len())
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        Ok(Authority::from_key(&self.read("ca.key")?)?)
     }
 
     fn read_grid(&self) -> Result<Grid> {
@@ -167,7 +192,11 @@ fn ensure_distinct(grid: &Grid) -> Result<()> {
             node.host
         );
     }
-    Ok(())
+    let mut keys = BTreeSet::new();
+    match grid.nodes().find(|node| !keys.insert(node.key.id())) {
+        Some(node) => bail!("{} has another node's key; make one with `openssl rand -hex 32`", node.name),
+        None => Ok(()),
+    }
 }
 
 #[cfg(test)]
@@ -196,6 +225,34 @@ mod tests {
             assert!(!after.is_coordinator(before.coordinators[1].peer.id));
             assert!(!after.is_notary(before.notaries[1].peer.id));
         }
+    }
+
+    #[test]
+    fn an_added_host_gets_a_certificate_and_the_others_keep_theirs() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let mut grid = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let edit = |grid: &Grid| {
+            folder.write("grid.toml", &toml::to_string(grid).unwrap()).and_then(|()| folder.reconfigure())
+        };
+        let added = |role: &str| node(role, role.into(), &hosts("d.test=192.0.2.4")[0], 7401);
+        let certificate = folder.read("192.0.2.1/tls.crt").unwrap();
+
+        grid.notaries.push(Node { key: grid.notaries[0].key.clone(), ..added("notary") });
+        assert!(edit(&grid).unwrap_err().to_string().contains("another node's key"));
+        grid.notaries[3] = added("notary");
+        edit(&grid).unwrap();
+        assert!(
+            ["tls.crt", "tls.key", "notary.toml"].iter().all(|file| dir
+                .path()
+                .join("d.test")
+                .join(file)
+                .exists())
+        );
+        assert_eq!(folder.read("192.0.2.1/tls.crt").unwrap(), certificate);
+
+        grid.coordinators.push(added("coordinator"));
+        assert!(edit(&grid).unwrap_err().to_string().contains("3 coordinators for good"));
     }
 
     #[test]

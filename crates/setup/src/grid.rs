@@ -56,6 +56,10 @@ impl Grid {
         }
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.coordinators.iter().chain(&self.notaries).chain(&self.relay)
+    }
+
     pub fn roster(&self) -> Roster {
         Roster {
             grid_key: self.grid_key.id(),

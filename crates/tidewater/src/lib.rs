@@ -52,6 +52,8 @@ pub enum Error {
     File { path: PathBuf, cause: Fault },
     #[error(transparent)]
     Kernel(#[from] Fault),
+    #[error("the graph needs {bytes} bytes of memory")]
+    TooLarge { bytes: u64 },
     /// The writer that an export was given failed, as when a pipe is closed.
     #[error(transparent)]
     Output(io::Error),

@@ -25,7 +25,7 @@ table ip home {
 }
 EOF
     on "pc$1" sh -c 'echo $$ >$MACHINE/pid && exec assay worker run --dir $MACHINE/worker --cores 1 --upload 4 "$@"' \
-        worker --invitation "$(assay invitation create "home$1" 2>/dev/null | grep -o 'assay1-.*')" >"pc$1/worker.log" 2>&1 &
+        worker --invitation "$(invitation "home$1")" >"pc$1/worker.log" 2>&1 &
 }
 
 # counted COUNTER N...

@@ -2,8 +2,6 @@
 . ./world.sh
 SECONDS_IN_A_WINDOW=10
 
-invitation() { assay invitation create "$1" 2>/dev/null | grep -o 'assay1-.*'; }
-
 # pc N FLAG...: a worker alone on a machine. Its packets cross the interface one by one, as on a real link.
 pc() {
     public "pc$1" "$1"

@@ -9,12 +9,12 @@ still_works() {
 }
 
 says() { { assay "${@:2}" 2>&1 || true; } | grep "$1"; }
+coordinators_ready() { [ "$(says '^coordinator-' cluster status | grep -cE ' (leader|ready)$')" = 3 ]; }
 
 say "found a grid"
 found_grid
 for n in 1 2 3; do
-    assay worker run --dir "worker$n" --cores 1 \
-        --invitation "$(assay invitation create "volunteer$n" 2>/dev/null | grep -o 'assay1-.*')" >"h1/worker$n.log" 2>&1 &
+    assay worker run --dir "worker$n" --cores 1 --invitation "$(invitation "volunteer$n")" >"h1/worker$n.log" 2>&1 &
 done
 eventually workers_online 3
 reads first.fa 20000
@@ -73,4 +73,25 @@ for n in 1 2 4; do
     on "h$n" sh "grid/198.51.100.$n/install.sh"
 done
 eventually all_ready
+still_works
+
+say "add a host with a fourth notary"
+cat >>grid/grid.toml <<TOML
+[[notaries]]
+name = "notary-3"
+key = "$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')"
+host = "198.51.100.5"
+address = "198.51.100.5:7401"
+dir = "/var/lib/assay/notary"
+tls = { certificate = "/etc/assay/tls.crt", key = "/etc/assay/tls.key" }
+TOML
+assay reconfigure >/dev/null
+public h5 5
+for n in 1 2 4; do
+    on "h$n" sh "grid/198.51.100.$n/install.sh"
+    eventually coordinators_ready
+done
+on h5 sh grid/198.51.100.5/install.sh
+eventually all_ready
+says notary-3 cluster status >/dev/null || fail "the new notary is not listed"
 still_works

@@ -6,6 +6,7 @@
 set -euo pipefail
 HERE=$PWD
 WORK=/run/world
+NAME_SERVER=192.0.2.53
 declare -A MACHINES
 
 exec 9<"$ASSAY"
@@ -37,6 +38,7 @@ eventually() {
 
 machine() {
     mkdir -p "$1"/{etc,scratch,lib}
+    printf 'nameserver %s\noptions timeout:1 attempts:1\n' $NAME_SERVER >"$1/etc/resolv.conf"
     unshare --net --mount sh -c "touch $1/up && exec sleep infinity" &
     MACHINES[$1]=$!
     eventually test -e "$1/up"
@@ -70,6 +72,7 @@ all_ready() {
     status=$(assay cluster status --json) && ! grep -E 'not-ready|unreachable|unknown' <<<"$status"
 }
 
+invitation() { assay invitation create "$1" 2>/dev/null | grep -o 'assay1-.*'; }
 workers_online() { assay cluster status --json | tr -d ' \n' | grep -q "\"workers\":$1,"; }
 root_in() { tr -d ' \n' | grep -oE '"root":"[0-9a-f]+"'; }
 

@@ -7,10 +7,11 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use assay_dataflow::Risk;
 use assay_kernel::Catalog;
 use assay_tidewater::Export;
+use bytesize::ByteSize;
 use serde_json::json;
 
 use super::{
@@ -33,7 +34,13 @@ pub enum Command {
         pin: Pin,
     },
     /// Print a result as text that other tools read
-    Export { format: Format, dir: PathBuf },
+    Export {
+        format: Format,
+        dir: PathBuf,
+        /// The most that gfa may use, since it holds the whole graph. The other formats stream
+        #[arg(long, value_name = "SIZE", default_value = "4GB")]
+        memory: ByteSize,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -50,7 +57,7 @@ impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Verify { dir, output, pin } => check(dir, &pin, output),
-            Self::Export { format, dir } => export(format, dir),
+            Self::Export { format, dir, memory } => export(format, dir, memory),
         }
     }
 }
@@ -70,17 +77,22 @@ fn check(dir: PathBuf, pin: &Pin, output: Output) -> anyhow::Result<()> {
     output.print(&verdict, show::receipt(&signed))
 }
 
-fn export(format: Format, dir: PathBuf) -> anyhow::Result<()> {
+fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
     ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
     let what = match format {
         Format::Graph => Export::Graph,
         Format::Kmers => Export::Kmers,
-        Format::Gfa => Export::Gfa,
+        Format::Gfa => Export::Gfa { memory_bytes_max: memory.0 },
     };
     let mut stdout = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     match assay_tidewater::export(what, &dir, &mut stdout) {
         // Unwrapped, so that a closed pipe is seen for what it is.
         Err(assay_tidewater::Error::Output(error)) => Err(error)?,
+        Err(assay_tidewater::Error::TooLarge { bytes }) => bail!(
+            "this graph needs about {0}GB of memory as GFA. Give --memory {0}GB if you have that much, or export it \
+             as `graph` or `kmers`, which stream",
+            bytes.div_ceil(bytesize::GB)
+        ),
         exported => exported?,
     }
     Ok(stdout.flush()?)

@@ -23,6 +23,8 @@ pub struct Coordinator {
     pub kept: Vec<KeptOutput>,
     pub sessions: BTreeMap<NodeId, mpsc::UnboundedSender<ToRunner>>,
     pub awaited: BTreeMap<AttemptId, oneshot::Sender<Report>>,
+    /// All that it has been told, from which a real one would make receipts and explanations.
+    pub heard: Vec<Report>,
 }
 
 pub async fn serve(state: Arc<Mutex<Coordinator>>, endpoint: Endpoint, roster: Roster) {
@@ -50,6 +52,7 @@ impl Coordinator {
     }
 
     fn hear(&mut self, report: Report) {
+        self.heard.push(report.clone());
         let attempt = match &report {
             Report::Answer(answer) => answer.commitment.body.attempt,
             Report::Finding { attempt, .. } | Report::GaveUp { attempt, .. } => *attempt,

@@ -156,8 +156,14 @@ async fn lost_tallies_and_those_of_a_new_round_are_made_again_from_the_parts() {
 }
 
 #[tokio::test]
-async fn no_key_or_tally_reaches_a_disk_in_clear() {
+async fn no_key_or_tally_reaches_a_disk_a_log_or_a_coordinator() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    tracing_subscriber::fmt().with_env_filter("assay=trace").with_writer(log.reopen().unwrap()).init();
     let (mut grid, worker) = mapped(1).await;
+    let liar = grid.worker(Some(ONE_BYTE)).await;
+    grid.produce(&liar, REDUCER).await;
+    assert!(!grid.seal_holds(0, REDUCER).await);
+    grid.finding(0, Duty::Judge, REDUCER).await;
     grid.produce(&worker, REDUCER).await;
     assert!(grid.seal_holds(0, REDUCER).await);
 
@@ -169,5 +175,17 @@ async fn no_key_or_tally_reaches_a_disk_in_clear() {
     let mut secrets: Vec<Vec<u8>> = tallies.map(|tally| Tally::to_secret_bytes(tally).into()).collect();
     secrets.extend(keys.iter().map(Vec::from).chain([grid.configs[0].tally_secret.0.0.into()]));
     let disk: Vec<u8> = files_under(&grid.configs[0].dir).iter().flat_map(fs::read).flatten().collect();
-    assert!(!secrets.iter().any(|secret| disk.windows(secret.len()).any(|bytes| bytes == secret)));
+    let heard = assay_net::encode_frame(&grid.coordinator.lock().unwrap().heard).to_vec();
+    for (place, bytes) in [("disk", disk), ("log", fs::read(&log).unwrap()), ("coordinator", heard)] {
+        let holds = |form: Vec<u8>| bytes.windows(form.len()).any(|window| window == form);
+        assert!(!bytes.is_empty() && !secrets.iter().flat_map(|secret| forms(secret)).any(holds), "{place}");
+    }
+}
+
+/// The ways in which a careless line might write a secret.
+fn forms(secret: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let hex = secret.iter().map(|byte| format!("{byte:02x}")).collect();
+    let number = u128::from_le_bytes(*secret.first_chunk().unwrap());
+    let texts = [hex, format!("{secret:?}"), number.to_string(), format!("{number:x}")];
+    texts.into_iter().map(String::into_bytes).chain([secret.to_vec()])
 }

@@ -1,5 +1,7 @@
 //! What is signed, and what is not, when a task meets a limit.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use assay_commit::Root;
 use assay_protocol::{Duty, Report};
 
@@ -69,4 +71,17 @@ async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
     worker.runner.set_paused(false);
     assert_eq!(worker.report().await, Report::Cores(1));
     grid.map(&mut worker, 1, &part(1)).await;
+}
+
+#[tokio::test]
+async fn no_more_kernels_run_at_once_than_there_are_cores() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker_with(Limits { cores: toy::MAPPERS - 1, ..Limits::worker() }).await;
+    for index in 0..toy::MAPPERS {
+        grid.assign(&worker, TaskId::new(0, index), Duty::Produce, &[grid.upload(index, b"dawdle")]);
+    }
+    for _ in 0..toy::MAPPERS {
+        worker.answer().await;
+    }
+    assert!((1..toy::MAPPERS as usize).contains(&toy::MOST_DAWDLING.load(Relaxed)));
 }

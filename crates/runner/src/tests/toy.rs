@@ -78,6 +78,9 @@ impl Program for Toy {
             input.reader().read_to_end(&mut bytes).map_err(|_| Fault::Rejected("truncated".into()))?;
         }
         assert!(bytes != b"panic", "the kernel was asked to panic");
+        if bytes.starts_with(b"dawdle") {
+            dawdle();
+        }
         if let Some(spilled) = bytes.strip_prefix(b"spill") {
             io::Write::write_all(&mut room.scratch.file()?, &spilled.repeat(1000))?;
         }
@@ -87,6 +90,16 @@ impl Program for Toy {
         }
         Ok(())
     }
+}
+
+/// The most kernels that have ever dawdled at once.
+pub static MOST_DAWDLING: AtomicUsize = AtomicUsize::new(0);
+
+fn dawdle() {
+    static DAWDLING: AtomicUsize = AtomicUsize::new(0);
+    MOST_DAWDLING.fetch_max(DAWDLING.fetch_add(1, Relaxed) + 1, Relaxed);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    DAWDLING.fetch_sub(1, Relaxed);
 }
 
 pub struct Drawer {

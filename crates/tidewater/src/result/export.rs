@@ -9,7 +9,7 @@ use assay_kernel::Fault;
 
 use super::{
     Folder,
-    gfa::Fragments,
+    gfa::{BYTES_PER_FRAGMENT, Fragments},
     junctions::{Junction, Junctions},
     local_room,
 };
@@ -26,8 +26,8 @@ pub enum Export {
     /// A line for each solid k-mer, as `kmc_dump` prints it.
     Kmers,
     /// Unitigs and their links, as GFA 1. Unlike the others this holds the graph in memory, at about 10 bytes for
-    /// each solid k-mer.
-    Gfa,
+    /// each solid k-mer, so it writes nothing if that would take more than is allowed.
+    Gfa { memory_bytes_max: u64 },
 }
 
 /// Writes the result in a folder as text. The order of the lines does not depend on how the job was planned.
@@ -38,14 +38,7 @@ pub fn export(what: Export, result: &Path, to: &mut dyn Write) -> Result<(), Err
     match what {
         Export::Graph => write_graph(&folder, geometry, &mut to)?,
         Export::Kmers => folder.each_block(|bucket, paths| write_kmers(bucket, paths, geometry, &mut to))?,
-        Export::Gfa => {
-            let mut fragments = Fragments::new(geometry);
-            folder.each_block(|_, paths| {
-                paths.iter().for_each(|(path, counts)| fragments.add(path, counts));
-                Ok(())
-            })?;
-            fragments.write(&mut to).map_err(Error::Output)?;
-        }
+        Export::Gfa { memory_bytes_max } => write_gfa(&folder, geometry, memory_bytes_max, &mut to)?,
     }
     to.flush().map_err(Error::Output)
 }
@@ -81,6 +74,22 @@ fn write_kmers(bucket: u32, paths: &Paths, geometry: Geometry, to: &mut impl Wri
         }
     }
     Ok(())
+}
+
+fn write_gfa(folder: &Folder, geometry: Geometry, bytes_max: u64, to: &mut impl Write) -> Result<(), Error> {
+    let (mut fragments, mut bytes) = (Fragments::new(geometry), 0);
+    folder.each_block(|_, paths| {
+        bytes += paths.paths.len() as u64 * BYTES_PER_FRAGMENT;
+        // Past the bound it only counts, to say how much would do.
+        if bytes <= bytes_max {
+            paths.iter().for_each(|(path, counts)| fragments.add(path, counts));
+        }
+        Ok(())
+    })?;
+    if bytes > bytes_max {
+        return Err(Error::TooLarge { bytes });
+    }
+    fragments.write(to).map_err(Error::Output)
 }
 
 fn write_graph(folder: &Folder, geometry: Geometry, to: &mut impl Write) -> Result<(), Error> {

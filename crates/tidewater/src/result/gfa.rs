@@ -23,6 +23,9 @@ struct Fragment {
 type End = usize;
 const NO_END: End = End::MAX;
 
+/// The most that a fragment takes at once: itself, and for each end a partner, a junction and a meeting.
+pub const BYTES_PER_FRAGMENT: u64 = (size_of::<Fragment>() + 2 * (8 + 8 + 16) + 1) as u64;
+
 pub struct Fragments {
     geometry: Geometry,
     fragments: Vec<Fragment>,

@@ -25,6 +25,8 @@ use crate::{
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
 };
 
+const GFA: Export = Export::Gfa { memory_bytes_max: u64::MAX };
+
 const SECRET: [u8; 16] = [42; 16];
 
 #[derive(Clone)]

@@ -52,7 +52,7 @@ fn the_unitigs_and_their_links_are_bcalms() {
     let theirs = fs::read_to_string(folder.path().join("theirs.unitigs.fa")).unwrap();
     let theirs: Vec<Vec<&str>> =
         theirs.split('>').skip(1).map(|record| record.split_whitespace().collect()).collect();
-    let ours = exported(Export::Gfa, &folder.path().join("ours"));
+    let ours = exported(GFA, &folder.path().join("ours"));
     let ours: Vec<Vec<&str>> = ours.iter().map(|line| line.split('\t').collect()).collect();
     let our_unitigs: BTreeMap<_, _> =
         ours.iter().filter(|line| line[0] == "S").map(|line| (line[1], (line[2], line[4]))).collect();

@@ -19,7 +19,7 @@ fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
     assert_eq!(grid.summary(), naive.summary());
     assert!(exported(Export::Kmers, result.path()) == naive.kmers());
     assert!(exported(Export::Graph, result.path()) == naive.graph());
-    let gfa = exported(Export::Gfa, result.path());
+    let gfa = exported(GFA, result.path());
     let segments =
         gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
     assert!(as_unitigs(segments, k) == naive.unitigs());
