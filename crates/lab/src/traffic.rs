@@ -21,9 +21,19 @@ use crate::{
 
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 
-/// Payload bytes, by the stage of the task that they were fetched for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Traffic(pub BTreeMap<u8, StageTraffic>);
+pub struct Traffic {
+    /// Payload bytes, by the stage of the task that they were fetched for.
+    pub stages: BTreeMap<u8, StageTraffic>,
+    pub dials: Dials,
+}
+
+/// Connections that were made, apart from sessions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dials {
+    pub between_workers: u64,
+    pub with_notaries: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StageTraffic {
@@ -51,8 +61,11 @@ impl Traffic {
         for entry in fs::read_dir(lab.join("traffic"))? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "json") {
-                for (stage, moved) in serde_json::from_slice::<Self>(&fs::read(path)?)?.0 {
-                    let total = sum.0.entry(stage).or_default();
+                let Self { stages, dials } = serde_json::from_slice(&fs::read(path)?)?;
+                sum.dials.between_workers += dials.between_workers;
+                sum.dials.with_notaries += dials.with_notaries;
+                for (stage, moved) in stages {
+                    let total = sum.stages.entry(stage).or_default();
                     total.from_notaries += moved.from_notaries;
                     total.between_workers += moved.between_workers;
                     total.to_notaries += moved.to_notaries;
@@ -85,7 +98,7 @@ impl Meter {
 
     pub fn count(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
         let mut moved = self.moved.lock().unwrap();
-        let stage = moved.0.entry(ticket.task.stage).or_default();
+        let stage = moved.stages.entry(ticket.task.stage).or_default();
         stage.pieces_fetched += u64::from(direction == Direction::Fetched);
         match (direction, self.notaries.contains(&peer)) {
             (Direction::Fetched, true) => stage.from_notaries += bytes,
@@ -93,6 +106,15 @@ impl Meter {
             (Direction::Served, true) => stage.to_notaries += bytes,
             // The other worker counts these.
             (Direction::Served, false) => {}
+        }
+    }
+
+    pub fn count_dial(&self, peer: NodeId, was_dialled: bool) {
+        let dials = &mut self.moved.lock().unwrap().dials;
+        if self.notaries.contains(&peer) {
+            dials.with_notaries += 1;
+        } else {
+            dials.between_workers += u64::from(was_dialled);
         }
     }
 

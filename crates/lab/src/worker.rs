@@ -140,4 +140,8 @@ impl Mischief for Hooks {
     fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
         self.meter.iter().for_each(|meter| meter.count(ticket, peer, direction, bytes));
     }
+
+    fn connected(&self, peer: NodeId, was_dialled: bool) {
+        self.meter.iter().for_each(|meter| meter.count_dial(peer, was_dialled));
+    }
 }

@@ -31,6 +31,9 @@ pub trait Mischief: Send + Sync {
 
     /// Observes each piece that crosses the network, with the ticket of the attempt that wanted it.
     fn moved(&self, _ticket: &Ticket, _peer: NodeId, _direction: Direction, _bytes: u64) {}
+
+    /// Observes each connection with another runner, whichever end dialled.
+    fn connected(&self, _peer: NodeId, _was_dialled: bool) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

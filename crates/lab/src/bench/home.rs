@@ -132,7 +132,7 @@ impl Home<'_> {
         })?;
 
         let traffic = Traffic::read(cluster.dir())?;
-        let floors = traffic.0.values().map(|stage| stage.floor_seconds(*workers, LINK, notary_mbit));
+        let floors = traffic.stages.values().map(|stage| stage.floor_seconds(*workers, LINK, notary_mbit));
         Ok(Outcome {
             timed,
             floor_seconds: floors.sum(),
@@ -165,7 +165,7 @@ impl Outcome {
         figures["trusted_bytes"] = (self.trusted_bytes as u64).into();
         figures["lies"] = self.lies.into();
         figures["workers_replaced"] = self.replaced.into();
-        figures["bytes_by_stage"] = json!(self.traffic);
+        figures["bytes_by_stage"] = json!(self.traffic.stages);
         figures
     }
 }

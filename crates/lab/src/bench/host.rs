@@ -7,7 +7,6 @@ use std::{
     io::{self, PipeWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -37,10 +36,6 @@ use crate::{
 const WORKERS_PER_HOST: usize = 250;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
-/// On 25,000 PCs a reducer may keep hundreds of connections. Here all of them share one machine's memory, at
-/// 100 kB an end: 2,000 reducers with 8 transfers each and a second's lingering come to a few GB.
-const TRANSFERS: usize = 8;
-const LINGER: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 enum Order {
@@ -123,7 +118,7 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
                 let mut config = Config::new(invitation.parse()?, disk(number));
                 let hooks = Hooks { conduct, meter: Some(meter.clone()), audit_hold: None, glutton: None };
                 config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
-                (config.key, config.limits.transfers, config.limits.linger) = (Some(key), TRANSFERS, LINGER);
+                config.key = Some(key);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
             Order::Drop { number } => {
@@ -162,5 +157,9 @@ impl Mischief for Tenant {
 
     fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
         self.hooks.moved(ticket, peer, direction, bytes);
+    }
+
+    fn connected(&self, peer: NodeId, was_dialled: bool) {
+        self.hooks.connected(peer, was_dialled);
     }
 }

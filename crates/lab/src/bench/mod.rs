@@ -14,13 +14,9 @@ mod swarm;
 mod timed;
 
 use anyhow::{Result, ensure};
-use nix::{
-    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
-    unistd::Pid,
-};
 use serde_json::Value;
 
-use crate::Assay;
+use crate::{Assay, cluster::cores::confine};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,17 +80,4 @@ fn round(figures: &mut Value) {
         _ if figures.is_f64() => *figures = figures.as_f64().map(|it| (it * 1e3).round() / 1e3).into(),
         _ => {}
     }
-}
-
-/// Confines this thread, and all that it starts from now on, to the first so many of its cores. Returns how many
-/// it has. Run under `taskset` to choose which.
-fn confine(cores: usize) -> Result<usize> {
-    let this_thread = Pid::from_raw(0);
-    let allowed = sched_getaffinity(this_thread)?;
-    let chosen: Vec<_> =
-        (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).take(cores).collect();
-    let mut set = CpuSet::new();
-    chosen.iter().try_for_each(|&core| set.set(core))?;
-    sched_setaffinity(this_thread, &set)?;
-    Ok(chosen.len())
 }

@@ -45,6 +45,9 @@ pub struct Options {
     /// How many attempts of one stage the 250 workers of a process have under way at once
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     turns: u32,
+    /// Let the trusted nodes compete with the workers for cores
+    #[arg(long)]
+    share_cores: bool,
     #[arg(long, value_delimiter = ',', default_value = "calm,rough,storm")]
     legs: Vec<Leg>,
     /// The calm leg's time from an earlier run, if it is left out
@@ -75,7 +78,7 @@ struct Outcome {
     /// In the storm, only from the vanishing on.
     busiest_second: f64,
     failover_s: Option<f64>,
-    pieces_fetched: u64,
+    traffic: Traffic,
     lies: usize,
 }
 
@@ -123,11 +126,11 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
 impl Bench<'_> {
     fn leg(&self, leg: Leg, t: Option<f64>) -> Result<Outcome> {
         eprintln!("{leg:?}:");
-        let Options { workers, coordinators, notaries, turns, .. } = *self.options;
+        let Options { workers, coordinators, notaries, turns, share_cores, .. } = *self.options;
         let workers = workers as usize;
         let spec =
             format!("--workers 0 --coordinators {coordinators} --notaries {notaries} --seed {}", self.seed);
-        let mut cluster = Cluster::start(self.assay, &spec.parse()?)?;
+        let mut cluster = Cluster::start(self.assay, &Spec { cores_apart: !share_cores, ..spec.parse()? })?;
         let mut swarm = Swarm::start(&mut cluster, &fleet(workers, leg == Leg::Rough)?.roles()?, turns)?;
         let mut churn = match (leg, t) {
             (Leg::Rough, t) => {
@@ -166,10 +169,7 @@ impl Bench<'_> {
             coordinator_rss_mb: rss_bytes as f64 / 1e6,
             busiest_second: busiest_second(&samples, vanished_at),
             failover_s: failover.map(|time| time.as_secs_f64()),
-            pieces_fetched: Traffic::read(cluster.dir())?
-                .0
-                .get(&1)
-                .map_or(0, |shuffle| shuffle.pieces_fetched),
+            traffic: Traffic::read(cluster.dir())?,
             lies: cluster.lies()?.len(),
         };
         // The next leg may take a quarter of an hour.
@@ -244,7 +244,8 @@ impl Outcome {
         let mut figures = self.timed.figures();
         figures["coordinator_rss_mb"] = self.coordinator_rss_mb.into();
         figures["messages_in_busiest_second"] = self.busiest_second.round().into();
-        figures["shuffle_pieces_fetched"] = self.pieces_fetched.into();
+        figures["shuffle_pieces_fetched"] = self.traffic.stages.get(&1).map(|it| it.pieces_fetched).into();
+        figures["dials"] = json!(self.traffic.dials);
         figures["failover_s"] = self.failover_s.into();
         figures["lies"] = self.lies.into();
         figures

@@ -8,6 +8,7 @@
 
 pub(crate) mod census;
 mod churn;
+pub(crate) mod cores;
 mod faults;
 mod founding;
 mod jobs;
@@ -182,7 +183,9 @@ impl Cluster {
         let log = File::options().create(true).append(true).open(self.log(name))?;
         // In a group of its own it misses our Ctrl-C, which a worker would take as its cue to hand over.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
-        let process = Process::spawn(command).with_context(|| format!("{name} could not be started"))?;
+        let mut start = || Process::spawn(command);
+        let process = if self.spec.cores_apart { cores::apart(role, start)? } else { start() };
+        let process = process.with_context(|| format!("{name} could not be started"))?;
         let pid = process.pid();
         self.processes.entry(name.into()).or_default().push((role, process));
         Census::of(&self.dir).enter(pid)?;

@@ -52,6 +52,9 @@ pub struct Spec {
     /// Honest workers carry the lab's hooks too: they write down their traffic, and their audits can be held.
     #[arg(skip)]
     pub hooked: bool,
+    /// Coordinators, notaries and workers do not compete for cores.
+    #[arg(skip)]
+    pub cores_apart: bool,
 }
 
 impl Spec {

@@ -54,6 +54,10 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
                 continue;
             }
         };
+        #[cfg(feature = "lab")]
+        if let Some(mischief) = &node.mischief {
+            mischief.connected(line.connection.remote(), line.was_dialled);
+        }
         attending.spawn(attend(node.clone(), callers.clone(), line));
     }
 }
