@@ -11,7 +11,7 @@ use assay_api::server::Tls;
 use assay_commit::SecretKey;
 use assay_dataflow::Pipeline;
 use assay_ledger::AuditPolicy;
-use assay_protocol::{Member, Roster};
+use assay_protocol::{Member, Peer, Roster};
 use serde::{Deserialize, Serialize};
 
 const ROOT_TOKEN_CHARS_MIN: usize = 16;
@@ -26,8 +26,10 @@ pub struct Config {
     /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
     pub root_token: String,
     pub dir: PathBuf,
-    /// UDP, for runners and the other coordinators.
+    /// UDP, for runners.
     pub bind: SocketAddr,
+    /// UDP: where each coordinator, in the roster's order, hears the others. Nobody else need reach these.
+    pub council: Vec<SocketAddr>,
     /// TCP, for clients.
     pub http: SocketAddr,
     pub tls: Option<Tls>,
@@ -45,6 +47,7 @@ impl Config {
         root_token: String,
         dir: PathBuf,
         bind: SocketAddr,
+        council: Vec<SocketAddr>,
         roster: Roster,
     ) -> Self {
         Self {
@@ -53,6 +56,7 @@ impl Config {
             root_token,
             dir,
             bind,
+            council,
             http: bind,
             tls: None,
             roster,
@@ -91,6 +95,11 @@ impl Config {
             self.root_token.len() >= ROOT_TOKEN_CHARS_MIN,
             "root_token is easy to guess; use at least {ROOT_TOKEN_CHARS_MIN} random characters"
         );
+        ensure!(
+            self.council.len() == roster.coordinators.len(),
+            "council must have one address for each of the roster's {} coordinators",
+            roster.coordinators.len()
+        );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
         Ok(())
     }
@@ -103,6 +112,15 @@ impl Config {
 
     pub fn member(&self) -> &Member {
         &self.roster.coordinators[self.seat()]
+    }
+
+    /// A coordinator, as the others reach it.
+    pub(crate) fn councillor(&self, seat: usize) -> Peer {
+        Peer { id: self.roster.coordinators[seat].peer.id, addresses: vec![self.council[seat]] }
+    }
+
+    pub(crate) fn council_bind(&self) -> SocketAddr {
+        SocketAddr::new(self.bind.ip(), self.council[self.seat()].port())
     }
 
     /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.

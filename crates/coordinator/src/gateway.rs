@@ -65,25 +65,33 @@ struct Sessions {
     opened: u64,
 }
 
-pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
-    let gateways = shared.config.roster.coordinators.len() as u64;
-    let gateway = Arc::new(Gateway {
-        shared,
-        sessions: Mutex::default(),
-        allowances: Allowances::default(),
-        uplink: watch::Sender::new(None),
-        inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
-        long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
-    });
-    let listener = endpoint.listen(alpn::SESSION, SESSIONS_MAX);
-    tokio::select! {
-        () = listener.serve(|connection| session::serve(gateway.clone(), connection)) => {}
-        () = uplink::maintain(&gateway, &endpoint, &lobby) => {}
-        () = gateway.review_admissions() => {}
-    }
-}
-
 impl Gateway {
+    pub fn new(shared: Arc<Shared>) -> Arc<Self> {
+        let gateways = shared.config.roster.coordinators.len() as u64;
+        Arc::new(Self {
+            shared,
+            sessions: Mutex::default(),
+            allowances: Allowances::default(),
+            uplink: watch::Sender::new(None),
+            inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
+            long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
+        })
+    }
+
+    /// The side that faces the runners.
+    pub async fn serve(self: Arc<Self>, porch: Endpoint) {
+        let listener = porch.listen(alpn::SESSION, SESSIONS_MAX);
+        tokio::select! {
+            () = listener.serve(|connection| session::serve(self.clone(), connection)) => {}
+            () = self.review_admissions() => {}
+        }
+    }
+
+    /// The side that faces the leader.
+    pub async fn follow(self: Arc<Self>, council: Endpoint, lobby: Lobby) {
+        uplink::maintain(&self, &council, &lobby).await;
+    }
+
     fn sessions(&self) -> MutexGuard<'_, Sessions> {
         self.sessions.lock().unwrap()
     }

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Every coordinator runs a gateway and answers questions. The one that Raft has elected also runs the leader's
-//! loop. No job data passes through any of them.
+//! loop. No job data passes through any of them. Raft and the links have a socket of their own, the *council's*, and
+//! everybody else comes to the `porch`.
 
 mod ask;
 mod beat;
@@ -19,6 +20,7 @@ mod http;
 mod leader;
 mod link;
 mod metrics;
+mod porch;
 mod pulse;
 mod scrape;
 mod shared;
@@ -39,7 +41,7 @@ use tokio::{sync::watch, task::JoinSet};
 pub use crate::config::Config;
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
-use crate::{leader::Lobby, shared::Shared};
+use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared};
 
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
@@ -50,8 +52,9 @@ pub fn format(config: &Config) -> anyhow::Result<()> {
 /// A running coordinator. Dropping it is like a crash.
 pub struct Coordinator {
     shared: Arc<Shared>,
-    endpoint: Endpoint,
+    council: Endpoint,
     parts: JoinSet<()>,
+    porch: Porch,
 }
 
 impl Coordinator {
@@ -62,21 +65,24 @@ impl Coordinator {
         // Through the relay, a coordinator can be reached even from a network that blocks UDP.
         let net =
             assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let endpoint = Endpoint::bind(&net, &config.key).await?;
-        let members = config.roster.coordinators.iter().map(|member| member.peer.clone()).collect();
+        let porch = Porch::open(net, config.key.clone()).await?;
+        let council = Endpoint::bind(&assay_net::Config::at(config.council_bind()), &config.key).await?;
+        let members = (0..config.council.len()).map(|seat| config.councillor(seat)).collect();
         let replica =
-            Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &endpoint).await?;
+            Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &council).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
         let shared = Arc::new(Shared { config, catalog, replica, view, metrics, pulse });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
-        parts.spawn(keep_time(shared.clone()));
+        let gateway = Gateway::new(shared.clone());
+        parts.spawn_on(keep_time(shared.clone()), porch.threads());
+        parts.spawn_on(gateway.clone().serve(porch.endpoint.clone()), porch.threads());
+        parts.spawn_on(ask::serve(shared.clone(), porch.endpoint.clone()), porch.threads());
         parts.spawn(log_health(shared.clone()));
-        parts.spawn(leader::run(shared.clone(), endpoint.clone(), lobby.clone()));
-        parts.spawn(gateway::run(shared.clone(), endpoint.clone(), lobby));
-        parts.spawn(ask::serve(shared.clone(), endpoint.clone()));
+        parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
+        parts.spawn(gateway.follow(council.clone(), lobby));
         parts.spawn(server.serve(http::router(shared.clone()).merge(scrape::router(shared.clone()))));
-        Ok(Self { shared, endpoint, parts })
+        Ok(Self { shared, council, parts, porch })
     }
 
     /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.
@@ -90,7 +96,7 @@ impl Coordinator {
     /// Tells runners to go elsewhere at once, and lets go of the folder and the ports.
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
-        tokio::join!(self.shared.replica.shutdown(), self.endpoint.close());
+        tokio::join!(self.shared.replica.shutdown(), self.council.close(), self.porch.endpoint.close());
     }
 }
 

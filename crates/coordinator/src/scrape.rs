@@ -1,31 +1,60 @@
 //! `/metrics`, in Prometheus's text format. It needs no token, so it holds counts and no names.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use crate::shared::Shared;
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// Weighing the ledger walks all of it. However often it is scraped, that takes a twentieth of one core at most.
+const REST_PER_WEIGHING: u32 = 19;
+/// A large ledger is reported with its last weight.
+const WEIGHING_PATIENCE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+struct Scales {
+    in_use: Arc<Mutex<()>>,
+    bytes: AtomicU64,
+}
+
 pub(crate) fn router(shared: Arc<Shared>) -> Router {
-    // Weighing the ledger walks all of it, so scrapes take turns.
     Router::new().route("/metrics", get(scrape)).with_state((shared, Arc::default()))
 }
 
-async fn scrape(
-    State((shared, turn)): State<(Arc<Shared>, Arc<tokio::sync::Mutex<()>>)>,
-) -> impl IntoResponse {
-    let turn = turn.lock_owned().await;
-    let text = tokio::task::spawn_blocking(move || (render(&shared), turn).0).await;
-    ([(CONTENT_TYPE, FORMAT)], text.unwrap_or_default())
+async fn scrape(State((shared, scales)): State<(Arc<Shared>, Arc<Scales>)>) -> impl IntoResponse {
+    if let Ok(turn) = scales.in_use.clone().try_lock_owned() {
+        let (shared, scales, began) = (shared.clone(), scales.clone(), Instant::now());
+        let weighing = tokio::task::spawn_blocking(move || {
+            let bytes = shared.replica.peek(postcard::experimental::serialized_size).unwrap_or(0);
+            scales.bytes.store(bytes as u64, Relaxed);
+            let rest = sleep(began.elapsed() * REST_PER_WEIGHING);
+            tokio::spawn(async move {
+                rest.await;
+                drop(turn);
+            });
+        });
+        let _or_not = timeout(WEIGHING_PATIENCE, weighing).await;
+    }
+    ([(CONTENT_TYPE, FORMAT)], render(&shared, scales.bytes.load(Relaxed)))
 }
 
-fn render(shared: &Shared) -> String {
+fn render(shared: &Shared, ledger_bytes: u64) -> String {
     let mut registry = Registry::with_prefix("assay");
     shared.metrics.register(&mut registry);
-    for (name, help, value) in node_figures(shared).into_iter().chain(ledger_figures(shared)) {
+    for (name, help, value) in node_figures(shared).into_iter().chain(ledger_figures(shared, ledger_bytes)) {
         registry.register(name, help, ConstGauge::new(value));
     }
     let mut text = String::new();
@@ -49,12 +78,11 @@ fn node_figures(shared: &Shared) -> [Figure; 7] {
     ]
 }
 
-fn ledger_figures(shared: &Shared) -> [Figure; 5] {
+fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 5] {
     let ledger = shared.replica.peek(Clone::clone);
     let progress = || ledger.running_jobs().map(|job| job.progress);
-    let bytes = postcard::experimental::serialized_size(&ledger).unwrap_or(0);
     [
-        ("ledger_bytes", "The size of a snapshot of the ledger", bytes as u64),
+        ("ledger_bytes", "The size of a snapshot of the ledger, when last weighed", bytes),
         ("jobs_running", "Jobs that have not ended", progress().count() as u64),
         ("tasks", "Their tasks", progress().map(|job| job.tasks).sum()),
         ("tasks_committed", "Those that have had a commitment", progress().map(|job| job.committed).sum()),

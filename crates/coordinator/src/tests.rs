@@ -76,6 +76,16 @@ async fn a_ticket_runs_out_and_is_renewed_while_its_attempt_is_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_read() {
+    let mut grid = Grid::start().await;
+    let (leader, follower) = (grid.leader(), grid.follower());
+    let _swamped = grid.swamp_all_but(leader).await;
+    grid.crash(leader);
+    until(|| grid.node(follower).replica.leader().borrow().is_some_and(|now| now.seat != leader)).await;
+    until(|| grid.node(follower).view().gateways.len() == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_answer_in_anothers_name_ends_the_session_and_reaches_no_ledger() {
     let grid = Grid::start().await;
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;

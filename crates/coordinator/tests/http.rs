@@ -59,7 +59,9 @@ impl Grid {
         let (coordinators, notaries) =
             (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
         let roster = Roster { grid_key: key(1).id(), relay: None, coordinators, notaries };
-        let config = Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, roster);
+        let council = vec![(address.ip(), 0).into()];
+        let config =
+            Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, council, roster);
         assay_coordinator::format(&config)?;
         let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
         let root = client(&url, ROOT_TOKEN);

@@ -29,8 +29,8 @@ pub struct Init {
     /// The folder to write. Keep it safe: it holds every secret of the grid
     #[arg(long, default_value = "grid")]
     dir: PathBuf,
-    /// The first of three ports, each used for both TCP and UDP
-    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1024..65534))]
+    /// The first of four ports, for TCP and UDP
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1024..65533))]
     port: u16,
 }
 
@@ -62,7 +62,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 impl Init {
     fn run(self) -> anyhow::Result<()> {
         let grid = Folder(self.dir.clone()).found(&self.hosts, self.port)?;
-        let (dir, first, last) = (self.dir.display(), self.port, self.port + 2);
+        let (dir, first, last) = (self.dir.display(), self.port, self.port + 3);
         println!("Founded the grid {}.", grid.grid_key.id());
         println!("Keep {dir} safe and private: it holds every secret.\n");
         println!(

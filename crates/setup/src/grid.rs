@@ -77,6 +77,7 @@ impl Grid {
             root_token,
             node.dir.clone(),
             node.bind(),
+            self.coordinators.iter().map(Node::council_address).collect(),
             self.roster(),
         );
         config.tls = node.tls.clone();
@@ -100,6 +101,9 @@ impl Grid {
 }
 
 impl Node {
+    /// Coordinators talk among themselves on the UDP port this far above their own.
+    pub const COUNCIL_PORT_OFFSET: u16 = 3;
+
     /// A node with a fresh key and no TLS, known by its IP address.
     pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
         let host = if address.is_ipv6() { format!("[{}]", address.ip()) } else { address.ip().to_string() };
@@ -112,6 +116,10 @@ impl Node {
 
     fn authority(&self) -> String {
         format!("{}:{}", self.host, self.address.port())
+    }
+
+    fn council_address(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port().saturating_add(Self::COUNCIL_PORT_OFFSET))
     }
 
     fn member(&self) -> Member {

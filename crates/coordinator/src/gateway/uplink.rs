@@ -54,8 +54,7 @@ async fn link_to(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby, seat: us
         relay(gateway, ours).await;
         return Ok(());
     }
-    let dial =
-        async { endpoint.connect(&config.roster.coordinators[seat].peer, link::ALPN).await?.open().await };
+    let dial = async { endpoint.connect(&config.councillor(seat), link::ALPN).await?.open().await };
     let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
     tokio::join!(leaders.carry(streams, &gateway.shared.pulse), relay(gateway, ours)).0
 }

@@ -61,10 +61,11 @@ impl Grid {
         let keys = [fresh_key(), fresh_key(), fresh_key()];
         let (coordinators, notaries) = (keys.iter().map(member).collect(), vec![member(&notary)]);
         let roster = Roster { grid_key: grid_key.id(), relay: None, coordinators, notaries };
-        let mut coordinators = Vec::new();
+        let (mut coordinators, council) = (Vec::new(), [(); 3].map(|()| free_address()));
         for (key, member) in keys.into_iter().zip(&roster.coordinators) {
             let (dir, bind) = (dir.path().join(&member.name), member.peer.addresses[0]);
-            let config = Config::new(key, grid_key.clone(), "x".repeat(16), dir, bind, roster.clone());
+            let config =
+                Config::new(key, grid_key.clone(), "x".repeat(16), dir, bind, council.into(), roster.clone());
             crate::format(&config).unwrap();
             coordinators.push(Some(Coordinator::start(config, Arc::new(NoPrograms)).await.unwrap()));
         }
@@ -87,6 +88,22 @@ impl Grid {
 
     pub fn crash(&mut self, seat: usize) {
         self.coordinators[seat] = None;
+    }
+
+    /// Keeps every thread that serves runners busy, on all coordinators but one, until the result is dropped.
+    pub async fn swamp_all_but(&self, spared: usize) -> impl Sized + use<> {
+        let mut releases = Vec::new();
+        let swamped = self.coordinators.iter().flatten().filter(|node| node.shared.config.seat() != spared);
+        for threads in swamped.map(|node| node.porch.threads()) {
+            for _ in 0..threads.metrics().num_workers() {
+                let ((release, released), (begin, begun)) =
+                    (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+                threads.spawn(async move { _ = (begin.send(()), released.recv()) });
+                begun.await.unwrap();
+                releases.push(release);
+            }
+        }
+        releases
     }
 
     pub async fn commit(&self, command: Command) {

@@ -21,8 +21,9 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
     fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
     fs::write(Cabal::of(lab).log(), "")?;
     let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
+        let more = if role == Role::Coordinator { assay_setup::Node::COUNCIL_PORT_OFFSET } else { 0 };
         let mut host =
-            |name: String| Ok(assay_setup::Node::new(name.clone(), ports.take()?, disk(lab, &name)));
+            |name: String| Ok(assay_setup::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)));
         (0..count).map(|number| host(format!("{}-{number}", role.name()))).collect()
     };
     let grid = Grid::new(

@@ -35,8 +35,13 @@ impl Ports {
         unused.clone().all(is_free).then_some(Self { _claim: claim, unused })
     }
 
-    pub fn take(&mut self) -> Result<SocketAddr> {
-        self.unused.next().map(loopback).context("a lab has too few ports for so many trusted nodes")
+    /// The first of so many in a row.
+    pub fn take(&mut self, count: u16) -> Result<SocketAddr> {
+        let first = self.unused.start;
+        self.unused
+            .nth(usize::from(count) - 1)
+            .context("a lab has too few ports for so many trusted nodes")?;
+        Ok(loopback(first))
     }
 }
 
@@ -58,7 +63,7 @@ mod tests {
     fn a_block_whose_ports_are_idle_is_not_handed_out_again() {
         // Sixty random draws from 324 blocks would repeat one 996 times in 1,000.
         let mut claims: Vec<_> = (0..60).map(|_| Ports::claim().unwrap()).collect();
-        let firsts: BTreeSet<_> = claims.iter_mut().map(|ports| ports.take().unwrap()).collect();
+        let firsts: BTreeSet<_> = claims.iter_mut().map(|ports| ports.take(1).unwrap()).collect();
         assert_eq!(firsts.len(), claims.len());
     }
 }

@@ -1,0 +1,48 @@
+//! The socket that anybody can reach, and the threads that serve it.
+//!
+//! A crowd of workers can send more than a coordinator can read. When Raft shared their socket and their queue of
+//! tasks, its heartbeats were lost among their handshakes. With no leader nobody was let in, so all went on
+//! dialling, and the grid never came back. Now a crowd can delay only itself.
+
+use std::io;
+
+use assay_commit::SecretKey;
+use assay_net::Endpoint;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+pub(crate) struct Porch {
+    pub endpoint: Endpoint,
+    threads: Threads,
+}
+
+/// A runtime that may be dropped from within another.
+struct Threads(Option<Runtime>);
+
+impl Porch {
+    pub async fn open(config: assay_net::Config, key: SecretKey) -> anyhow::Result<Self> {
+        let threads = Threads::start()?;
+        // An endpoint's tasks run on the runtime that bound it.
+        let endpoint = threads.handle().spawn(async move { Endpoint::bind(&config, &key).await }).await??;
+        Ok(Self { endpoint, threads })
+    }
+
+    pub fn threads(&self) -> &Handle {
+        self.threads.handle()
+    }
+}
+
+impl Threads {
+    fn start() -> io::Result<Self> {
+        Builder::new_multi_thread().thread_name("porch").enable_all().build().map(Some).map(Self)
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("it is taken only when dropped").handle()
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
