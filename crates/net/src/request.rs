@@ -133,6 +133,12 @@ impl Pool {
         }
     }
 
+    /// Those who can probably be asked without a dial.
+    pub fn peers(&self) -> Vec<NodeId> {
+        let slots = self.slots.lock().unwrap();
+        slots.iter().filter(|(_, slot)| slot.connection.initialized()).map(|(&peer, _)| peer).collect()
+    }
+
     /// Lets go of the connections that nobody has asked for in this long.
     pub fn forget_idle(&self, idle: Duration) {
         self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle);

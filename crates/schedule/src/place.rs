@@ -12,8 +12,9 @@ use crate::{
     patience::bytes_read,
 };
 
-/// How far past its usual load a runner may be taken: because it has the bytes, or because others wait.
+/// How far past its usual load a runner may be taken: because it has the bytes, or the connections, or others wait.
 const STRETCH_FOR_LOCALITY: u32 = 2;
+const STRETCH_FOR_CREW: u32 = 4;
 const STRETCH_FOR_REPAIR: u32 = 8;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
 const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
@@ -69,12 +70,14 @@ impl Scheduler {
         let holders = self.holders_of_only_source(job, task, duty);
         let last =
             board.slot(task).last_worker.filter(|_| duty.runs_kernel()).and_then(|id| self.fleet.get(id));
-        let is_fit = |runner: &Runner| {
+        let is_fit = |runner: &Runner, stretch| {
             let is_free = runner.serves(pool) && runner.has_room(pool, stretch) && !runner.comes_last();
             is_free && self.may_take(job, task, duty, runner) && !self.has_failed(job, task, runner)
         };
         let mut near = last.into_iter().chain(holders).chain(self.neighbour(job, task, duty));
-        near.find(|runner| is_fit(runner)).or_else(|| self.crewmate(job, task.stage, pool, is_fit))
+        let crewmate =
+            || self.crewmate(job, task.stage, pool, |runner| is_fit(runner, stretch.max(STRETCH_FOR_CREW)));
+        near.find(|runner| is_fit(runner, stretch)).or_else(crewmate)
     }
 
     /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder.

@@ -44,6 +44,8 @@ pub struct Gather<'a> {
     /// Our place in the queue for a transfer.
     queued: Option<BoxFuture<'a, Permit>>,
     next_tick: Instant,
+    /// No more is asked for meanwhile.
+    pub is_held: bool,
 }
 
 impl<'a> Gather<'a> {
@@ -66,6 +68,7 @@ impl<'a> Gather<'a> {
             handles: HashMap::new(),
             queued: None,
             next_tick: Instant::now() + TICK,
+            is_held: false,
         }
     }
 
@@ -134,7 +137,7 @@ impl<'a> Gather<'a> {
 
     fn start_transfers(&mut self, mut permit: Option<Permit>) {
         let now = Instant::now();
-        while (permit.is_some() || self.queued.is_none()) && self.plan.has_order(now) {
+        while !self.is_held && (permit.is_some() || self.queued.is_none()) && self.plan.has_order(now) {
             let Some(permit) = permit.take().or_else(|| self.gate.try_enter()) else {
                 self.queued = Some(self.gate.enter(self.fetcher.turn).boxed());
                 return;
@@ -204,6 +207,12 @@ impl<'a> Gather<'a> {
         {
             self.collect(holder);
             self.doubt(holder);
+        }
+        // Permits ration bandwidth and dials, and a few tiny pieces over an open connection take neither.
+        if self.queued.is_some() {
+            for holder in errand.node.peers.connected() {
+                self.plan.order_in_passing(holder, now).into_iter().for_each(|order| self.start(order, None));
+            }
         }
         // A hedge needs no permit: the transfers that hold them all may be the very ones that are stuck.
         while let Some(order) = self.plan.hedge(now) {

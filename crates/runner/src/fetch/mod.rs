@@ -74,6 +74,7 @@ impl Fetcher<'_> {
             if gather.is_complete() {
                 return Ok(gather.into_pieces());
             }
+            gather.is_held = names.are_trickling();
             tokio::select! {
                 places = sources.changed() => changed = places,
                 places = names.learn() => changed = places?,

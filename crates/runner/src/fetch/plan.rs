@@ -17,6 +17,8 @@ use crate::peer::{BATCH_MAX, Progress, Want};
 
 /// A request stops growing here, so that the other holders of a large output get a share.
 const BATCH_BYTES: u64 = 2 << 20;
+/// A piece this small is a fortieth of a dial, and costs less than the request for it.
+pub const TINY_BYTES: u64 = 512;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const RETRY_DOUBLINGS_MAX: u32 = 5;
 
@@ -166,10 +168,18 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
             let free = self.best_holders(need, now).filter(|holder| self.is_free(holder));
             Some((place, free.choose(rng)?.clone()))
         })?;
-        let is_best = |need: &Need| self.best_holders(need, now).any(|best| best.id == holder.id);
-        let listed = self.listed_with(holder.id, first);
-        let places = self.batch(listed.filter(|(_, need)| need.asked.is_empty() && is_best(need)));
+        let places = self.batch(self.best_from(holder.id, first, now));
         Some(self.start(holder, places, now))
+    }
+
+    /// The tiny pieces of a holder to whom a connection happens to be open. In its own time, each of a worker's
+    /// reducers would dial that holder anew.
+    pub fn order_in_passing(&mut self, holder: NodeId, now: Instant) -> Option<Order> {
+        let tiny = || self.best_from(holder, 0, now).filter(|(_, need)| need.want.name.bytes <= TINY_BYTES);
+        let (_, first) = tiny().next()?;
+        let peer = first.lead.holders.iter().find(|peer| peer.id == holder && self.is_free(peer))?.clone();
+        let places = self.batch(tiny());
+        Some(self.start(peer, places, now))
     }
 
     /// Asks another holder for what a slow one still owes: once near the end, and whenever all that were asked
@@ -246,6 +256,12 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
     fn listed_with(&self, holder: NodeId, first: usize) -> impl Iterator<Item = (usize, &Need)> {
         let between = |from, to| self.listings.range((holder, from)..(holder, to));
         between(first, usize::MAX).chain(between(0, first)).filter_map(|&(_, place)| self.entry(place))
+    }
+
+    /// Those of them that nobody has been asked for, and that have no better holder.
+    fn best_from(&self, holder: NodeId, first: usize, now: Instant) -> impl Iterator<Item = (usize, &Need)> {
+        let is_best = move |need: &Need| self.best_holders(need, now).any(|best| best.id == holder);
+        self.listed_with(holder, first).filter(move |(_, need)| need.asked.is_empty() && is_best(need))
     }
 
     /// Starts at a random point.

@@ -104,6 +104,10 @@ impl Peers {
         (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
     }
 
+    pub fn connected(&self) -> Vec<NodeId> {
+        self.pool.peers()
+    }
+
     pub fn doubt(&self, notary: NodeId) {
         self.doubted.lock().unwrap().insert(notary, Instant::now());
     }

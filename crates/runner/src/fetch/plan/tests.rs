@@ -50,6 +50,14 @@ fn a_large_output_is_shared_among_its_workers_and_the_rest_waits_for_them() {
 }
 
 #[test]
+fn only_tiny_pieces_are_asked_for_in_passing_and_only_of_their_best_holder() {
+    let (mut plan, now) = (plan(TINY_BYTES, &[&[1], &[1, NOTARY], &[2]]), Instant::now());
+    list(&mut plan, 2, TINY_BYTES + 1, &[2]);
+    let mut asked = |holder| plan.order_in_passing(id(holder), now).map(|order| order.wants.len());
+    assert_eq!([NOTARY, 2, 1, 1].map(&mut asked), [None, None, Some(2), None]);
+}
+
+#[test]
 fn attempts_start_at_different_holders() {
     let first = |_| plan(1000, &[&[1], &[2], &[3, 4]]).order(Instant::now()).unwrap().holder.id;
     assert_eq!((0..500).map(first).collect::<HashSet<_>>().len(), 4);
