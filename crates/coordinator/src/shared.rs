@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::Deref,
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use assay_api::Fleet;
@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{Config, metrics::Metrics, pulse::Pulse};
+
+/// By this time after a change, nobody still looks at the ledger from before it.
+const READERS_GONE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shared {
     pub config: Config,
@@ -57,8 +60,23 @@ impl Machine for Replicated {
     type Change = Change;
 
     fn apply(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
-        self.0.apply(command, changes)
+        if !command.may_end_a_job() {
+            return self.0.apply(command, changes);
+        }
+        let (before, began) = (self.0.clone(), Instant::now());
+        let outcome = self.0.apply(command, changes);
+        tracing::debug!(took = ?began.elapsed(), ?outcome, "applied a job's end");
+        free_later(before);
+        outcome
     }
+}
+
+/// Freeing 400,000 tasks falls to whoever lets go of them last. That must not be the log, the scheduler or a request.
+fn free_later(ledger: Ledger) {
+    tokio::spawn(async move {
+        tokio::time::sleep(READERS_GONE).await;
+        tokio::task::spawn_blocking(move || drop(ledger));
+    });
 }
 
 impl Deref for Replicated {

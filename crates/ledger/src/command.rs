@@ -60,6 +60,13 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Whether this is one of the two commands by which jobs usually end, and let go of their tasks.
+    pub fn may_end_a_job(&self) -> bool {
+        matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Silence {
     /// The auditor left, or failed for a reason that no other worker could have given it. The audit is still owed.
