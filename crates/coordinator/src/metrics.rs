@@ -8,11 +8,13 @@ use prometheus_client::{
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub runner_messages: Counter,
+    pub runner_beats: Counter,
     pub assignments: Counter,
     pub asks: Counter,
     pub refusals: Counter,
     pub false_alarms: Counter,
     pub proposals: Counter,
+    pub proposal_bytes: Counter,
     pub scheduling_microseconds: Counter,
     pub sessions: Gauge,
 }
@@ -21,11 +23,13 @@ impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
             ("runner_messages", "Messages from workers and notaries, beats included", &self.runner_messages),
+            ("runner_beats", "Those of them that only show life", &self.runner_beats),
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),
             ("false_alarms", "Runners that spoke again after being given up for gone", &self.false_alarms),
             ("proposals", "Commands that the scheduler had committed", &self.proposals),
+            ("proposal_bytes", "Their size in the log", &self.proposal_bytes),
             (
                 "scheduling_microseconds",
                 "Time that the leader's loop was busy",

@@ -75,6 +75,11 @@ impl Traffic {
         }
         Ok(sum)
     }
+
+    /// For the tasks of this stage. An empty piece, or one that its reader holds, crosses no connection.
+    pub fn pieces_fetched(&self, stage: u8) -> u64 {
+        self.stages.get(&stage).map_or(0, |moved| moved.pieces_fetched)
+    }
 }
 
 /// One process's count.

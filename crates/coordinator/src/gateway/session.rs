@@ -245,7 +245,10 @@ impl Session {
                     vet_report(roster, self.runner, &mut report)?;
                     Some(Up::Report(id, report))
                 }
-                ToCoordinator::Beat | ToCoordinator::Join(_) => None,
+                ToCoordinator::Beat | ToCoordinator::Join(_) => {
+                    gateway.shared.metrics.runner_beats.inc();
+                    None
+                }
             };
             if let (Some(news), Some(uplink)) = (news, &uplink) {
                 // If the link has broken, the next one asks for everything again.

@@ -22,10 +22,13 @@ pub(super) async fn run(
     decided: UnboundedSender<Decisions>,
 ) {
     while let Some(first) = queue.recv().await {
-        let (proposals, commands) = fill_batch(first, &mut queue);
+        let ((proposals, commands), bytes) = fill_batch(first, &mut queue);
         let outcomes = shared.replica.propose_many(commands).await;
         match &outcomes {
-            Ok(outcomes) => _ = shared.metrics.proposals.inc_by(outcomes.len() as u64),
+            Ok(outcomes) => {
+                shared.metrics.proposals.inc_by(outcomes.len() as u64);
+                shared.metrics.proposal_bytes.inc_by(bytes as u64);
+            }
             Err(why) => tracing::warn!(%why, commands = proposals.len(), "the log did not confirm a batch"),
         }
         let mut outcomes = outcomes.into_iter().flatten();
@@ -36,14 +39,15 @@ pub(super) async fn run(
 fn fill_batch(
     first: (Proposal, Command),
     queue: &mut UnboundedReceiver<(Proposal, Command)>,
-) -> (Vec<Proposal>, Vec<Command>) {
-    let (mut batch, mut bytes) = (vec![first], 0);
+) -> ((Vec<Proposal>, Vec<Command>), usize) {
+    let size = |command: &Command| postcard::experimental::serialized_size(command).unwrap_or(0);
+    let (mut bytes, mut batch) = (size(&first.1), vec![first]);
     while batch.len() < BATCH_COMMANDS_MAX
         && bytes < BATCH_BYTES
         && let Ok(next) = queue.try_recv()
     {
-        bytes += postcard::experimental::serialized_size(&next.1).unwrap_or(0);
+        bytes += size(&next.1);
         batch.push(next);
     }
-    batch.into_iter().unzip()
+    (batch.into_iter().unzip(), bytes)
 }

@@ -9,6 +9,7 @@ mod footprint;
 mod home;
 pub(crate) mod host;
 mod local;
+mod pieces;
 mod simulated;
 mod swarm;
 mod timed;
@@ -40,6 +41,8 @@ enum Profile {
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
+    /// What a hundred times the pieces cost the coordinators, with as many tasks
+    Pieces(pieces::Options),
     /// The most memory that any process takes during one large job, on 8 cores
     Memory(footprint::Memory),
     /// Every node's memory and disk, results apart, before and after 100 jobs
@@ -59,6 +62,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
         Profile::Home(options) => home::run(assay, seed, &options),
         Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
         Profile::Swarm(options) => swarm::run(assay, seed, &options),
+        Profile::Pieces(options) => pieces::run(assay, seed, &options),
         Profile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         Profile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
         Profile::HomeSimulated => Ok(simulated::home(seed)),

@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     notaries: u8,
     /// How many attempts of one stage the 250 workers of a process have under way at once
-    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
     turns: u32,
     /// Let the trusted nodes compete with the workers for cores
     #[arg(long)]
@@ -244,7 +244,7 @@ impl Outcome {
         let mut figures = self.timed.figures();
         figures["coordinator_rss_mb"] = self.coordinator_rss_mb.into();
         figures["messages_in_busiest_second"] = self.busiest_second.round().into();
-        figures["shuffle_pieces_fetched"] = self.traffic.stages.get(&1).map(|it| it.pieces_fetched).into();
+        figures["shuffle_pieces_fetched"] = self.traffic.pieces_fetched(1).into();
         figures["dials"] = json!(self.traffic.dials);
         figures["failover_s"] = self.failover_s.into();
         figures["lies"] = self.lies.into();
