@@ -36,6 +36,8 @@ use crate::{
 const WORKERS_PER_HOST: usize = 250;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
+/// A worker here has a fiftieth of a core when all are busy. With the usual 64 dials at once, most would time out.
+const TRANSFERS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Order {
@@ -118,7 +120,7 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
                 let mut config = Config::new(invitation.parse()?, disk(number));
                 let hooks = Hooks { conduct, meter: Some(meter.clone()), audit_hold: None, glutton: None };
                 config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
-                config.key = Some(key);
+                (config.key, config.limits.transfers) = (Some(key), TRANSFERS);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
             Order::Drop { number } => {
