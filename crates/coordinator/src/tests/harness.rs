@@ -2,7 +2,10 @@
 
 use std::{
     net::{SocketAddr, TcpListener, UdpSocket},
-    sync::Arc,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -172,8 +175,9 @@ fn member(key: &SecretKey) -> Member {
 
 /// Below the ports that the system hands out, so that no other test's endpoint takes it meanwhile.
 fn free_address() -> SocketAddr {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..10_000).into());
     let candidates =
-        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..10_000))));
+        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Relaxed))));
     candidates
         .take(1000)
         .find(|address| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok())
