@@ -12,11 +12,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use assay_api::JobStatus;
+use assay_dataflow::JobId;
 use serde_json::{Value, json};
 
 use super::{
     host::Swarm,
-    timed::{Timed, Widths, Workload},
+    timed::{Cost, Timed, Widths, Workload},
 };
 use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::Traffic, waiting::until};
 
@@ -80,6 +81,8 @@ struct Outcome {
     failover_s: Option<f64>,
     traffic: Traffic,
     lies: usize,
+    /// Only the rough leg's result is fetched, and then verified.
+    collection_s: Option<[f64; 2]>,
 }
 
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
@@ -165,6 +168,7 @@ impl Bench<'_> {
         let failover =
             failover.map(|watcher| watcher.join().expect("the watcher does not panic")).transpose()?;
         let outcome = Outcome {
+            collection_s: (leg == Leg::Rough).then(|| collect(&cluster, timed.status.id)).transpose()?,
             timed,
             coordinator_rss_mb: rss_bytes as f64 / 1e6,
             busiest_second: busiest_second(&samples, vanished_at),
@@ -176,6 +180,13 @@ impl Bench<'_> {
         eprintln!("  {}", outcome.figures());
         Ok(outcome)
     }
+}
+
+fn collect(cluster: &Cluster, job: JobId) -> Result<[f64; 2]> {
+    let out = cluster.dir().join("result");
+    let time = |args: &[&str]| Cost::of(cluster.command(args).arg(&out), cluster.dir());
+    let times = [time(&["job", "fetch", &job.to_string(), "--out"])?, time(&["result", "verify"])?];
+    Ok(times.map(|(cost, _)| cost.wall.as_secs_f64()))
 }
 
 fn fleet(workers: usize, has_liars: bool) -> Result<Spec> {
@@ -247,6 +258,7 @@ impl Outcome {
         figures["shuffle_pieces_fetched"] = self.traffic.pieces_fetched(1).into();
         figures["dials"] = json!(self.traffic.dials);
         figures["failover_s"] = self.failover_s.into();
+        figures["fetch_and_verify_s"] = json!(self.collection_s);
         figures["lies"] = self.lies.into();
         figures
     }
