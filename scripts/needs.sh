@@ -1,7 +1,7 @@
 # Sourced by ./run and ./test: installs what they need, unless it is there already.
 
 as_root() {
-    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+    if [ "$(id -u)" = 0 ]; then "$@"; else command -v sudo >/dev/null && sudo "$@"; fi
 }
 
 # need COMMAND:DEBIAN-PACKAGE...
@@ -14,7 +14,7 @@ need() {
     echo "Installing ${missing[*]}" >&2
     if ! { as_root apt-get update -qq &&
         as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}"; }; then
-        echo "Could not install ${missing[*]}. Install them with your package manager, then run $0 again." >&2
+        echo "Could not install ${missing[*]}. Have an administrator do it, as with \`apt-get install\`, then run $0 again." >&2
         exit 1
     fi
 }

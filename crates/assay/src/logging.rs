@@ -4,9 +4,10 @@ use std::io::{self, IsTerminal};
 
 use tracing_subscriber::EnvFilter;
 
-/// Our own crates say what they do; libraries speak only of errors. The relay's counts every hang-up as one.
+/// Our own crates say what they do; libraries speak only of errors. The relay's counts every hang-up as one, and
+/// iroh's socket any exit that skips the goodbyes, which would bury the reason for that exit.
 const DEFAULT_FILTER: &str =
-    "error,assay=info,iroh_relay::server::http_server=off,rustls_platform_verifier=off";
+    "error,assay=info,iroh::socket=off,iroh_relay::server::http_server=off,rustls_platform_verifier=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {

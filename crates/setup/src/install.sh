@@ -17,6 +17,16 @@ if [ "${1:-}" = --new-grid ]; then
 fi
 systemctl daemon-reload
 for unit in *.service; do
-    systemctl enable "$unit"
+    systemctl enable --quiet "$unit"
     systemctl restart "$unit"
 done
+
+# systemd calls a start a success even if the program then refuses its settings, and tries again for ever.
+pids() { systemctl show --property MainPID --value *.service; }
+started=$(pids)
+sleep 2
+if [ "$(pids)" != "$started" ] || echo "$started" | grep -qx 0; then
+    journalctl --unit 'assay-*' --since -10s --output cat | grep '^error' | sort -u >&2
+    echo "Not every service stays up. For more, see: journalctl -u 'assay-*'" >&2 && exit 1
+fi
+echo "Installed and running. \`assay cluster status\` says when this host is ready."
