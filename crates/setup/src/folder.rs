@@ -256,6 +256,23 @@ mod tests {
     }
 
     #[test]
+    fn a_bad_configuration_is_refused_with_its_line_and_no_secret() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let token = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap().root_token;
+        let name = "192.0.2.1/coordinator.toml";
+        folder.write(name, &folder.read(name).unwrap().replace("root_token", "root_toke")).unwrap();
+        let Err(why) = assay_coordinator::Config::read(&dir.path().join(name)) else {
+            panic!("it was taken")
+        };
+        let why = format!("{why:#}");
+        assert!(
+            why.contains("coordinator.toml:3") && why.contains("root_token") && !why.contains(&token),
+            "{why}"
+        );
+    }
+
+    #[test]
     fn no_host_name_escapes_the_folder() {
         for name in ["..=192.0.2.1", "a/b=192.0.2.1", "=192.0.2.1", "a b=192.0.2.1"] {
             assert!(name.parse::<Host>().is_err(), "{name}");

@@ -20,7 +20,6 @@ impl Pc {
     /// `command` is `worker run`, or the lab's stand-in for it.
     fn join(cluster: &Cluster, name: &str, command: &str) -> Self {
         let invitation = cluster.command(["invitation", "create", name]).succeed().unwrap();
-        let invitation = invitation.split_whitespace().find(|word| word.starts_with("assay1-")).unwrap();
         Self::start(cluster.dir().join(name), &format!("{command} --invitation {invitation}"))
     }
 
@@ -112,4 +111,19 @@ fn every_thread_of_a_worker_gives_way_to_other_programs() {
     let stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
     let nicenesses: Vec<_> = stats.map(niceness).collect();
     assert!(nicenesses.len() > 2 && nicenesses.iter().all(|&nice| nice >= Some(9)), "{nicenesses:?}");
+}
+
+#[test]
+fn an_expired_invitation_stops_the_start_with_advice() {
+    let cluster = cluster("--workers 0");
+    let invitation =
+        cluster.command(["invitation", "create", "ann", "--expires-in", "1s"]).succeed().unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    let mut pc = Pc::start(cluster.dir().join("ann"), &format!("worker run --invitation {invitation}"));
+    assert_eq!(pc.process.wait().code(), Some(1));
+    assert!(
+        pc.log().ends_with("the invitation has expired; ask the operator for a new one\n"),
+        "{}",
+        pc.log()
+    );
 }
