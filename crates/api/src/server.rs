@@ -9,7 +9,7 @@ use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
-    pin::pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -63,14 +63,34 @@ pub enum StartError {
 
 pub struct Server {
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    door: Door,
 }
+
+#[derive(Clone)]
+struct Door {
+    tls: Option<TlsAcceptor>,
+    /// Another protocol on the same port, and the byte that its connections begin with.
+    lodger: Option<(u8, Lodger)>,
+}
+
+type Lodger = Arc<dyn Fn(TcpStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
 impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
-        Ok(Self { listener, tls })
+        Ok(Self { listener, door: Door { tls, lodger: None } })
+    }
+
+    /// Hands `serve` the connections that begin with `first_byte`. They take seats like any other, and are never
+    /// asked to leave, so it must not wait long for a stranger.
+    pub fn share_port<F: Future<Output = ()> + Send + 'static>(
+        mut self,
+        first_byte: u8,
+        serve: impl Fn(TcpStream) -> F + Send + Sync + 'static,
+    ) -> Self {
+        self.door.lodger = Some((first_byte, Arc::new(move |stream| Box::pin(serve(stream)))));
+        self
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -89,7 +109,7 @@ impl Server {
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            seats.offer(from.ip(), greet(stream, self.tls.clone(), router.clone(), crowded.subscribe()));
+            seats.offer(from.ip(), greet(stream, self.door.clone(), router.clone(), crowded.subscribe()));
             if seats.taken() >= crowd {
                 crowded.send_replace(());
             }
@@ -119,10 +139,20 @@ async fn dismissal(mut crowded: watch::Receiver<()>) {
     tokio::time::sleep(CROWDED_GRACE).await;
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, crowded: watch::Receiver<()>) {
+async fn greet(stream: TcpStream, door: Door, router: Router, crowded: watch::Receiver<()>) {
     let _ = stream.set_nodelay(true);
     let mut dismissed = pin!(dismissal(crowded));
-    let Some(tls) = tls else { return converse(stream, router, dismissed).await };
+    if let Some((first_byte, lodger)) = door.lodger {
+        let mut first = [0];
+        tokio::select! {
+            peeked = tokio::time::timeout(GREETING_TIMEOUT, stream.peek(&mut first)) => if peeked.is_err() { return },
+            () = &mut dismissed => return,
+        }
+        if first == [first_byte] {
+            return lodger(stream).await;
+        }
+    }
+    let Some(tls) = door.tls else { return converse(stream, router, dismissed).await };
     let handshake = tokio::select! {
         handshake = tokio::time::timeout(GREETING_TIMEOUT, tls.accept(stream)) => handshake,
         () = &mut dismissed => return,

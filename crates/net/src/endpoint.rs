@@ -189,14 +189,18 @@ impl Endpoint {
     }
 }
 
-/// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
-fn private_builder(config: &Config) -> iroh::endpoint::Builder {
+pub(crate) fn cryptography() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
     let mut tls = rustls::crypto::ring::default_provider();
     // The provider's first choice, P-384, halves the handshake rate.
     tls.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    tls
+}
+
+/// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
+fn private_builder(config: &Config) -> iroh::endpoint::Builder {
     iroh::Endpoint::builder(presets::Minimal)
-        .crypto_provider(Arc::new(tls))
+        .crypto_provider(Arc::new(cryptography()))
         .transport_config(transport(config))
         .relay_mode(RelayMode::Disabled)
         .clear_address_lookup()

@@ -2,7 +2,8 @@
 //!
 //! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
 //! only to the addresses and the relay that it is given: no public relay, directory or router is ever
-//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Wire).
+//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Wire). Trusted nodes
+//! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
 
 mod ask;
 mod connection;
@@ -14,6 +15,7 @@ mod listen;
 mod moved;
 mod relay;
 mod request;
+mod tunnel;
 mod two_way;
 mod wire;
 
@@ -29,5 +31,6 @@ pub use limiter::{Direction, Limiter, Meter};
 pub use listen::Listener;
 pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};
+pub use tunnel::{KNOCK, Tunnel, Tunnels};
 pub use two_way::TwoWay;
 pub use wire::Wire;

@@ -1,46 +1,92 @@
 //! Carries the store's streams between notaries. Only the roster's notaries are admitted.
+//!
+//! Large objects go through a tunnel to the other notary's HTTP port, which takes less CPU. Everything else goes over
+//! QUIC, and so do they where no tunnel can be made, as behind a proxy.
 
 use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
-use assay_commit::NodeId;
-use assay_net::{Connection, Endpoint, Pool};
-use assay_protocol::{Peer, Roster};
+use assay_commit::{NodeId, SecretKey};
+use assay_net::{Connection, Endpoint, Pool, Tunnel, Tunnels};
+use assay_protocol::{Member, Roster};
 use assay_store::{Dial, Duplex, Store};
+use axum::http::Uri;
 use futures::future::BoxFuture;
-use tokio::task::JoinSet;
+use tokio::{net::TcpStream, task::JoinSet};
 
 const ALPN: &[u8] = b"assay/store";
 /// Room for those that a restarted notary leaves behind.
 const CONNECTIONS_PER_NOTARY_MAX: usize = 16;
 /// As much as all of a connection's streams may buffer, so that a stalled one never holds up the rest.
 const WINDOW_BYTES: u32 = 256 << 20;
+/// How long QUIC stands in for a tunnel that could not be made. Each new try may hold a save up for two seconds.
+const DETOUR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Links {
     pool: Pool,
-    notaries: BTreeMap<NodeId, Peer>,
+    tunnels: Tunnels,
+    notaries: BTreeMap<NodeId, Member>,
     in_use: Mutex<BTreeMap<NodeId, Connection>>,
+    tunnel_failed: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Links {
-    pub fn new(endpoint: &Endpoint, roster: &Roster) -> Self {
-        let notaries = roster.notaries.iter().map(|member| (member.peer.id, member.peer.clone())).collect();
-        Self { pool: Pool::new(endpoint.clone(), ALPN), notaries, in_use: Mutex::default() }
+    pub fn new(endpoint: &Endpoint, key: &SecretKey, roster: &Roster) -> Self {
+        let notaries: BTreeMap<_, _> =
+            roster.notaries.iter().map(|member| (member.peer.id, member.clone())).collect();
+        let (pool, tunnels) =
+            (Pool::new(endpoint.clone(), ALPN), Tunnels::new(key, notaries.keys().copied()));
+        Self { pool, tunnels, notaries, in_use: Mutex::default(), tunnel_failed: Mutex::default() }
     }
+
+    async fn tunnel(&self, notary: NodeId) -> Option<Tunnel> {
+        if self.tunnel_failed.lock().unwrap().get(&notary).is_some_and(|when| when.elapsed() < DETOUR) {
+            return None;
+        }
+        let dialled = self.tunnels.dial(notary, socket_of(&self.notaries[&notary].url)?).await;
+        if let Err(error) = &dialled {
+            tracing::info!(%notary, %error, "no tunnel to a notary's HTTP port; using QUIC for a while");
+            self.tunnel_failed.lock().unwrap().insert(notary, Instant::now());
+        }
+        dialled.ok()
+    }
+
+    pub async fn answer_tunnel(self: Arc<Self>, socket: TcpStream, store: Arc<Store>) {
+        if let Ok(tunnel) = self.tunnels.accept(socket).await {
+            store.answer(tunnel).await.ok();
+        }
+    }
+}
+
+fn socket_of(url: &str) -> Option<String> {
+    let url: Uri = url.parse().ok()?;
+    let usual_port = if url.scheme_str()? == "https" { 443 } else { 80 };
+    Some(format!("{}:{}", url.host()?, url.port_u16().unwrap_or(usual_port)))
 }
 
 impl Dial for Links {
     fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
         Box::pin(async move {
-            let connection = self.pool.connection(&self.notaries[&notary]).await.map_err(io::Error::other)?;
+            let connection =
+                self.pool.connection(&self.notaries[&notary].peer).await.map_err(io::Error::other)?;
             if self.in_use.lock().unwrap().insert(notary, connection.clone()).as_ref() != Some(&connection) {
                 connection.set_receive_window(WINDOW_BYTES);
             }
             let (send, receive) = connection.open().await.map_err(io::Error::other)?;
             Ok(Box::new(tokio::io::join(receive, send)) as _)
+        })
+    }
+
+    fn dial_for_bulk(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
+        Box::pin(async move {
+            match self.tunnel(notary).await {
+                Some(tunnel) => Ok(Box::new(tunnel) as _),
+                None => self.dial(notary).await,
+            }
         })
     }
 

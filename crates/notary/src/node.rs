@@ -9,12 +9,16 @@ use std::{
 use anyhow::{Context, bail};
 use assay_api::server::Server;
 use assay_kernel::Catalog;
-use assay_net::{Asker, Endpoint};
+use assay_net::{Asker, Endpoint, KNOCK};
 use assay_runner::{Role, Runner, Setup};
 use assay_store::Store;
 use tokio::task::JoinSet;
 
-use crate::{Config, http, links, notary::Notary};
+use crate::{
+    Config, http,
+    links::{self, Links},
+    notary::Notary,
+};
 
 pub struct Node {
     runner: Runner,
@@ -31,11 +35,15 @@ impl Node {
         let roster = &config.roster;
         let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let endpoint = Endpoint::bind(&net, &config.key).await?;
-        let store = Arc::new(open_store(&config, &endpoint).await?);
+        let links = Arc::new(Links::new(&endpoint, &config.key, roster));
+        let store = Arc::new(open_store(&config, links.clone()).await?);
         let mut services = JoinSet::new();
         services.spawn(links::serve(&endpoint, roster, store.clone()));
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
+        let answering = store.clone();
+        let server =
+            server.share_port(KNOCK, move |socket| links.clone().answer_tunnel(socket, answering.clone()));
 
         let asker =
             Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));
@@ -70,13 +78,13 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-async fn open_store(config: &Config, endpoint: &Endpoint) -> anyhow::Result<Store> {
+async fn open_store(config: &Config, links: Arc<Links>) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
-        return Ok(Store::in_bucket(bucket, endpoint.id()).await?);
+        return Ok(Store::in_bucket(bucket, config.key.id()).await?);
     }
     let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
-    let (dir, links) = (config.dir.join("store"), links::Links::new(endpoint, &config.roster));
-    Store::on_disks(&dir, endpoint.id(), &notaries, Arc::new(links))
+    let dir = config.dir.join("store");
+    Store::on_disks(&dir, config.key.id(), &notaries, links)
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }
 

@@ -51,6 +51,8 @@ fn raft_config() -> openraft::Config {
         // A follower stands after the leader's lease, which is the maximum, plus a timeout: 1.2 to 1.6 s. So a
         // busy machine must miss twelve heartbeats in a row, and a majority must agree that it has.
         heartbeat_interval: 100,
+        // Entries that are acknowledged do the work of a heartbeat.
+        heartbeat_min_interval: Some(80),
         election_timeout_min: 400,
         election_timeout_max: 800,
         enable_pre_vote: Some(true),

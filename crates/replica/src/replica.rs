@@ -147,6 +147,12 @@ impl<M: Machine> Replica<M> {
         look(&self.node.published.machine())
     }
 
+    /// Waits until [`peek`](Self::peek) would find `holds` true.
+    pub async fn until(&self, holds: impl Fn(&M) -> bool) {
+        let mut applied = self.node.published.applied();
+        while !self.peek(&holds) && applied.changed().await.is_ok() {}
+    }
+
     /// Who leads, as far as this member knows. A leader is announced once this member has applied everything
     /// of earlier terms, and withdrawn after two seconds without a majority. Until then two may both believe it.
     pub fn leader(&self) -> watch::Receiver<Option<Leader>> {

@@ -38,6 +38,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Duplex for T {}
 pub trait Dial: Send + Sync {
     fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>>;
 
+    /// For a stream that will carry a large object, and so is worth more trouble to open.
+    fn dial_for_bulk(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
+        self.dial(notary)
+    }
+
     /// The notary missed a ping. If it restarted, a connection kept from before will never answer.
     fn start_afresh(&self, _notary: NodeId) {}
 }
@@ -95,8 +100,10 @@ impl Peer {
     }
 
     async fn open(&self, request: Request) -> Result<Box<dyn Duplex>, Error> {
-        let dialled =
-            timeout(DIAL_PATIENCE, self.dial.dial(self.id)).await.unwrap_or_else(|late| Err(late.into()));
+        // Pings go the usual way, so a notary that misses them is sought that way too.
+        let is_bulk = request.is_bulk() && !self.is_silent();
+        let dial = if is_bulk { self.dial.dial_for_bulk(self.id) } else { self.dial.dial(self.id) };
+        let dialled = timeout(DIAL_PATIENCE, dial).await.unwrap_or_else(|late| Err(late.into()));
         let mut stream = dialled
             .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
         wire::send(&mut stream, &request).await?;

@@ -17,6 +17,8 @@ use crate::{Error, Key, Kind, Object, object::CHUNK_BYTES};
 const STALL_MAX: Duration = Duration::from_secs(30);
 /// The names of eight million objects, twice the tasks that a job may have.
 const MESSAGE_BYTES_MAX: u32 = 256 << 20;
+/// About what costs as much CPU to send over QUIC as a new connection does to make.
+const BULK_BYTES_MIN: u64 = 256 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -36,6 +38,13 @@ pub(crate) enum Request {
     },
     Jobs,
     Names(JobId, Kind),
+}
+
+impl Request {
+    /// The size of what is asked for is not known yet, but parts are the only large objects that are often read.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Put { bytes: BULK_BYTES_MIN.., .. } | Self::Get(Key { kind: Kind::Input, .. }))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{
     Api, Reply, admission,
@@ -22,8 +22,6 @@ use super::{
 use crate::shared::{Shared, unix_time};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
-/// A look at this node's own ledger is a lock and a map lookup, so a waiting client costs next to nothing.
-const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// List every job, oldest first.
 #[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = OK, body = Vec<JobStatus>)))]
@@ -52,9 +50,7 @@ pub async fn status(
 }
 
 async fn ended(shared: &Shared, job: JobId) {
-    while shared.replica.peek(|ledger| ledger.running_job(job).is_some()) {
-        sleep(LOOK_EVERY).await;
-    }
+    shared.replica.until(|ledger| ledger.running_job(job).is_none()).await;
 }
 
 /// Stop a job of your own. It ends as failed, unless it is finalized first.
