@@ -3,6 +3,8 @@
 //! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage.
 
 mod catalog;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
 mod logging;
 mod self_test;
 
@@ -77,24 +79,38 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     Ok(io::Write::write_all(&mut io::stdout(), &script)?)
 }
 
-fn runtime_for(command: &Command) -> io::Result<tokio::runtime::Runtime> {
-    match command {
-        Command::Worker(assay_worker::cli::Command::Run(worker)) => worker.runtime(),
-        #[cfg(feature = "lab")]
-        Command::Lab(command) if let Some(worker) = command.worker() => worker.runtime(),
-        _ => tokio::runtime::Runtime::new(),
+impl Command {
+    fn worker(&self) -> Option<&assay_worker::cli::Run> {
+        match self {
+            Self::Worker(assay_worker::cli::Command::Run(worker)) => Some(worker),
+            #[cfg(feature = "lab")]
+            Self::Lab(command) => command.worker(),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn tune_heap(command: &Command) {
+    if let Some(worker) = command.worker() {
+        heap::tune(worker.cores() as usize);
+    } else if let (Command::Notary(_), Ok(cores)) = (command, std::thread::available_parallelism()) {
+        heap::tune(cores.get());
     }
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    tune_heap(&cli.command);
     #[cfg(feature = "lab")]
     if let Some(Err(error)) = cli.lab_pids.as_deref().map(assay_lab::register) {
         return report(error.into());
     }
     logging::start(cli.log_format);
     choose_tls_provider();
-    let runtime = runtime_for(&cli.command).expect("the system lets us start threads");
+    let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
+    let runtime = runtime.expect("the system lets us start threads");
     let outcome = runtime.block_on(run(cli.command));
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
     runtime.shutdown_background();

@@ -3,7 +3,7 @@
 //! A hostile sender is found out at its first wrong chunk, and so wastes at most 16 KiB of the receiver's link.
 //! A piece of one chunk travels as its bare bytes. Neither end here touches the network.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead};
 
 use crate::{
     CHUNK_BYTES, Extent, Mismatch, Piece, PieceReader, PieceRef,
@@ -39,9 +39,9 @@ impl Encoder {
                     self.parents_sent += 1;
                 }
                 Some(Node::Chunk { bytes }) => {
-                    let start = out.len();
-                    out.resize(start + bytes, 0);
-                    self.reader.read_exact(&mut out[start..]).inspect_err(|_| out.truncate(start))?;
+                    // A reader's window is a whole number of chunks.
+                    out.extend_from_slice(&self.reader.fill_buf()?[..bytes]);
+                    self.reader.consume(bytes);
                 }
             }
         }
