@@ -1,65 +1,15 @@
 //! What a notary knows of jobs. It decides nothing about them, and asks a coordinator.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::sync::Arc;
 
-use assay_commit::{Hash, Piece, PieceRef, Root};
+use assay_commit::{Hash, Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline};
 use assay_kernel::Program;
-use assay_protocol::{Ask, AttemptId, JobState, Reply};
+use assay_protocol::{Ask, JobState, Reply};
 use assay_store::{Kind, Needed, Needs};
 use futures::future::{BoxFuture, try_join_all};
 
-use crate::{cache::Cache, error::Error, notary::Notary};
-
-/// A job of 36,000 parts takes 3 MB.
-const JOBS_BYTES_MAX: u64 = 256 << 20;
-/// A listing of 400,000 files takes 40 MB.
-const LISTINGS_BYTES_MAX: u64 = 128 << 20;
-const PROGRAMS_MAX: u64 = 32;
-const LIFETIME: Duration = Duration::from_secs(3600);
-
-pub(crate) type Jobs = Cache<(), Arc<Job>>;
-/// Keyed by the digest of the pipeline, since a program is bound to its widths and a draft's may change.
-pub(crate) type Programs = Cache<Hash, Arc<dyn Program>>;
-pub(crate) type Listings = Cache<(), Arc<Listing>>;
-
-pub(crate) fn jobs() -> Jobs {
-    Cache::new(JOBS_BYTES_MAX, LIFETIME, |job| 4096 + 2 * size_of_val(&job.parts[..]))
-}
-
-pub(crate) fn programs() -> Programs {
-    Cache::new(PROGRAMS_MAX, LIFETIME, |_| 1)
-}
-
-pub(crate) fn listings() -> Listings {
-    Cache::new(LISTINGS_BYTES_MAX, LIFETIME, |listing| 4096 + 100 * listing.files().len())
-}
-
-/// A job that was running when we last asked. Nothing that the ledger says of it here can change.
-pub(crate) struct Job {
-    pub id: JobId,
-    pub pipeline: Arc<Pipeline>,
-    pub parts: Arc<Vec<PieceRef>>,
-    sorted_parts: Vec<PieceRef>,
-    /// The tables that each attempt has brought to this notary.
-    pub deposits: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
-}
-
-impl Job {
-    pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
-        let mut sorted_parts = parts.to_vec();
-        sorted_parts.sort();
-        Self { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }
-    }
-
-    pub fn has_part(&self, name: PieceRef) -> bool {
-        self.sorted_parts.binary_search(&name).is_ok()
-    }
-}
+use crate::{error::Error, job::Job, notary::Notary};
 
 impl Notary {
     async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
@@ -84,7 +34,7 @@ impl Notary {
             };
             Ok(Arc::new(Job::new(id, pipeline, parts)))
         };
-        self.jobs.get(id, (), load).await
+        self.caches.jobs.get(id, (), load).await
     }
 
     pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
@@ -97,7 +47,7 @@ impl Notary {
                 || Error::Local("the result's listing is in a form that this build cannot read".into());
             self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
         };
-        self.listings.get(job, (), load).await
+        self.caches.listings.get(job, (), load).await
     }
 
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
@@ -111,7 +61,7 @@ impl Notary {
             })
             .await
         };
-        self.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
+        self.caches.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
     }
 }
 
@@ -126,7 +76,7 @@ impl Needs for Notary {
                 JobState::Finalized { listing } => Needed::Result { listing },
                 JobState::Discarded => Needed::Nothing,
             };
-            self.evict(job);
+            self.caches.evict(job);
             Ok(needed)
         })
     }

@@ -5,12 +5,14 @@
 //! ledger, and what it keeps goes to the store, so any notary can carry on where another died.
 
 mod cache;
+mod caches;
 pub mod cli;
 mod config;
 mod error;
 mod http;
 mod inputs;
 mod intake;
+mod job;
 mod jobs;
 mod links;
 mod metrics;

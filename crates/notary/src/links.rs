@@ -117,3 +117,50 @@ async fn answer(connection: Connection, store: Arc<Store>) {
         while requests.try_join_next().is_some() {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use assay_api::server::Server;
+    use assay_commit::Piece;
+    use assay_dataflow::JobId;
+    use assay_net::{Config, KNOCK};
+    use assay_store::Kind;
+
+    use super::*;
+
+    /// Saves a large object on two notaries, which can reach each other in just one way.
+    async fn save_a_part(is_tunnelled: bool) -> Result<(), assay_store::Error> {
+        let (dir, mut nodes, mut notaries) = (tempfile::tempdir().unwrap(), Vec::new(), Vec::new());
+        for key in [1, 2].map(|seed| SecretKey::from_bytes([seed; 32])) {
+            let endpoint = Endpoint::bind(&Config::loopback(), &key).await.unwrap();
+            let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+            let url = format!("https://{}", server.address().unwrap());
+            notaries.push(Member { name: String::new(), peer: endpoint.peer(), url });
+            nodes.push((key, endpoint, server));
+        }
+        let ids: Vec<_> = notaries.iter().map(|member| member.peer.id).collect();
+        let (roster, mut stores) =
+            (Roster { grid_key: ids[0], relay: None, coordinators: vec![], notaries }, Vec::new());
+        for (key, endpoint, mut server) in nodes {
+            let links = Arc::new(Links::new(&endpoint, &key, &roster));
+            let store =
+                Store::on_disks(&dir.path().join(key.id().to_string()), key.id(), &ids, links.clone());
+            let store = Arc::new(store.unwrap());
+            stores.push(store.clone());
+            if is_tunnelled {
+                server = server
+                    .share_port(KNOCK, move |socket| links.clone().answer_tunnel(socket, store.clone()));
+            } else {
+                tokio::spawn(serve(&endpoint, &roster, store));
+            }
+            tokio::spawn(server.serve(axum::Router::new()));
+        }
+        stores[0].save(JobId(1), Kind::Input, &Piece::from_bytes(vec![7; 3 << 20])).await
+    }
+
+    #[tokio::test]
+    async fn large_objects_take_a_tunnel_or_else_quic() {
+        assert_eq!(save_a_part(true).await, Ok(()));
+        assert_eq!(save_a_part(false).await, Ok(()));
+    }
+}

@@ -56,7 +56,7 @@ impl Node {
 
         services.spawn(server.serve(http::router(notary.clone(), roster.grid_key, buckets)));
         services.spawn(async move {
-            tokio::join!(notary.store.maintain(&*notary), notary.keep_sweeping());
+            tokio::join!(notary.store.maintain(&*notary), notary.caches.keep_sweeping());
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
         Ok(Self { runner, services, _dir_lock })

@@ -1,6 +1,6 @@
-//! What every part of a notary shares. All that it keeps in memory is a cache of the ledger or of the store.
+//! What every part of a notary shares.
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc};
 
 use assay_commit::SecretKey;
 use assay_dataflow::JobId;
@@ -9,12 +9,7 @@ use assay_net::Asker;
 use assay_store::Store;
 use tokio::sync::Semaphore;
 
-use crate::{
-    Config, TallySecret, cache::Evict, error::Error, inputs, jobs, metrics::Metrics, tables, tallies,
-    vault::Vault,
-};
-
-const SWEEP_EVERY: Duration = Duration::from_secs(5);
+use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, vault::Vault};
 
 pub(crate) struct Notary {
     pub key: SecretKey,
@@ -24,12 +19,7 @@ pub(crate) struct Notary {
     /// For pieces read from elsewhere that are too large for memory. The runner makes and empties it.
     pub scratch: PathBuf,
     pub metrics: Metrics,
-    pub jobs: jobs::Jobs,
-    pub programs: jobs::Programs,
-    pub listings: jobs::Listings,
-    pub inputs: inputs::Inputs,
-    pub tables: tables::Tables,
-    pub tallies: tallies::Tallies,
+    pub caches: Caches,
     tally_secret: TallySecret,
     cores: Arc<Semaphore>,
 }
@@ -43,12 +33,7 @@ impl Notary {
             catalog,
             scratch: config.dir.join("scratch"),
             metrics: Metrics::new(config.link_mbit),
-            jobs: jobs::jobs(),
-            programs: jobs::programs(),
-            listings: jobs::listings(),
-            inputs: inputs::cache(),
-            tables: tables::cache(),
-            tallies: tallies::cache(),
+            caches: Caches::new(),
             tally_secret: config.tally_secret.clone(),
             cores: Arc::new(Semaphore::new(config.cores() as usize)),
         }
@@ -65,23 +50,6 @@ impl Notary {
     ) -> Result<T, Error> {
         let core = self.cores.clone().acquire_owned().await;
         blocking(move || (work(), core).0).await
-    }
-
-    /// Lets go of an ended job's memory.
-    pub fn evict(&self, job: JobId) {
-        self.caches().iter().for_each(|cache| cache.evict(job));
-    }
-
-    /// The caches free memory only while they are used, and an idle notary should shrink too.
-    pub async fn keep_sweeping(&self) {
-        loop {
-            tokio::time::sleep(SWEEP_EVERY).await;
-            futures::future::join_all(self.caches().map(Evict::sweep)).await;
-        }
-    }
-
-    fn caches(&self) -> [&dyn Evict; 6] {
-        [&self.jobs, &self.programs, &self.listings, &self.inputs, &self.tables, &self.tallies]
     }
 }
 

@@ -56,7 +56,7 @@ impl Office for Notary {
 
     /// This is only a hint to the store, which asks the ledger before it deletes anything.
     fn forget(&self, job: JobId) {
-        self.evict(job);
+        self.caches.evict(job);
         self.store.a_job_ended();
     }
 }

@@ -1,25 +1,16 @@
 //! Deposited piece tables. A table is saved before its commitment counts, so no liar can withhold it later.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_commit::{Piece, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_protocol::{Deposit, Ticket};
 use assay_store::Kind;
 
-use crate::{cache::Cache, error::Error, jobs::Job, notary::Notary};
+use crate::{error::Error, job::Job, notary::Notary};
 
-/// Each reducer's column touches every table: 2,000 x 2,000 pieces are 160 MB, and 4,000 x 4,000 are 640 MB.
-const CACHED_BYTES_MAX: u64 = 768 << 20;
-const LIFETIME: Duration = Duration::from_secs(3600);
 /// An attempt has one output, or a few if its inputs are replaced under it. More is an attempt to fill the store.
 const TABLES_PER_ATTEMPT_MAX: usize = 4;
-
-pub(crate) type Tables = Cache<Root, Arc<PieceTable>>;
-
-pub(crate) fn cache() -> Tables {
-    Cache::new(CACHED_BYTES_MAX, LIFETIME, |table| 256 + size_of_val(&table.0[..]))
-}
 
 impl Notary {
     pub async fn load_table(&self, job: JobId, root: Root) -> Result<Arc<PieceTable>, Error> {
@@ -28,7 +19,7 @@ impl Notary {
             let table = PieceTable::decode(&self.store.load(key).await?);
             Ok(Arc::new(table.ok_or(assay_store::Error::Rotten(key))?))
         };
-        self.tables.get(job, root, load).await
+        self.caches.tables.get(job, root, load).await
     }
 
     /// The ticket's signature, bearer and duty must have been checked.
@@ -50,7 +41,7 @@ impl Notary {
             bytes: table.bytes(),
             changed: self.changes(job.id, &table, replaces).await,
         };
-        self.tables.insert(job.id, root, Arc::new(table)).await;
+        self.caches.tables.insert(job.id, root, Arc::new(table)).await;
         self.metrics.tables_deposited.inc();
         Ok(self.key.sign(deposit))
     }

@@ -4,7 +4,7 @@
 //! its producers' outputs imply, and that is saved only once their own seals hold. So every expected tally goes
 //! back, seal by seal, to the input, and none rests on a worker's word.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_commit::{Piece, PieceRef};
 use assay_dataflow::{Cover, Pipeline, TaskId};
@@ -13,30 +13,14 @@ use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::{
-    cache::Cache,
+    caches::Implier,
     error::Error,
-    jobs::Job,
+    job::Job,
     notary::Notary,
     vault::{Subject, Vault},
 };
 
-/// What 2,000 tables imply for 400,000 graph tasks takes 7 MB.
-const CACHED_BYTES_MAX: u64 = 128 << 20;
-const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const LOADS_AT_ONCE: usize = 16;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Implier {
-    WholeInput,
-    Task(TaskId),
-}
-
-/// By round and implier: a tally for each consumer.
-pub(crate) type Tallies = Cache<(u8, Implier), Arc<[Tally]>>;
-
-pub(crate) fn cache() -> Tallies {
-    Cache::new(CACHED_BYTES_MAX, LIFETIME, |tallies| 256 + size_of_val(&tallies[..]))
-}
 
 /// Whether `stage` is the one that is sealed directly against the input.
 pub(crate) fn is_first_sealed(pipeline: &Pipeline, stage: u8) -> bool {
@@ -55,7 +39,7 @@ impl Notary {
     pub async fn expected(&self, job: &Job, vault: &Vault, task: TaskId) -> Result<Tally, Error> {
         if is_first_sealed(&job.pipeline, task.stage) {
             let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
-            let sums = self.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
+            let sums = self.caches.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
         }
         let piece = job.pipeline.reads(task).piece as usize;
@@ -121,7 +105,7 @@ impl Notary {
             let tallies = vault.decrypt(Subject::Implied(task), &stored);
             Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
         };
-        self.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await
+        self.caches.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await
     }
 
     /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.

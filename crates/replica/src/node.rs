@@ -15,8 +15,8 @@ use crate::{
     Health, Leader, Machine, Unavailable,
     feed::Published,
     gate::{self, Gate, Report, Seat},
+    incoming::Incoming,
     link::Links,
-    serve::Incoming,
     storage::{Applier, Log, Snapshots, Storage},
     transport::{Failure, Transport},
     types::{LogId, Types, Vote},
@@ -42,7 +42,7 @@ pub struct Node<M: Machine> {
     pub published: Arc<Published<M>>,
     pub log: Log,
     pub snapshots: Arc<Snapshots>,
-    pub incoming: tokio::sync::Mutex<Option<Incoming>>,
+    pub incoming: Incoming,
     transport: Arc<dyn Transport>,
 }
 
@@ -95,7 +95,7 @@ impl<M: Machine> Node<M> {
             published,
             log,
             snapshots,
-            incoming: tokio::sync::Mutex::default(),
+            incoming: Incoming::default(),
             transport,
         })
     }

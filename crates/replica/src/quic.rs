@@ -1,4 +1,4 @@
-//! How requests reach other members: over QUIC, or in tests over a network that misbehaves on demand.
+//! The real transport: a QUIC connection to each member, and a stream for each request.
 
 use std::{
     sync::{Arc, Mutex},
@@ -16,6 +16,7 @@ use crate::{
     Machine,
     gate::Seat,
     node::Node,
+    transport::{Failure, Transport},
     types::MEMBERS_MAX,
     wire::{FRAME_BYTES_MAX, Reply, Request},
 };
@@ -25,18 +26,6 @@ const ALPN: &[u8] = b"assay/replica/1";
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Connections that a member has given up linger until they time out, at one a second for 15 s.
 const CONNECTIONS_MAX: usize = MEMBERS_MAX * 32;
-
-pub trait Transport: Send + Sync + 'static {
-    fn call(&self, to: Seat, request: Request, timeout: Duration) -> BoxFuture<'_, Result<Reply, Failure>>;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Failure {
-    #[error("the member cannot be reached")]
-    NotSent,
-    #[error("the member did not answer")]
-    NoReply,
-}
 
 pub struct Quic {
     pool: Pool,

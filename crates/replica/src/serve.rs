@@ -1,30 +1,19 @@
 //! Raft's way in. The gate is asked before a message reaches Raft and again before the reply leaves, so a member
 //! that has reported itself closed promises nothing more.
 
-use std::io::{self, Seek};
-
 use openraft::{
     ReadPolicy,
     errors::{ClientWriteError, RaftError},
     raft::{AppendEntriesRequest, VoteRequest},
 };
-use tokio::io::AsyncWriteExt;
 
 use crate::{
     Machine,
     gate::{Ballot, Gate, Ticket},
     node::Node,
-    storage::{self, blocking},
-    types::{Batch, Snapshot, Types, position},
+    types::{Batch, Types, position},
     wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
-
-/// A snapshot on its way in. The file has no name, so a crash leaves nothing behind.
-pub struct Incoming {
-    transfer: u64,
-    length: u64,
-    file: tokio::fs::File,
-}
 
 impl<M: Machine> Node<M> {
     pub async fn serve(&self, request: Request) -> Reply {
@@ -79,39 +68,13 @@ impl<M: Machine> Node<M> {
     async fn receive(&self, chunk: Chunk) -> Option<Reply> {
         let vote = chunk.vote;
         self.replicates(vote.leader_id.term)?;
-        let saved = self.save(chunk).await.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
+        let saved = self.incoming.save(chunk, &self.snapshots).await;
+        let saved = saved.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
         let Some(snapshot) = saved.ok()? else { return Some(Reply::ChunkSaved) };
         self.replicates(vote.leader_id.term)?;
         let response = self.raft.install_full_snapshot(vote, snapshot).await.ok()?;
         self.replicates(vote.leader_id.term)?;
         Some(Reply::Installed(response))
-    }
-
-    /// Returns the snapshot once it is whole and its checksum is right.
-    async fn save(&self, chunk: Chunk) -> io::Result<Option<Snapshot>> {
-        let mut slot = self.incoming.lock().await;
-        if chunk.offset == 0 {
-            let file = self.snapshots.scratch()?.into();
-            *slot = Some(Incoming { transfer: chunk.transfer, length: 0, file });
-        }
-        let expected =
-            |incoming: &mut Incoming| (incoming.transfer, incoming.length) == (chunk.transfer, chunk.offset);
-        let mut incoming =
-            slot.take_if(expected).ok_or_else(|| io::Error::other("a newer transfer began"))?;
-        incoming.file.write_all(&chunk.bytes).await?;
-        incoming.file.flush().await?;
-        if !chunk.bytes.is_empty() {
-            incoming.length += chunk.bytes.len() as u64;
-            *slot = Some(incoming);
-            return Ok(None);
-        }
-        let mut file = incoming.file.into_std().await;
-        blocking(move || {
-            let meta = storage::verify(&mut file)?;
-            file.rewind()?;
-            Ok(Some(Snapshot { meta, snapshot: file }))
-        })
-        .await
     }
 
     /// A command that cannot be decoded would stop every member at every boot, so it must not reach the log.

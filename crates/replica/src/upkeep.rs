@@ -89,7 +89,7 @@ impl<M: Machine> Node<M> {
             if std::mem::replace(&mut seen, applied) != applied {
                 seen_at = Instant::now();
                 // We are moving again, so a half-received snapshot is one whose sender gave up.
-                let _ = self.incoming.try_lock().map(|mut incoming| incoming.take());
+                self.incoming.abandon();
             }
             let snapshot_bytes = self.snapshots.bytes();
             let idle = seen_at.elapsed() >= IDLE_MIN + Duration::from_secs(snapshot_bytes / IDLE_BYTES);
