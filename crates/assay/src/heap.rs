@@ -3,7 +3,7 @@
 //! Left alone, it hands them memory in 4 KiB pages, whose faults take a tenth of a worker's CPU, and after a job it
 //! keeps most of what was freed. Other allocators are left as they are.
 
-use std::{env, os::unix::process::CommandExt, process::Command, thread, time::Duration};
+use std::{env, os::unix::process::CommandExt, process::Command, time::Duration};
 
 const SETTINGS_VARIABLE: &str = "GLIBC_TUNABLES";
 /// Huge pages. Only the first arena gets them, and only if it grows by more than one at a time. Blocks of up to
@@ -17,14 +17,14 @@ const CORES_MAX: usize = 8;
 const RELEASE_EVERY: Duration = Duration::from_secs(15);
 
 /// Call it first: glibc reads its settings only as a program starts, so this starts the program afresh, in the same
-/// process. Settings that the operator has made are left alone.
-pub fn tune(cores: usize) {
+/// process. Settings that the operator has made are left alone. The future is a chore for as long as the node runs.
+pub fn tune(cores: usize) -> impl Future<Output = ()> {
     if cores <= CORES_MAX
         && [SETTINGS_VARIABLE, RESTARTED_VARIABLE].iter().all(|name| env::var_os(name).is_none())
     {
         restart_with_settings();
     }
-    thread::spawn(keep_releasing);
+    keep_releasing()
 }
 
 /// If this fails, the program goes on as it is.
@@ -37,13 +37,13 @@ fn restart_with_settings() {
 }
 
 /// Gives free pages back to the system, also those in the middle of the heap.
-fn keep_releasing() {
+async fn keep_releasing() {
     #[expect(unsafe_code, reason = "glibc takes its own locks, and touches only memory that is free")]
     unsafe extern "C" {
         safe fn malloc_trim(keep_bytes: usize) -> std::ffi::c_int;
     }
     loop {
-        thread::sleep(RELEASE_EVERY);
-        malloc_trim(0);
+        tokio::time::sleep(RELEASE_EVERY).await;
+        tokio::task::spawn_blocking(|| malloc_trim(0)).await.ok();
     }
 }
