@@ -48,3 +48,8 @@ fn a_worker_keeps_to_its_rates_on_the_wire() {
 fn workers_without_root_call_no_third_party_and_can_hide_behind_the_relay() {
     play("privacy.sh");
 }
+
+#[test]
+fn a_full_notary_disk_refuses_new_jobs_and_loses_nothing() {
+    play("full-disk.sh");
+}
