@@ -15,6 +15,7 @@ mod faults;
 mod grid;
 mod lab;
 mod network;
+mod options;
 pub mod record;
 mod run;
 mod summary;

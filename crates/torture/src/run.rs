@@ -11,12 +11,12 @@ use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
-    cli::{Cluster, Load},
     clients::Clients,
     faults::Faults,
     grid::{Access, Grid, until},
     lab::Lab,
     network::Network,
+    options::{Cluster, Load},
     record::{Recorder, Recovery},
 };
 

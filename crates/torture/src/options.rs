@@ -1,0 +1,54 @@
+//! What a run is told: how much load, on which grid.
+
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub(crate) struct Load {
+    /// How long faults and new jobs keep coming. Waiting for jobs to end comes on top
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    /// Decides the jobs and the faults, though not their timing
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Each runs one job at a time
+    #[arg(long, default_value_t = 8)]
+    pub clients: usize,
+    /// The size of the largest job
+    #[arg(long, default_value_t = 4_000_000)]
+    pub bases: u64,
+    /// Seconds without recovery that count as a stall
+    #[arg(long, default_value_t = 180)]
+    patience: u64,
+}
+
+/// Passed on to `lab up`.
+#[derive(clap::Args)]
+#[command(next_help_heading = "The grid, as for `lab up`")]
+pub(crate) struct Cluster {
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
+    coordinators: u8,
+    #[arg(long, default_value_t = 16)]
+    workers: usize,
+    /// The first liars. Each that is thrown out is followed by one of a random kind
+    #[arg(long, default_value = "always=1,once=1,corrupt=1,accuser=1")]
+    liars: String,
+    /// Slow links make small jobs last, so that faults find them in every stage
+    #[arg(long, default_value = "40/10")]
+    link: String,
+    #[arg(long, default_value = "sealed")]
+    assurance: String,
+}
+
+impl Load {
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs(self.patience)
+    }
+}
+
+impl Cluster {
+    pub fn options(&self, seed: u64) -> String {
+        let Self { coordinators, workers, liars, link, assurance } = self;
+        let nodes = format!("--coordinators {coordinators} --workers {workers} --liars {liars}");
+        format!("{nodes} --link {link} --assurance {assurance} --seed {seed}")
+    }
+}
