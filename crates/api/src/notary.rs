@@ -87,3 +87,24 @@ pub struct Traffic {
     pub to_workers_bytes: u64,
     pub from_workers_bytes: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use assay_commit::SecretKey;
+    use assay_protocol::Access;
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_altered_pass_is_refused_without_panic(at: Index, other in "[-_0-9A-Za-z=\u{e9}]{0,2}") {
+            let (key, pass) = (SecretKey::from_bytes([1; 32]), Pass { job: JobId(1), access: Access::Upload, expires: 9 });
+            let mut word = bearer(&key.sign(pass.clone()));
+            let at = at.index(word.len());
+            word.replace_range(at..=at, &other);
+            let accepted = parse_bearer(&word).filter(|signed| signed.verify(key.id()).is_ok());
+            prop_assert!(accepted.is_none_or(|signed| signed.body == pass));
+        }
+    }
+}

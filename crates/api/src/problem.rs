@@ -31,7 +31,7 @@ pub enum Cause {
 }
 
 impl Cause {
-    pub fn http_status(self) -> u16 {
+    fn http_status(self) -> u16 {
         match self {
             Self::Invalid => 400,
             Self::Unauthorized => 401,

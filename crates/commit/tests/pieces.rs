@@ -128,3 +128,14 @@ fn a_long_stream_spills_and_leaves_no_file_behind() {
     }
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
 }
+
+proptest! {
+    #[test]
+    fn no_damage_to_a_table_a_hash_or_an_id_makes_its_decoder_panic(at: usize, byte: u8, text in "[0-9a-fA-G\u{e9}]{62,65}") {
+        let mut bytes = assay_commit::PieceTable(vec![PieceRef::of(&[]); 3]).encode();
+        let at = at % bytes.len();
+        bytes[at] = byte;
+        let _ = [&bytes[..], &bytes[..at]].map(assay_commit::PieceTable::decode);
+        let _ = (text.parse::<assay_commit::Hash>(), text.parse::<assay_commit::NodeId>());
+    }
+}

@@ -6,11 +6,11 @@ use crate::{Cover, Edge, Extra, Pipeline, ResultFile, Stage};
 
 pub const STAGES_MAX: usize = 32;
 /// Ten times the Tidewater job.
-pub const TASKS_MAX: u64 = 4_000_000;
+const TASKS_MAX: u64 = 4_000_000;
 /// 2.4 TB of packed reads in parts of 64 MiB are 36,000 parts.
 pub const PARTS_MAX: u32 = 262_144;
 /// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
-pub const PIECES_PER_TASK_MAX: u32 = 65_536;
+const PIECES_PER_TASK_MAX: u32 = 65_536;
 const PARAMS_BYTES_MAX: usize = 16 * 1024;
 const NAME_BYTES_MAX: usize = 128;
 const EXTRAS_MAX: usize = 16;

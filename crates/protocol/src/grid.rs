@@ -77,3 +77,23 @@ impl FromStr for Invitation {
         postcard::from_bytes(&bytes).map_err(|_| BadInvitation)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused(at: Index, typo: char) {
+            let id = NodeId::from_bytes([1; 32]);
+            let coordinators = vec![Peer { id, addresses: vec![([127, 0, 0, 1], 7400).into()] }];
+            let mut text = Invitation { grid_key: id, relay: Some("relay".into()), coordinators, secret: Hash([2; 32]) }.to_string();
+            let at = at.index(text.len());
+            prop_assert!(text.parse::<Invitation>().is_ok() && text[..at].parse::<Invitation>().is_err());
+            text.replace_range(at..=at, &typo.to_string());
+            let _ = text.parse::<Invitation>();
+        }
+    }
+}

@@ -67,7 +67,7 @@ pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
     Ok(Admitted { wasm, globals: types.global_count(), exports: Exports::of(types)? })
 }
 
-pub fn check_size(bytes: u64) -> Result<(), String> {
+fn check_size(bytes: u64) -> Result<(), String> {
     if bytes > MODULE_BYTES_MAX {
         return Err(format!("is over the limit of {MODULE_BYTES_MAX} bytes; link it with --strip-all"));
     }

@@ -2,11 +2,10 @@
 
 use std::{env, process::Command};
 
-use assay_client::{Input, JobRequest};
+use assay_client::{Input, JobRequest, ProgressBar};
 use assay_commit::Piece;
 use assay_lab::waiting::block_on;
 use assay_sandbox::{Sandbox, UserPipeline};
-use indicatif::ProgressBar;
 
 use super::*;
 

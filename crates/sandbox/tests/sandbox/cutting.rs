@@ -43,3 +43,11 @@ fn a_torn_record_and_an_endless_line_are_named() {
     let endless = cut("split = 'lines'", &[&vec![b'x'; 40 << 20]]).unwrap_err();
     assert_eq!(endless.to_string(), "file0: line 1: is over 33554432 bytes long");
 }
+
+proptest::proptest! {
+    #[test]
+    fn any_text_is_cut_between_its_lines_and_loses_none(text in "([ab\r]{0,9}\n){0,9}", part_bytes in 1..20) {
+        let parts = cut(&format!("split = 'lines'\npart_bytes = {part_bytes}"), &[text.as_bytes()]).unwrap();
+        assert!(parts.concat() == text.as_bytes() && parts.iter().all(|part| part.ends_with(b"\n")));
+    }
+}

@@ -87,3 +87,13 @@ fn stages_run_in_the_order_of_their_data_and_are_fully_audited() {
     assert_eq!(stages, [("a", Cover::FullAudit(6)), ("b", Cover::FullAudit(6))]);
     assert_eq!(user.modules.len(), 1);
 }
+
+proptest::proptest! {
+    #[test]
+    fn a_mangled_pipeline_file_is_refused_or_valid(at: proptest::sample::Index, other in "[ -~\n\u{e9}]{0,2}|[0-9]{1,20}") {
+        let mut toml = stages(&[("a", "tasks = 2\nfuel = 1\nmemory_mib = 9"), ("b", "tasks = 1\noutput_mib = 1\nfiles = ['x']")]);
+        let at = at.index(toml.len());
+        toml.replace_range(at..=at, &other);
+        assert!(read(&toml, &module("", "")).ok().is_none_or(|user| user.draft.validate().is_ok()));
+    }
+}

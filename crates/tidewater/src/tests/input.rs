@@ -117,3 +117,21 @@ fn a_refused_input_leaves_nothing_behind() {
     assert!(reference(&files, Params::default(), &folder.path().join("out"), 1).is_err());
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
+
+proptest::proptest! {
+    #[test]
+    fn mangled_text_is_cut_or_refused(
+        edits in proptest::collection::vec((0..200usize, 0..40usize, "[>@+ACGTNacgt\r\n \u{0}\u{e9}]{0,3}"), 0..5),
+        is_fasta: bool,
+        is_gzipped: bool,
+    ) {
+        let mut text = if is_fasta { format!(">a\n{READ}\n{READ}\n") } else { fastq() }.repeat(3).into_bytes();
+        for (at, length, other) in edits {
+            let at = at.min(text.len());
+            text.splice(at..text.len().min(at + length), other.bytes());
+        }
+        let text = if is_gzipped { gzip(&text) } else { text };
+        let outcome = job::cut(Params::default(), &[file(&text)], 1000, &mut |_| Ok(()));
+        assert!(matches!(outcome, Ok(_) | Err(CutError::Malformed { .. })));
+    }
+}
