@@ -13,7 +13,7 @@ Entries record what was true when they were written. Start with the first three.
 
 | | |
 |---|---|
-| [attack](attack.md) | An independent attack: what worked, what did not, and what is still open. |
+| [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |

@@ -34,23 +34,77 @@ dripper, whose inputs were at hand, won the race. Sending the task straight to a
 notary then had to fetch the mappers' pieces, from the same dripper. Now a task that has kept a notary waiting is not
 raced for merely lagging.
 
+## The second round
+
+The review left these unmounted and unfixed. Each now has a test, which was seen to fail with the fix taken out.
+
+**A full audit's risk was understated.** `tasks × f^(d+1)` took the producer for a fair draw, and each task for one try.
+We mounted the attack on the real ledger: colluders produce the task, knock one honest auditor off where that helps,
+and give up the producer's account whenever the draw is against them, up to seven times. With `f` = 0.1 and two
+auditors, over 4,000 jobs of one task:
+
+| | Chance of a wrong result |
+|---|---|
+| What the receipt used to say | 0.001 |
+| Measured, under the old rules | 0.170 |
+| Measured, now that every second retry takes one more auditor | 0.065 |
+| What the receipt says now ([`risk.rs`](../crates/dataflow/src/risk.rs)) | 0.074 |
+
+The price is one more run a task at the default terms (7 for 1,000 tasks), and three more for 13 tasks at `f` = 0.2. Two
+other ways were only thought through. Drawing the producer as well would save a run, but gives up placement by room and
+locality, and a producer that declines is drawn again. Giving a task to a notary after so many tries lets that many
+accounts, burned before a shuffle, put a whole stage on the notaries.
+
+| Hole | Fix |
+|---|---|
+| 1,000 idle identities of one account got 17 of 20 mappers, among 20 accounts (simulated). | An account's second worker comes after every other's first. They get 1. |
+| A reader with over eight crawling transfers, or a third holder that it never asked, neither hedged nor complained. | After two minutes it asks the next holder regardless, and complains when none is left. |
+| Clients that never finish filled an HTTP server. | The address that holds the most yields. A quota would have shut out an institute behind one NAT. |
+| A worker's allowance started afresh with each session. | It is kept by key until it has been made up, and a frame is paid for before it is read. |
+| A table could claim, and pour onto a notary, 256 times the whole job's packed input. | Beyond 64 shares, two auditors must agree first. |
+| A module ran on for up to ten minutes after its attempt. | wasmtime's epochs stop it. [They cost](sandbox.md) about 7%. |
+| Tickets lasted as long as their job. | They last 15 minutes by the grid's clock, and the leader renews those of open attempts. One rule covers convictions and ended attempts, with no list to send to 25,000 holders. |
+| Any submitter could cancel any job, or take over its upload. | Both belong to a token's name. |
+| A bad module sent through the raw API failed its job. | A notary vets it before signing for it, and the coordinator vets the parameters. |
+| A coordinator with a damaged ledger would not start. | It sets the files aside, and is then one more empty disk to the [gate](rejoin.md). Files whose checksums hold are never set aside, or one bad upgrade would empty every member. |
+
+Two wrong turns. Having a notary *run* a task whose table is outsized needs no luck, and we built that first. Both tests of
+the slow table failed at once, for the reason given above. And vetting passed every module at first: the lab wraps the
+catalog, and its wrapper had kept the default.
+
+## Decoders
+
+Every place where bytes from elsewhere become a value, and the property test that feeds it. Those marked new had none.
+None of them found a fault.
+
+| From | Decoded | Test |
+|---|---|---|
+| workers, strangers | session frames, questions and replies | `no_content_makes_a_decoder_panic` |
+| | tickets, queries, deposited tables | `no_request_makes_a_decoder_panic` |
+| | pieces on the wire | `a_transfer_is_cut_at_its_first_wrong_chunk`, `no_claimed_size_upsets_a_decoder` |
+| | k-mer pieces, tables, shards, digests | `damaged_pieces_are_used_or_rejected`, `extreme_counts_weights_and_gaps_are_used_or_rejected` |
+| | passes | new: `an_altered_pass_is_refused_without_panic` |
+| clients | pipelines | new: `a_pipeline_is_refused_or_its_readers_and_writers_agree` |
+| | modules and their parameters | `a_mangled_module_runs_or_is_rejected`, `mangled_parameters_run_or_are_rejected` |
+| | FASTA and FASTQ, lines, pipeline files | new: `mangled_text_is_cut_or_refused`, `any_text_is_cut_between_its_lines_and_loses_none`, `a_mangled_pipeline_file_is_refused_or_valid` |
+| | hashes, ids, invitations | new: the two `no_damage_to_a_…` tests, `a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused` |
+| the grid, to a client | receipts; listings | `spliced_receipts_are_refused_without_panic`; new: `no_damage_to_a_listing_…` |
+| trusted nodes | Raft's messages; the store's | `no_bytes_make_a_decoder_panic`; `no_request_panics_or_stores_wrong_bytes` |
+| our own disks | snapshots, shelves, packs, tallies, stored tables | a test beside each |
+
+Not fuzzed, since each is a derived decoder or reads only the operator's own words: JSON bodies, the gateways' link to the
+leader, a notary's replies to runners, configuration files and flags.
+
 ## What works still
 
-None of these was mounted. The [threat model](../docs/threat-model.md) now owns up to them.
+None of these was mounted. The [threat model](../docs/threat-model.md) owns up to them.
 
-- **Full audits are weaker than their formula.** Each convicted account frees its unaudited tasks for another try.
-  A holder could also feed an honest auditor by the drop, and so have its seat drawn again: a factor of `d + 1`. That
-  has since been closed: an auditor that is late with inputs from workers is replaced by a notary. The price, by
-  arithmetic, is that 2% of stalling accounts can put 8% of tasks on the notaries at `d = 4`, against 0.4% before.
-- **Work is placed by identity.** Only draws and failures go by account, so free identities can attract most first
-  tries, and five stalling accounts can put a task on a notary.
+- **Stalling accounts put tasks on the notaries.** Five can do it to any task that they are given. An auditor that is late
+  with inputs from workers is replaced by a notary, so by arithmetic 2% of accounts can put 11% of tasks there at `d = 6`.
+- **Once every account is busy, free identities still attract more work.** They look just like a room full of PCs.
 - **An auditor can learn the root** if its machine also reads that output for another task. A lazy one counts as hostile.
-- **Tickets last as long as their job,** even after a conviction.
-- **Floods.** 768 connections that are slow to read fill an HTTP server (idle ones did too, and now make room within
-  two seconds; without that, its test fails); a worker's allowance starts afresh with each session; a fast
-  liar can pour a huge table onto a notary's disk; complaints by two accounts cause 16 restorations a minute.
-- **Submitters are not kept apart.** Any of them can cancel any job.
-- **A module is not stopped** when its attempt ends, until it writes 256 KiB or runs out of fuel: ten minutes at worst.
+- **Floods.** Each key has its own allowance, at each coordinator. QUIC handshakes are not limited by address. Complaints
+  by two accounts cause 16 restorations a minute.
 - **A notary with the wrong tally secret** refuses to start only if the fingerprint beside it in its configuration
   differs. One that does start cannot pass a lie or convict anybody, since its
   tallies have other names, but it cannot seal shards of tables that the others sealed, nor they of its.

@@ -53,5 +53,5 @@ run each took 61 s against 94 s, under a load that swamps the difference.
 
 ## Known gaps
 
-A ticket does not expire, and its bearer may ask for the same piece again and again on up to 512 streams, which takes most
+While a ticket lasts, its bearer may ask for the same piece again and again on up to 512 streams, which takes most
 of a holder's uplink. That can cost time, and cannot change a result. A piece broken off halfway is fetched from its start.

@@ -35,6 +35,9 @@ thought of. Compiling in a child process with limits of its own would be a bound
 in wall time on a busy machine: 1.104 s with `clang -O2 -march=native`, and 1.131 s in the sandbox, compilation
 included, which is 1.02 times. The outputs are equal. That is one kernel, ruled by branches and a hash table; a tight
 vector loop would pay more for its fuel. Jobs with no module never start wasmtime.
+Making modules [stoppable](attack.md) added a check to every loop. User CPU of the whole process, the least of 9 runs
+on a very busy machine, was then 0.98 s native, 1.18 s without the check and 1.26 s with it. The medians, 1.11, 1.69 and
+1.27 s, show the noise; one measurement in wall time, at a load of 200 to 300, gave 1.54 times native.
 
 **Liars.** `examples/pipeline/liars` ran 100 jobs with a lie in each, on fresh grids where 3 of 15 volunteers
 collude. All 100 had the reference's root and convicted a liar: 287 false answers, 236 convictions, none of an honest

@@ -67,8 +67,9 @@ now list objects, with `assay_store::inventory`. The store's own tests search th
 ## A full disk
 
 With all three notaries on a 30 MB tmpfs, submitting 450 Mbases ended in "a notary's disk is full: free some space
-on it, or add notaries". There was no job, no unfinished file, and afterwards nothing on the disk. This was by
-hand, since a test cannot mount without privileges.
+on it, or add notaries". There was no job, no unfinished file, and afterwards nothing on the disk. That was by
+hand. `hosts/full-disk.sh` now does the like wherever the tests may mount, and also shows that one full disk costs
+nothing, that results are still served, and that the same processes carry on once there is room.
 
 ## Do the tests bite?
 

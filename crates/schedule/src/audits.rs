@@ -13,7 +13,7 @@ use crate::{Proposal, Scheduler, attempts::pool_for};
 /// An account with no proven work has its first commitment audited at this rate.
 const NEWCOMER_AUDIT_RATE: f64 = 0.25;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
-/// many bytes. An ordinary k-mer table is about 3 shares.
+/// many bytes. On 30x reads a k-mer table is about 3 shares.
 const OUTSIZED_SHARES: u64 = 64;
 const OUTSIZED_BYTES_MIN: u64 = 64 << 20;
 /// With 2% hostile, a liar then gives up 2,500 accounts for each such output that reaches a notary.
