@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V2: &str = "11f8f740b8f9578808ba1ebacb7a451ee7725791f1c6a8b72d6282efa1ed8795";
+const TIDEWATER_V3: &str = "235ae5d016fb6761f05fd81981db04fb69e0cf3cd909eb389d755d08b7e7669e";
 const SANDBOX_V1: &str = "82fe46774982e5ea0bee59fa949369e96e0c01780fee208e3f715a51b5c29666";
 
 macro_rules! vector {
@@ -43,7 +43,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: Vec::new(),
         parts,
-        fingerprint: TIDEWATER_V2.parse()?,
+        fingerprint: TIDEWATER_V3.parse()?,
         is_optional: false,
     })
 }

@@ -13,6 +13,8 @@ use aes::{
 
 /// Enough to keep the widest AES instructions busy, and few enough to stay in the fastest cache.
 const ROWS: usize = 8;
+/// The words that are summed at once, in registers.
+const STRIP_WORDS: usize = 32;
 /// The cipher takes this many blocks at once, and any left over singly.
 pub const LANES: usize = 64;
 
@@ -74,6 +76,7 @@ struct Rows([[Block; LANES]; ROWS]);
 
 /// Up to [`LANES`] runs of items. The items of a run share an account, a kind and a weight.
 #[derive(Clone)]
+#[repr(C, align(64))]
 pub struct Lanes {
     kinds: [u64; LANES],
     weights: [u64; LANES],
@@ -153,6 +156,7 @@ impl Tallier {
 
 /// Each lane's sum of under 2^32 values. Vectors cannot carry from one word to the next, so every word is summed
 /// twice, whole and its upper half alone, and the carries are worked out afterwards.
+#[repr(C, align(64))]
 struct Sums {
     wrapped: [u64; 2 * LANES],
     upper: [u64; 2 * LANES],
@@ -161,12 +165,20 @@ struct Sums {
 impl Sums {
     #[inline(always)]
     fn add(&mut self, rows: &[[Block; LANES]]) {
-        for row in rows {
-            let words = Block::slice_as_flattened(row).as_chunks().0;
-            for ((wrapped, upper), &word) in self.wrapped.iter_mut().zip(&mut self.upper).zip(words) {
-                let word = u64::from_le_bytes(word);
-                (*wrapped, *upper) = (wrapped.wrapping_add(word), upper.wrapping_add(word >> 32));
+        let strips =
+            self.wrapped.as_chunks_mut::<STRIP_WORDS>().0.iter_mut().zip(self.upper.as_chunks_mut().0);
+        for (strip, (wrapped, upper)) in strips.enumerate() {
+            let mut sums: [[u64; STRIP_WORDS]; 2] = [*wrapped, *upper];
+            for row in rows {
+                let words =
+                    &Block::slice_as_flattened(row).as_chunks().0[strip * STRIP_WORDS..][..STRIP_WORDS];
+                for (at, &word) in words.iter().enumerate() {
+                    let word = u64::from_le_bytes(word);
+                    sums[0][at] = sums[0][at].wrapping_add(word);
+                    sums[1][at] = sums[1][at].wrapping_add(word >> 32);
+                }
             }
+            [*wrapped, *upper] = sums;
         }
     }
 

@@ -1,4 +1,6 @@
 //! Streams of bits, lowest first, and three codes for numbers.
+//!
+//! No function that is not inlined takes a reference to a reader or a writer, so both can stay in registers.
 
 /// The most bits that one unaligned word is sure to hold.
 const WORD_BITS: u32 = 56;
@@ -17,18 +19,13 @@ impl BitWriter {
     #[inline(always)]
     pub fn put(&mut self, value: u64, bits: u32) {
         if self.bytes.len() < self.whole_bytes + 8 {
-            self.grow();
+            self.bytes = grown(std::mem::take(&mut self.bytes));
         }
         let (word, bits) = (self.pending | value << self.pending_bits, self.pending_bits + bits);
         let at = self.whole_bytes;
         (self.whole_bytes, self.pending, self.pending_bits) =
             (at + bits as usize / 8, word >> (bits & !7), bits % 8);
         self.bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
-    }
-
-    #[cold]
-    fn grow(&mut self) {
-        self.bytes.resize(2 * self.bytes.len() + 64, 0);
     }
 
     /// `value` zeros and a one.
@@ -52,7 +49,8 @@ impl BitWriter {
     #[inline(always)]
     pub fn put_number(&mut self, value: u64, order: u32) {
         if value >= 1 << 24 {
-            return self.put_large_number(value, order);
+            *self = std::mem::take(self).with_large_number(value, order);
+            return;
         }
         let shifted = value + (1 << order);
         let bits = shifted.ilog2();
@@ -61,11 +59,12 @@ impl BitWriter {
     }
 
     #[cold]
-    fn put_large_number(&mut self, value: u64, order: u32) {
+    fn with_large_number(mut self, value: u64, order: u32) -> Self {
         let shifted = u128::from(value) + (1 << order);
         let bits = shifted.ilog2();
         self.put_unary(bits - order);
         (0..bits).for_each(|bit| self.put((shifted >> bit & 1) as u64, 1));
+        self
     }
 
     /// Pads with zeros to a whole byte, and starts afresh.
@@ -153,7 +152,13 @@ impl<'a> BitReader<'a> {
     }
 }
 
-/// Returns it and where it ends. It takes no reader, so that its caller's can stay in registers.
+#[cold]
+fn grown(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.resize(2 * bytes.len() + 64, 0);
+    bytes
+}
+
+/// Returns it, and where it ends.
 #[cold]
 fn large_number(bytes: &[u8], position: usize, order: u32) -> (u64, usize) {
     let mut from = BitReader { bytes, position };

@@ -3,7 +3,7 @@
 //! The two flanks of an anchor, joined without it, are a line of `2 * flank` places. A k-mer is the window of
 //! `flank` bases that starts at some place from 0 to `flank`.
 
-use std::hint::black_box;
+use std::{hint::black_box, ops::Range};
 
 use super::{Geometry, dna::mask};
 
@@ -127,6 +127,9 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// Mixes a segment's head in its key. It is odd, and so can be undone.
+    const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+    const UNMIX: u64 = 0xf1de_83e1_9937_733d;
     const HEAD_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
     const BUCKET_SHIFT: u32 = Self::HEAD_SHIFT + Kmer::BITS;
 
@@ -180,25 +183,39 @@ impl Segment {
         kmers
     }
 
-    /// The whole segment in 113 bits, the bucket highest.
+    /// The whole segment in 113 bits, the bucket highest. The next bits depend on all the others, so that few are
+    /// enough to sort by, although the segments of one locus are much alike.
     #[inline(always)]
     pub fn key(self) -> u128 {
         let rest = self.tail << PLACE_BITS | u64::from(self.more);
-        u128::from(self.bucket) << Self::BUCKET_SHIFT
-            | u128::from(self.head.by_window()) << Self::HEAD_SHIFT
-            | u128::from(rest)
+        let head = (self.head.0 ^ Self::salt(rest)).wrapping_mul(Self::MIX) & ((1 << Kmer::BITS) - 1);
+        Self::least_key(self.bucket) | u128::from(head) << Self::HEAD_SHIFT | u128::from(rest)
     }
 
     #[inline(always)]
     pub fn from_key(key: u128) -> Self {
-        let head = (key >> Self::HEAD_SHIFT) as u64;
+        let rest = key as u64 & ((1 << Self::HEAD_SHIFT) - 1);
+        let head = ((key >> Self::HEAD_SHIFT) as u64).wrapping_mul(Self::UNMIX) ^ Self::salt(rest);
         Self {
             bucket: (key >> Self::BUCKET_SHIFT) as u32,
-            head: Kmer(
-                head >> Kmer::TAG_BITS & WINDOW_MASK | (head & ((1 << Kmer::TAG_BITS) - 1)) << WINDOW_BITS,
-            ),
-            more: key as u32 & PLACE_MASK,
-            tail: key as u64 >> PLACE_BITS & WINDOW_MASK,
+            head: Kmer::of_low_bits(head.into()),
+            more: rest as u32 & PLACE_MASK,
+            tail: rest >> PLACE_BITS,
         }
+    }
+
+    /// The keys that the segments of these buckets have.
+    pub fn keys(buckets: Range<u32>) -> Range<u128> {
+        Self::least_key(buckets.start)..Self::least_key(buckets.end)
+    }
+
+    #[inline(always)]
+    fn least_key(bucket: u32) -> u128 {
+        u128::from(bucket) << Self::BUCKET_SHIFT
+    }
+
+    #[inline(always)]
+    fn salt(rest: u64) -> u64 {
+        rest.wrapping_mul(Self::MIX) >> (64 - Kmer::BITS)
     }
 }

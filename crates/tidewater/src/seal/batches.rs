@@ -18,6 +18,7 @@ pub struct SegmentTallier {
 }
 
 #[derive(Clone)]
+#[repr(C, align(64))]
 struct Batch {
     heads: [u64; LANES],
     tails: [u64; LANES],

@@ -144,9 +144,6 @@ impl Form {
             require(!inner.any(is_closed), "a path goes through a junction that is not all in its block")?;
         }
         let is_closed = &|kmer| closed.as_ref().is_some_and(|is_closed| is_closed(kmer));
-        cpu::fastest(
-            #[inline(always)]
-            || self.links.check(&Pair { solid, weak, is_closed }),
-        )
+        self.links.check(&Pair { solid, weak, is_closed })
     }
 }

@@ -7,6 +7,7 @@
 use assay_kernel::Fault;
 
 use crate::{
+    cpu,
     format::{block::Decoded, require},
     kmer::{Geometry, Kmer, Side},
     stage::{
@@ -65,9 +66,11 @@ impl Links {
         }
     }
 
-    #[inline(always)]
     pub fn check(&mut self, pair: &Pair) -> Result<(), Fault> {
-        self.list_visits(pair);
+        cpu::fastest(
+            #[inline(always)]
+            || self.list_visits(pair),
+        );
         let suspects = self.chain();
         let junction = self.junction_mask() | WEAK;
         for &suspect in &self.suspects[..suspects] {
@@ -110,7 +113,6 @@ impl Links {
     }
 
     /// Enters every visit, with no branch on whether it meets another. Returns the number of suspects.
-    #[inline(always)]
     fn chain(&mut self) -> usize {
         let visits = self.visits.len();
         let slots = (SLOTS_PER_VISIT * visits).next_power_of_two().max(SLOTS_MIN);
@@ -122,15 +124,20 @@ impl Links {
             self.suspects.resize(visits, 0);
         }
         self.shift = 64 - slots.ilog2();
-        let (slot_of, first, mut found) = (self.slot_of(), self.first, 0);
-        let (slots, suspects) = (&mut self.slots[..], &mut self.suspects[..]);
-        for ((at, &visit), earlier) in (0..).zip(&self.visits).zip(&mut self.earlier) {
-            let latest = std::mem::replace(&mut slots[slot_of(visit)], first + at);
-            *earlier = latest.wrapping_sub(first);
-            suspects[found] = at;
-            found += usize::from(latest >= first);
-        }
-        found
+        let (slot_of, first, all) = (self.slot_of(), self.first, &self.visits[..]);
+        let (slots, earlier, suspects) = (&mut self.slots[..], &mut self.earlier[..], &mut self.suspects[..]);
+        cpu::fastest(
+            #[inline(always)]
+            move || {
+                let (earlier, mut found) = (&mut earlier[..all.len()], 0);
+                for (at, &visit) in all.iter().enumerate() {
+                    let latest = std::mem::replace(&mut slots[slot_of(visit)], first + at as u32);
+                    (earlier[at], suspects[found]) = (latest.wrapping_sub(first), at as u32);
+                    found += usize::from(latest >= first);
+                }
+                found
+            },
+        )
     }
 
     /// Whether the one path that goes through this visit's junction is the one that the rule picks, or else

@@ -3,6 +3,7 @@
 //! Beyond the budget it writes sorted runs to nameless files and merges them. The output is the same either way,
 //! which is why no kernel's bytes depend on its room.
 
+mod piles;
 mod radix;
 mod run;
 
@@ -10,11 +11,12 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
     io,
+    ops::Range,
 };
 
 use assay_kernel::{Fault, Scratch};
 
-use self::run::Run;
+use self::{piles::Piles, run::Run};
 use crate::format::add;
 
 /// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
@@ -25,49 +27,52 @@ const RECORD_BYTES: usize = 16;
 const RECORDS_MIN: usize = 256;
 /// The radix sort counts in 32 bits.
 const RECORDS_MAX: usize = 1 << 30;
-/// Runs merged at once. With 256 MB of memory, two levels sort 130 GB.
+/// Runs merged at once. With 256 MB of memory, two levels sort 87 GB.
 const MERGE_WAYS: usize = 32;
 
 pub struct Sorter<'a> {
     scratch: &'a Scratch,
     records_max: usize,
+    piles: Piles,
+    /// The sorted records that are being handed over.
     records: Vec<u128>,
-    spare: Vec<u128>,
     /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
     runs: Vec<(u32, Run)>,
 }
 
 impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
-        let records_max = (memory_bytes / (2 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
-        Self { scratch, records_max, records: Vec::new(), spare: Vec::new(), runs: Vec::new() }
+        // At worst all records are in one pile, which is copied to be sorted, and needs as much again for that.
+        let records_max = (memory_bytes / (3 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
+        Self { scratch, records_max, piles: Piles::new(0, 0..0), records: Vec::new(), runs: Vec::new() }
     }
 
-    /// Allocates once, so that the memory can be used again by the next task rather than mapped afresh.
-    pub fn expecting(mut self, records: u64) -> Self {
-        self.records.reserve_exact(records.min(self.records_max as u64) as usize);
+    /// Makes it faster for about so many records, spread evenly over `keys`. It also allocates once, so that the
+    /// memory can be used again by the next task rather than mapped afresh.
+    pub fn expecting(mut self, records: u64, keys: Range<u128>) -> Self {
+        let high = |key: u128| u64::try_from(key >> (64 - WEIGHT_BITS)).unwrap_or(u64::MAX);
+        self.piles =
+            Piles::new(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
         self
     }
 
     #[inline(always)]
     pub fn push(&mut self, key: u128, weight: u64) -> io::Result<()> {
-        if weight < 1 << DIGIT_BITS && self.records.len() < self.records_max {
-            self.records.push(key << WEIGHT_BITS | u128::from(weight));
+        if weight < 1 << DIGIT_BITS && self.piles.try_push(key << WEIGHT_BITS | u128::from(weight)) {
             return Ok(());
         }
         self.push_with_care(key, weight)
     }
 
-    #[cold]
+    #[inline(never)]
     fn push_with_care(&mut self, key: u128, weight: u64) -> io::Result<()> {
-        if self.records.len() >= self.records_max {
+        if self.piles.size() >= self.records_max {
             self.spill()?;
         }
-        let digits = (0..64u32.div_ceil(DIGIT_BITS))
-            .map(|at| (at, weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1)));
-        let record =
-            |(at, digit): (u32, u64)| key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit);
-        self.records.extend(digits.filter(|&(_, digit)| digit > 0).map(record));
+        for at in 0..(64 - weight.leading_zeros()).div_ceil(DIGIT_BITS) {
+            let digit = weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1);
+            self.piles.push(key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit));
+        }
         Ok(())
     }
 
@@ -76,7 +81,7 @@ impl<'a> Sorter<'a> {
     pub fn drain(&mut self, mut each: impl FnMut(u128, u64) -> Result<(), Fault>) -> Result<(), Fault> {
         let mut merge = self.start_draining()?;
         let (mut key, mut weight) = (0, 0);
-        while !self.records.is_empty() {
+        while self.refill(&mut merge)? {
             for &record in &self.records {
                 if record >> WEIGHT_BITS != key {
                     if weight > 0 {
@@ -87,47 +92,44 @@ impl<'a> Sorter<'a> {
                 let (at, digit) = (record as u32 >> DIGIT_BITS & 7, record as u64 & ((1 << DIGIT_BITS) - 1));
                 weight = add(weight, digit << (at * DIGIT_BITS))?;
             }
-            merge.refill(&mut self.records)?;
         }
         if weight > 0 { each(key, weight) } else { Ok(()) }
     }
 
-    /// Leaves the first records in `records`, and returns the source of the rest.
-    fn start_draining(&mut self) -> io::Result<Merge> {
+    /// If anything has been spilled, all is, and comes back through a merge.
+    fn start_draining(&mut self) -> io::Result<Option<Merge>> {
         if self.runs.is_empty() {
-            self.sort();
-            return Merge::new([]);
+            return Ok(None);
         }
         self.spill()?;
-        let mut merge = Merge::new(self.runs.drain(..).map(|(_, run)| run))?;
-        merge.refill(&mut self.records)?;
-        Ok(merge)
+        Merge::new(self.runs.drain(..).map(|(_, run)| run)).map(Some)
     }
 
-    fn sort(&mut self) {
-        radix::sort(&mut self.records, &mut self.spare);
+    /// Replaces `records` with the next few of the merge, or else of the piles. Returns whether there were any.
+    fn refill(&mut self, merge: &mut Option<Merge>) -> io::Result<bool> {
+        match merge {
+            Some(merge) => merge.refill(&mut self.records)?,
+            None => self.piles.refill(&mut self.records),
+        }
+        Ok(!self.records.is_empty())
     }
 
     fn spill(&mut self) -> io::Result<()> {
-        self.sort();
-        self.write_run(0, Merge::new([])?)?;
+        self.write_run(0, None)?;
         while let Some(full) = self.runs.len().checked_sub(MERGE_WAYS)
             && self.runs[full].0 == self.runs[self.runs.len() - 1].0
         {
             let level = self.runs[full].0 + 1;
-            let mut merge = Merge::new(self.runs.drain(full..).map(|(_, run)| run))?;
-            merge.refill(&mut self.records)?;
-            self.write_run(level, merge)?;
+            let merge = Merge::new(self.runs.drain(full..).map(|(_, run)| run))?;
+            self.write_run(level, Some(merge))?;
         }
         Ok(())
     }
 
-    /// Writes `records`, and then all of `rest`.
-    fn write_run(&mut self, level: u32, mut rest: Merge) -> io::Result<()> {
+    fn write_run(&mut self, level: u32, mut merge: Option<Merge>) -> io::Result<()> {
         let mut run = Run::new(self.scratch)?;
-        while !self.records.is_empty() {
+        while self.refill(&mut merge)? {
             self.records.iter().try_for_each(|&record| run.push(record))?;
-            rest.refill(&mut self.records)?;
         }
         run.rewind()?;
         self.runs.push((level, run));

@@ -1,23 +1,20 @@
 //! Sorts 128-bit records whose high words are spread evenly, and any others more slowly.
 //!
-//! One pass deals the records into piles that fit the cache. Two more put a pile in order by its next bits, after
+//! If there are many, one pass deals the records into piles that fit the cache. Two more put a pile in order by its next bits, after
 //! which few neighbours are left to compare.
 
 /// Up to here, comparing is faster.
-const FEW: usize = 64;
-/// 64 KiB, and as much again to deal into.
-const PILE_RECORDS_MAX: usize = 4096;
+const FEW: usize = 128;
+/// 256 KiB, and as much again to deal into.
+const PILE_RECORDS_MAX: usize = 16_384;
 const PILES_BITS_MAX: u32 = 11;
-const DIGIT_BITS: u32 = 8;
+const DIGIT_BITS: u32 = 10;
 
 pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
     if records.len() <= FEW {
         return records.sort_unstable();
     }
-    if spare.len() < records.len() {
-        *spare = vec![0; records.len()];
-    }
-    spare.truncate(records.len());
+    spare.resize(records.len(), 0);
     if crate::cpu::fastest(
         #[inline(always)]
         || sort_slice(records, spare),
@@ -33,7 +30,7 @@ fn sort_slice(records: &mut [u128], spare: &mut [u128]) -> bool {
         sort_pile(records, spare);
         return false;
     }
-    let bits = (records.len().ilog2() - 9).min(PILES_BITS_MAX);
+    let bits = (records.len().ilog2() - 11).min(PILES_BITS_MAX);
     let pile = scale(records, bits);
     let mut ends = vec![0; 1 << bits];
     records.iter().for_each(|&record| ends[pile(record)] += 1);

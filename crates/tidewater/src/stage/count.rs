@@ -8,7 +8,7 @@ use crate::{
     cpu,
     format::{part::Chunk, segments::SegmentWriter},
     job::{Job, reducer_of},
-    kmer::{Geometry, Scanner, Segment},
+    kmer::{BUCKETS, Geometry, Scanner, Segment},
     sorter::Sorter,
 };
 
@@ -16,23 +16,33 @@ use crate::{
 const PART_BYTES_PER_SEGMENT: u64 = 3;
 
 pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut sorter =
-        Sorter::new(room.memory_bytes, &room.scratch).expecting(bytes(parts) / PART_BYTES_PER_SEGMENT);
+    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch)
+        .expecting(bytes(parts) / PART_BYTES_PER_SEGMENT, Segment::keys(0..BUCKETS));
     for part in parts {
-        scan(part, job.geometry, |segment, weight| Ok(sorter.push(segment.key(), weight)?))?;
+        scan(
+            part,
+            job.geometry,
+            #[inline(always)]
+            |segment, weight| Ok(sorter.push(segment.key(), weight)?),
+        )?;
     }
     let (mut writer, mut writer_end) = (SegmentWriter::new(job.geometry, 0, 0), 0);
-    sorter.drain(
+    cpu::fastest(
         #[inline(always)]
-        |key, weight| {
-            let segment = Segment::from_key(key);
-            if segment.bucket >= writer_end {
-                let reducer = reducer_of(segment.bucket, job.reducers());
-                let buckets = job.reducer_buckets(reducer);
-                writer.switch(reducer, buckets.start, output)?;
-                writer_end = buckets.end;
-            }
-            writer.push(segment, weight, output)
+        || {
+            sorter.drain(
+                #[inline(always)]
+                |key, weight| {
+                    let segment = Segment::from_key(key);
+                    if segment.bucket >= writer_end {
+                        let reducer = reducer_of(segment.bucket, job.reducers());
+                        let buckets = job.reducer_buckets(reducer);
+                        writer.switch(reducer, buckets.start, output)?;
+                        writer_end = buckets.end;
+                    }
+                    writer.push(segment, weight, output)
+                },
+            )
         },
     )?;
     writer.flush(output)

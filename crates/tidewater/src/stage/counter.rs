@@ -21,9 +21,16 @@ use crate::{
 pub struct Block<'a> {
     pub bucket: u32,
     pub class: Class,
-    pub kmers: &'a Counted,
+    pub kmers: &'a [Kmer],
+    pub counts: &'a [u64],
     /// False if there were too many, and this is a stretch of them in [`block_order`].
     pub is_whole: bool,
+}
+
+impl<'a> Block<'a> {
+    pub fn of(Counted { kmers, counts }: &'a Counted, bucket: u32, class: Class, is_whole: bool) -> Self {
+        Self { bucket, class, kmers, counts, is_whole }
+    }
 }
 
 pub trait BlockSink {
@@ -110,7 +117,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
         for class in [Class::Solid, Class::Weak] {
             let (kmers, is_whole) = (&mut self.classes[class as usize], is_whole[class as usize]);
             if !kmers.is_empty() {
-                self.sink.take(Block { bucket: self.bucket, class, kmers, is_whole })?;
+                self.sink.take(Block::of(kmers, self.bucket, class, is_whole))?;
                 kmers.clear();
             }
         }
@@ -173,7 +180,7 @@ impl<'a, S: BlockSink> Counter<'a, S> {
             let kmers = &mut self.classes[class as usize];
             if kmers.len() == BLOCK_KMERS_MAX {
                 is_whole[class as usize] = false;
-                self.sink.take(Block { bucket: self.bucket, class, kmers, is_whole: false })?;
+                self.sink.take(Block::of(kmers, self.bucket, class, false))?;
                 kmers.clear();
             }
             kmers.push(Kmer::of_low_bits(key), count);

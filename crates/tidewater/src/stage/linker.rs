@@ -86,7 +86,7 @@ impl Linker {
 
     #[inline(always)]
     pub fn link(&mut self, block: &Block, rule: Rule) -> &Paths {
-        let kmers = &block.kmers.kmers[..];
+        let kmers = block.kmers;
         if rule == Rule::Unbranched && !block.is_whole {
             self.stretches.singly(kmers.len());
             self.meet(block, rule);
@@ -108,7 +108,7 @@ impl Linker {
         self.junctions.resize(2 * stretches.len() + 1, Meeting::default());
         self.ends.resize(stretches.len(), [0; 2]);
         let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
-        let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
+        let (kmers, counts) = (block.kmers, block.counts);
         for ((id, Range { start, end }), ends) in (1..).zip(stretches).zip(&mut self.ends) {
             for (at, side) in [(start, Side::Left), (end - 1, Side::Right)] {
                 let junction = numbering.number(kmers[at].junction(side, geometry));
@@ -143,7 +143,7 @@ impl Linker {
 
     #[inline(always)]
     fn walk(&mut self, block: &Block) {
-        let (kmers, counts) = (&block.kmers.kmers[..], &block.kmers.counts[..]);
+        let (kmers, counts) = (block.kmers, block.counts);
         self.paths.clear();
         for start in &self.starts {
             let mut id = start & ID_MASK;

@@ -37,7 +37,7 @@ pub fn run(
     room: &Room,
 ) -> Result<(), Fault> {
     let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch)
-        .expecting(bytes(pieces) / PIECE_BYTES_PER_SEGMENT);
+        .expecting(bytes(pieces) / PIECE_BYTES_PER_SEGMENT, Segment::keys(job.reducer_buckets(reducer)));
     for piece in pieces {
         let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
         cpu::fastest(
@@ -111,7 +111,7 @@ impl BlockSink for Table<'_> {
         }
         cpu::fastest(
             #[inline(always)]
-            || self.spectrum.add_all(&block.kmers.kmers, &block.kmers.counts),
+            || self.spectrum.add_all(block.kmers, block.counts),
         )?;
         let (piece, (writer, frames), solid) = match (block.class, &mut self.weak) {
             (Class::Solid, _) => {

@@ -138,8 +138,8 @@ impl Crowd {
 
     fn link(&self, kmers: &[(Kmer, u64)], rule: Rule, is_whole: bool) -> Paths {
         let (kmers, counts) = kmers.iter().copied().unzip();
-        let block =
-            Block { bucket: BUCKET, class: Class::Solid, kmers: &Counted { kmers, counts }, is_whole };
+        let counted = Counted { kmers, counts };
+        let block = Block::of(&counted, BUCKET, Class::Solid, is_whole);
         Linker::new(self.grid.job.geometry).link(&block, rule).clone()
     }
 

@@ -1,0 +1,92 @@
+//! Deals records into piles as they come, so that each pile can be sorted within the cache.
+//!
+//! Piles take their pages from one buffer. That is all the memory that is touched, whatever their sizes: touching
+//! a second buffer as large, to deal into, took a tenth of a worker's time.
+
+use std::ops::Range;
+
+use super::radix;
+
+const PAGE_RECORDS: usize = 64;
+/// A pile should have from this many records to twice as many: up to 64 KiB.
+const PILE_RECORDS: u64 = 2048;
+/// The last lines of all piles should stay in the cache together.
+const PILES_MAX: u64 = 2048;
+
+pub struct Piles {
+    /// A record's pile is its high word, less `least`, shifted.
+    least: u64,
+    shift: u32,
+    /// Where each pile's next record goes. At a multiple of a page, it needs a new one.
+    ends: Vec<u32>,
+    pages: Vec<u128>,
+    /// For each page, where its pile ended before it.
+    earlier: Vec<u32>,
+    /// The piles before this one have been handed over.
+    next: usize,
+    spare: Vec<u128>,
+}
+
+impl Piles {
+    /// For about so many records, spread evenly over a range of high words. Any others only take longer.
+    pub fn new(records: usize, highs: Range<u64>) -> Self {
+        let wanted = (records as u64 / PILE_RECORDS).clamp(1, PILES_MAX);
+        let span = highs.end.saturating_sub(highs.start + 1);
+        let shift = (span / wanted).checked_ilog2().map_or(0, |bits| bits + 1).min(63);
+        let ends = vec![0; (span >> shift) as usize + 1];
+        let pages = Vec::with_capacity(records + ends.len() * PAGE_RECORDS);
+        Self { least: highs.start, shift, ends, pages, earlier: Vec::new(), next: 0, spare: Vec::new() }
+    }
+
+    /// How many records its pages could hold.
+    #[inline(always)]
+    pub fn size(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Adds a record, unless that takes a new page.
+    #[inline(always)]
+    pub fn try_push(&mut self, record: u128) -> bool {
+        let pile = self.pile_of(record);
+        let end = self.ends[pile] as usize;
+        if end.is_multiple_of(PAGE_RECORDS) {
+            return false;
+        }
+        (self.pages[end], self.ends[pile]) = (record, end as u32 + 1);
+        true
+    }
+
+    pub fn push(&mut self, record: u128) {
+        if !self.try_push(record) {
+            let (pile, start) = (self.pile_of(record), self.pages.len());
+            self.pages.extend_from_slice(&[record; PAGE_RECORDS]);
+            self.earlier.push(std::mem::replace(&mut self.ends[pile], start as u32 + 1));
+        }
+    }
+
+    /// Replaces `records` with the next pile that has any, sorted. After the last it leaves none, and can be
+    /// filled again.
+    pub fn refill(&mut self, records: &mut Vec<u128>) {
+        records.clear();
+        let Some(pile) = (self.next..self.ends.len()).find(|&pile| self.ends[pile] > 0) else {
+            self.pages.clear();
+            self.earlier.clear();
+            self.next = 0;
+            return;
+        };
+        let mut end = std::mem::take(&mut self.ends[pile]) as usize;
+        while end > 0 {
+            let page = (end - 1) / PAGE_RECORDS;
+            records.extend_from_slice(&self.pages[page * PAGE_RECORDS..end]);
+            end = self.earlier[page] as usize;
+        }
+        self.next = pile + 1;
+        radix::sort(records, &mut self.spare);
+    }
+
+    #[inline(always)]
+    fn pile_of(&self, record: u128) -> usize {
+        let pile = ((record >> 64) as u64).saturating_sub(self.least) >> self.shift;
+        pile.min(self.ends.len() as u64 - 1) as usize
+    }
+}
