@@ -11,6 +11,8 @@ use std::cell::Cell;
 enum Level {
     Baseline,
     #[cfg(target_arch = "x86_64")]
+    Sse4,
+    #[cfg(target_arch = "x86_64")]
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
@@ -27,6 +29,9 @@ pub fn fastest<R>(work: impl FnOnce() -> R) -> R {
         Level::Baseline => work(),
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every level comes from `available`, which has detected the features that this enables.
+        Level::Sse4 => unsafe { x86::sse4(work) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
         Level::Avx2 => unsafe { x86::avx2(work) },
         #[cfg(target_arch = "x86_64")]
         // SAFETY: as above.
@@ -45,6 +50,8 @@ fn available() -> impl Iterator<Item = Level> {
     let levels = [
         (Level::Baseline, true),
         #[cfg(target_arch = "x86_64")]
+        (Level::Sse4, x86::has_sse4()),
+        #[cfg(target_arch = "x86_64")]
         (Level::Avx2, x86::has_avx2()),
         #[cfg(target_arch = "x86_64")]
         (Level::Avx512, x86::has_avx512()),
@@ -56,12 +63,22 @@ fn available() -> impl Iterator<Item = Level> {
 mod x86 {
     use std::is_x86_feature_detected as has;
 
+    pub fn has_sse4() -> bool {
+        has!("sse4.2") && has!("popcnt")
+    }
+
     pub fn has_avx2() -> bool {
         has!("avx2") && has!("bmi1") && has!("bmi2") && has!("lzcnt") && has!("popcnt")
     }
 
     pub fn has_avx512() -> bool {
         has_avx2() && has!("avx512f") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl")
+    }
+
+    /// Before this, vectors can neither multiply 32-bit words nor take the lesser of two.
+    #[target_feature(enable = "sse4.2,popcnt")]
+    pub fn sse4<R>(work: impl FnOnce() -> R) -> R {
+        work()
     }
 
     #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]

@@ -91,7 +91,8 @@ fn nearly_blank_path(geometry: Geometry) -> impl Strategy<Value = (Segment, Vec<
 
 fn block(geometry: Geometry, least_count: u64) -> impl Strategy<Value = Paths> {
     vec(nearly_blank_path(geometry), 0..5).prop_map(move |mut paths| {
-        paths.sort_by_key(|(path, _)| path.first().by_window());
+        // Paths that start with the same bases may stay in the wrong order.
+        paths.sort_by_key(|(path, _)| path.head.window());
         let counts = paths.iter().flat_map(|(_, counts)| counts).map(|count| count + least_count).collect();
         Paths { paths: paths.into_iter().map(|(path, _)| path).collect(), counts }
     })
@@ -227,6 +228,15 @@ fn longer_spellings_are_refused() {
         [(1, 32), (0, 33)].into_iter().for_each(|(field, width)| bits.put(field, width));
     };
     assert!(!passes(short, &wrapped, &plain));
+}
+
+#[test]
+fn an_empty_block_is_refused() {
+    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    let mut output = grid.output(TABLE);
+    // No solid models, no originals and no variants.
+    output[1] = FrameWriter::new(0).frame(BUCKET, &[0b001_0010]).into();
+    assert!(!grid.is_well_formed(TABLE, &pieces(output)));
 }
 
 #[test]
