@@ -231,6 +231,28 @@ fn longer_spellings_are_refused() {
 }
 
 #[test]
+fn a_variant_lists_its_substitutions_in_one_way() {
+    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    // A weak path of all `A`, and a variant that is two k-mers shorter.
+    let passes = |code: u32, places: &[u64]| {
+        let mut bits = BitWriter::default();
+        bits.put(0, 1);
+        [1, 1].into_iter().for_each(|paths| bits.put_number(paths, 2));
+        bits.put_gap(0, 39);
+        [(0b11, 42), (0b11, 2), (2 << 2, 7)].into_iter().for_each(|(field, width)| bits.put(field, width));
+        bits.put_unary(code);
+        places.iter().for_each(|place| bits.put(3 * place, 7));
+        let weak = FrameWriter::new(0).frame(BUCKET, bits.take()).into();
+        grid.is_well_formed(TABLE, &pieces(vec![vec![END, 1, 77, END], weak]))
+    };
+    assert!(passes(1, &[36, 38]));
+    // Out of order; one made and undone; and one beyond the path's end.
+    assert!(!passes(1, &[38, 36]));
+    assert!(!passes(4, &[2, 2, 36, 38]));
+    assert!(!passes(3, &[36, 38, 39]));
+}
+
+#[test]
 fn an_empty_block_is_refused() {
     let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
     let mut output = grid.output(TABLE);
