@@ -113,7 +113,8 @@ impl Limits {
             transfers: 64,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 200 MB for a while.
             connections: 2048,
-            linger: Duration::from_secs(10),
+            // Keeping a connection for this long costs a fifth as much as making it again.
+            linger: Duration::from_secs(25),
         }
     }
 

@@ -14,8 +14,8 @@ use tokio::{
 
 /// Fits in one packet on any path.
 const TURN_BYTES_MIN: u64 = 1150;
-/// Readers give up after ten seconds of silence.
-const ROUND_SECONDS_MAX: u64 = 8;
+/// Readers give up after ten seconds of silence, and a request may come between any two pieces' turns.
+const ROUND_SECONDS_MAX: u64 = 3;
 
 #[derive(Default)]
 pub struct Lane {
@@ -45,6 +45,14 @@ impl Lane {
         while !bytes.is_empty() {
             let turn = bytes.split_off(..self.turn_bytes().min(bytes.len())).expect("it is within the slice");
             self.pass(turn.len()).await;
+            to.write_all(turn).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn write_request(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        for turn in bytes.chunks(self.limiter.quantum()) {
+            self.limiter.take_repaying(turn.len(), self.debt_bytes_max(turn.len())).await;
             to.write_all(turn).await?;
         }
         Ok(())
@@ -82,6 +90,21 @@ mod tests {
             biased;
             _ = join_all((0..100).map(serve)) => panic!("the pieces went first"),
             () = lane.limiter.take(20_000) => assert!(lane.limiter.bytes() < 50_000),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_is_not_left_in_silence_while_our_own_requests_pay_for_its_dials() {
+        let dials = Meter { direction: Direction::Up, read: Box::new(|| 1000 * 10_000) };
+        let lane = Lane::from(Limiter::metered(Some(250_000), dials));
+        let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..600).map(|_| tokio::io::duplex(9000)).unzip();
+        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
+        let ask = async { while lane.write_request(&mut tokio::io::sink(), &[0; 300]).await.is_ok() {} };
+        let silence = std::time::Duration::from_secs(10);
+        assert!(tokio::time::timeout(silence, async { tokio::join!(serve, ask) }).await.is_err());
+        drop(writers);
+        for reader in &mut readers {
+            assert!(tokio::io::AsyncReadExt::read_u8(reader).await.is_ok());
         }
     }
 

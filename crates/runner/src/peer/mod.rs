@@ -140,7 +140,7 @@ impl Errand<'_> {
         let (mut send, receive) = connection.open().await?;
         let latest = self.node.agenda.ticket(self.ticket.body.attempt);
         let request = [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat();
-        self.node.link_with(connection.remote()).up.limiter.write_all(&mut send, &request).await?;
+        self.node.link_with(connection.remote()).up.write_request(&mut send, &request).await?;
         Ok(receive)
     }
 }
