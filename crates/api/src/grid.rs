@@ -67,7 +67,7 @@ pub struct Conviction {
     pub job: JobId,
     pub stage: String,
     pub task: u32,
-    /// What brought the task before a notary: `audit`, `seal` or `notary-run`.
+    /// What brought the task before a notary: `audit`, `spot-check`, `seal` or `notary-run`.
     pub caught_by: String,
     /// Unix time.
     pub at: u64,

@@ -2,7 +2,12 @@
 
 import { bar, bytes, count, figure, html, plural, title, when } from "./dom.js";
 
-export const CAUGHT_BY = { audit: "an audit", seal: "a broken seal", "notary-run": "a notary's run" };
+export const CAUGHT_BY = {
+  audit: "an audit",
+  "spot-check": "a spot check",
+  seal: "a broken seal",
+  "notary-run": "a notary's run",
+};
 
 export const fleet = (fleet) => [
   figure(count(fleet.workers), "workers online"),

@@ -28,6 +28,8 @@ pub struct Conviction {
 pub enum CaughtBy {
     /// Two workers signed different roots.
     Audit,
+    /// One of the mapper's pieces, drawn at random, did not tally.
+    SpotCheck,
     /// The task's own seal broke, or that of a task which reads it.
     Seal,
     /// A notary ran it for another reason: its stage's cover, a rejection, or its auditors' silence.

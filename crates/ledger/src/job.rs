@@ -47,10 +47,10 @@ pub struct Job {
 /// How commitments are sampled for audit, apart from what a full audit demands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum AuditPolicy {
-    /// A base rate, raised for newcomers and by blast radius.
+    /// A base rate, raised for newcomers, and a spot check of every mapper.
     #[default]
     Weighted,
-    /// This rate for every task, for experiments.
+    /// This rate for every task, and no spot checks: for experiments.
     Fixed(f64),
 }
 

@@ -27,7 +27,7 @@ pub use conviction::{CaughtBy, Conviction, Taint};
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
 pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
-pub use task::{Output, SealState, Signer, Standing, Task};
+pub use task::{Output, SealState, Signer, SpotCheck, Standing, Task};
 use work::Work;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -113,6 +113,7 @@ impl Ledger {
                 let verdict = work::Verdict { answer: *answer, blame, rejection, at };
                 work.verdict(task, verdict, first_conviction, &mut liars)
             }
+            Finding::SpotChecked { root, passed } => work.spot_checked(task, root, passed),
             Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds),
             Finding::Kept { root } => work.kept(task, root),
             Finding::Published { revision, root, listing } => work.finalize(revision, root, listing, at),

@@ -30,6 +30,7 @@ pub struct Task {
     pub silences: u8,
     /// How many outputs it had before this one. Each was a chance to draw nothing but friends.
     pub retries: u8,
+    pub spot_check: SpotCheck,
     pub seal: SealState,
     /// Its result files are in the store.
     pub stored: bool,
@@ -59,6 +60,14 @@ pub enum Standing {
     Stale,
     /// All who signed it have been convicted.
     Void,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpotCheck {
+    #[default]
+    NotMade,
+    Failed,
+    Passed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //!
 //! - `commit`: an answer becomes a task's output, or agrees with it, or dissents.
 //! - `audit`: who is drawn to check it, and what their silence means.
+//! - `spot_check`: a notary's look at a few of a mapper's pieces, before the reducers read it.
 //! - `verdict`: a notary's run settles a dispute and names the liars.
 //! - `lineage`: what a replaced output or a conviction undoes, and what it leaves alone.
 //! - `cover`: what counts as proof, and when the job may finalize.
@@ -10,6 +11,7 @@ mod audit;
 mod commit;
 mod cover;
 mod lineage;
+mod spot_check;
 mod verdict;
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 //! An error here is a fault of this notary, and gives the attempt up. It is never a finding against a worker.
 
 mod judge;
+mod mappers;
 mod publish;
 mod seal;
 
@@ -20,6 +21,7 @@ impl Office for Notary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
         let finding = match attempt.assignment().duty {
             Duty::Judge => self.judge(attempt).await,
+            Duty::SpotCheck => self.spot_check(attempt).await,
             Duty::Seal => self.seal(attempt).await,
             Duty::Keep => self.keep(attempt).await,
             Duty::Publish => self.publish(attempt.assignment()).await,

@@ -74,6 +74,8 @@ pub enum Finding {
         /// Why the kernel rejected its input, if it did.
         rejection: Option<String>,
     },
+    /// Whether the pieces that were drawn tally with the input.
+    SpotChecked { root: Root, passed: bool },
     /// If the seal holds, the task's result files and the tallies that it implies are in the store, and the
     /// notary holds the pieces that the next stage reads.
     Sealed { root: Root, tally_round: u8, holds: bool },

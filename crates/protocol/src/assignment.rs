@@ -24,6 +24,8 @@ pub enum Duty {
     Copy,
     /// Notaries only: run a task, and so settle what its output is. Ends in `Finding::Ran`.
     Judge,
+    /// Notaries only: tally a few random pieces of a mapper's output. Ends in `Finding::SpotChecked`.
+    SpotCheck,
     /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed`.
     Seal,
     /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Kept`.
@@ -37,6 +39,12 @@ impl Duty {
     pub fn runs_kernel(self) -> bool {
         matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Judge)
     }
+}
+
+/// How many of a mapper's pieces a spot check reads: 32 of 2,000. The lie that does most harm then spoils 63 pieces,
+/// and passes one time in three.
+pub fn spot_check_pieces(reducers: u32) -> u32 {
+    reducers.div_ceil(64)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

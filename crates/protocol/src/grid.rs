@@ -6,6 +6,9 @@ use assay_commit::{Hash, NodeId};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
+/// What a new connection between peers takes of each one's uplink. It takes 1.5 ms of each one's CPU too.
+pub const DIAL_BYTES: u64 = 10 << 10;
+
 /// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {

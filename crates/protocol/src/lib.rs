@@ -11,14 +11,14 @@ mod session;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
 pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved};
-pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket};
-pub use grid::{BadInvitation, Invitation, Member, Peer, Roster};
+pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
+pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster};
 pub use session::{
     COMPLAINT_HOLDERS_MAX, Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome,
 };
 
 /// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// Names of the protocols that a coordinator accepts.
 pub mod alpn {

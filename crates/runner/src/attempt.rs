@@ -41,7 +41,7 @@ pub struct Inputs {
     pub manifest: Hash,
 }
 
-/// The whole of a task's committed output.
+/// A task's committed output, or those of its pieces that were asked for.
 pub struct Fetched {
     pub root: Root,
     pub table: Arc<PieceTable>,
@@ -107,7 +107,7 @@ impl Attempt {
                 self.shelve(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
-            Duty::Judge | Duty::Seal | Duty::Keep | Duty::Publish => {
+            Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => {
                 let office = node.office().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
                 Ok(Report::Finding { attempt, finding: office.perform(self).await? })
             }
@@ -150,9 +150,15 @@ impl Attempt {
 
     /// Fetches what the task wrote. For the other duties.
     pub async fn output(&mut self) -> io::Result<Fetched> {
+        let all: Vec<_> = (0..self.assignment.pipeline.pieces(self.assignment.task)).collect();
+        self.some_of_output(&all).await
+    }
+
+    /// Fetches these pieces of it, in this order.
+    pub async fn some_of_output(&mut self, which: &[u32]) -> io::Result<Fetched> {
         let Self { node, assignment, ticket, turn, sources, stash, .. } = self;
         let fetcher = Fetcher { errand: Errand { node, ticket }, turn: *turn, stash };
-        Box::pin(fetcher.output(assignment.task, sources)).await
+        Box::pin(fetcher.output(assignment.task, which, sources)).await
     }
 
     /// Runs the kernel and shelves its output, unless this runner has already run it on these very pieces.

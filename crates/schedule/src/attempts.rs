@@ -37,7 +37,7 @@ pub(crate) struct Attempt {
 
 pub(crate) fn pool_for(job: &Job, task: TaskId, duty: Duty) -> Pool {
     match duty {
-        Duty::Judge | Duty::Seal | Duty::Keep | Duty::Publish => Pool::Notary,
+        Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => Pool::Notary,
         _ if duty.runs_kernel() && job.pipeline.stage(task.stage).edge == Edge::AllToAll => Pool::Gather,
         _ => Pool::Narrow,
     }

@@ -3,14 +3,15 @@
 //! A draw is among *accounts*, each in the hat once, and is made only when the commitment is in the ledger. So
 //! identities, eagerness and timing buy nothing. Nobody hears of a draw before it is logged too.
 
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{Cover, Edge, TaskId};
 use assay_ledger::{AccountId, AuditPolicy, Command, Job, Ledger, Silence, Task};
 use assay_protocol::Duty;
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{Proposal, Scheduler, attempts::pool_for};
 
-/// An account with no proven work has its first commitment audited at this rate.
+/// An account with no proven work has its first commitment audited at this rate. Those on either side of a shuffle
+/// are passed over, since each would move a 2,000th of the job again, and a notary is about to look at them anyway.
 const NEWCOMER_AUDIT_RATE: f64 = 0.25;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
@@ -39,15 +40,20 @@ impl Scheduler {
         let task = job.task(id);
         let wanted = match job.audits {
             AuditPolicy::Fixed(rate) => usize::from(self.dice.random::<f64>() < rate),
-            // One bad mapper breaks every seal, and auditing it costs a thousandth of that cascade.
-            AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) => {
-                1 + usize::from(job.is_besieged(id.stage))
+            // An auditor that agrees is a second holder, made from the smaller input over a downlink that is idle.
+            AuditPolicy::Weighted
+                if job.feeds_a_shuffle(id.stage) && self.boards[&job.id].crew.is_losing_members() =>
+            {
+                1
             }
             AuditPolicy::Weighted => {
                 let is_new = |account| ledger.members().account(account).proven_tasks == 0;
-                let is_first = task.signers.first().is_some_and(|producer| {
-                    is_new(producer.account) && self.newcomers_seen.insert(producer.account)
-                });
+                let is_cheap =
+                    !job.feeds_a_shuffle(id.stage) && job.pipeline.stage(id.stage).edge != Edge::AllToAll;
+                let is_first = is_cheap
+                    && task.signers.first().is_some_and(|producer| {
+                        is_new(producer.account) && self.newcomers_seen.insert(producer.account)
+                    });
                 let rate = if is_first { NEWCOMER_AUDIT_RATE } else { self.policy.audit_rate };
                 usize::from(self.dice.random::<f64>() < rate)
             }

@@ -17,8 +17,25 @@ pub(crate) struct Board {
     pub running: [u32; POOLS.len()],
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
-    /// The workers that make or read the pieces of its shuffles.
-    pub crew: BTreeSet<NodeId>,
+    pub crew: Crew,
+}
+
+/// The workers that make or read the pieces of a job's shuffles.
+#[derive(Default)]
+pub(crate) struct Crew {
+    pub members: BTreeSet<NodeId>,
+    lost: usize,
+}
+
+impl Crew {
+    pub fn lose(&mut self, worker: NodeId) {
+        self.lost += usize::from(self.members.remove(&worker));
+    }
+
+    /// Whether one in a hundred has gone. Home PCs do that in six minutes, and a rack of servers never.
+    pub fn is_losing_members(&self) -> bool {
+        self.lost * 100 > self.members.len()
+    }
 }
 
 /// Repairs go before first tries, and producers before their readers.
@@ -91,6 +108,8 @@ pub(crate) struct Slot {
     pub announced: Option<Root>,
     pub holders_changed: bool,
     /// It has a readable output, and a holder that can be counted on.
+    pub is_held: bool,
+    /// It is held, and cleared for its readers.
     pub available: bool,
     /// Somebody is to run it, so its inputs must be kept available.
     pub wants_inputs: bool,
@@ -105,7 +124,7 @@ impl Board {
             queues: Default::default(),
             running: Default::default(),
             closing: None,
-            crew: BTreeSet::new(),
+            crew: Crew::default(),
         }
     }
 

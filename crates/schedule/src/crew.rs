@@ -7,15 +7,13 @@
 use assay_commit::NodeId;
 use assay_dataflow::{Edge, TaskId};
 use assay_ledger::Job;
-use assay_protocol::Duty;
+use assay_protocol::{DIAL_BYTES, Duty};
 
 use crate::{
     Scheduler,
     fleet::{Pool, Runner},
 };
 
-/// What a new connection takes of each end's uplink. It takes 1.5 ms of each end's CPU too.
-pub(crate) const DIAL_BYTES: u64 = 10 << 10;
 /// Dialling this many takes a tenth of a second, so a small job is spread for its CPU whatever its bytes.
 const CREW_MIN: usize = 32;
 /// Until a producer has committed, its output is taken to be this many times its input. Too small a crew costs more
@@ -27,7 +25,7 @@ const DOWNLINK_WIDTH: u64 = 4;
 impl Scheduler {
     pub(crate) fn enlist(&mut self, job: &Job, task: TaskId, duty: Duty, worker: NodeId) {
         if matches!(duty, Duty::Produce | Duty::Restore) && shuffled_bytes(job, task.stage).is_some() {
-            self.board(job.id).crew.insert(worker);
+            self.board(job.id).crew.members.insert(worker);
         }
     }
 
@@ -40,15 +38,16 @@ impl Scheduler {
         is_fit: impl Fn(&Runner) -> bool,
     ) -> Option<&Runner> {
         let outweighs = |tasks: u32| self.dials_outweigh(job, stage, tasks);
-        let crew = self.boards[&job.id].crew.iter().filter(|_| pool != Pool::Notary);
+        let crew = self.boards[&job.id].crew.members.iter().filter(|_| pool != Pool::Notary);
         let members = outweighs(1).then_some(crew)?.filter_map(|&id| self.fleet.get(id));
-        let freest = members.filter(|member| is_fit(member)).min_by_key(|member| member.rank(pool))?;
-        outweighs(freest.load(pool)).then_some(freest)
+        let weighed = members.filter(|member| is_fit(member)).map(|it| (backlog(job, stage, pool, it), it));
+        let (backlog, freest) = weighed.min_by_key(|&(backlog, member)| (backlog, member.rank(pool)))?;
+        outweighs(backlog).then_some(freest)
     }
 
     /// An auditor from outside the crew is not worth a dial from every reader, while a member can serve them.
     pub(crate) fn keep_to_crew(&self, job: &Job, stage: u8, holders: &mut Vec<&Runner>) {
-        let is_member = |holder: &&Runner| self.boards[&job.id].crew.contains(&holder.peer.id);
+        let is_member = |holder: &&Runner| self.boards[&job.id].crew.members.contains(&holder.peer.id);
         let can_serve =
             |holder: &&Runner| is_member(holder) && holder.shunned_until.is_none() && !holder.leaving;
         if job.feeds_a_shuffle(stage) && self.dials_outweigh(job, stage, 1) && holders.iter().any(can_serve) {
@@ -58,10 +57,17 @@ impl Scheduler {
 
     /// Whether joining the crew would take longer than moving the bytes of this many of the stage's tasks.
     fn dials_outweigh(&self, job: &Job, stage: u8, tasks: u32) -> bool {
-        let crew = self.boards[&job.id].crew.len();
+        let crew = self.boards[&job.id].crew.members.len();
         let is_lighter = |each: u64| each.saturating_mul(tasks.into()) < crew as u64 * DIAL_BYTES;
         crew >= CREW_MIN && shuffled_bytes(job, stage).is_some_and(is_lighter)
     }
+}
+
+/// How many tasks' bytes a member has yet to move. Until the first reader is done, all that it holds is still to be sent.
+fn backlog(job: &Job, stage: u8, pool: Pool, member: &Runner) -> u32 {
+    let is_unsent = job.feeds_a_shuffle(stage) && job.counts(stage + 1).committed == 0;
+    let held = member.holdings.range((job.id, TaskId::new(stage, 0))..(job.id, TaskId::new(stage + 1, 0)));
+    member.load(pool) + if is_unsent { held.count() as u32 } else { 0 }
 }
 
 /// What one task of a stage sends into a shuffle or takes from one, as bytes of an uplink. `None` for other stages,

@@ -82,7 +82,7 @@ impl Scheduler {
         } else if task.standing != Standing::Good {
             Some(by_worker(Duty::Produce))
         } else {
-            let is_lost = task.is_readable() && task.seal != SealState::Broken && !slot.available;
+            let is_lost = task.is_readable() && task.seal != SealState::Broken && !slot.is_held;
             (is_lost && (read.is_some() || self.is_wanted(job, id))).then(|| by_worker(Duty::Restore))
         };
         let is_last = usize::from(id.stage) + 1 == job.stages.len() && id.index == 0;
@@ -107,11 +107,18 @@ impl Scheduler {
             || match attempt.duty {
                 // A slow worker may still beat those who came after it, the notary included.
                 Duty::Produce => task.standing != Standing::Good,
-                Duty::Restore => is_same_output && needs.run.is_some(),
+                Duty::Restore => {
+                    is_same_output && (needs.run.is_some() || self.needs_relief(job, attempt.task))
+                }
                 Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
                 Duty::Judge => needs.run == Some(Duty::Judge),
                 duty => is_same_output && needs.duties().any(|needed| needed == duty),
             }
+    }
+
+    /// Whether the output's holders are slow, so that another is worth having though they are no longer shunned.
+    fn needs_relief(&self, job: &Job, id: TaskId) -> bool {
+        self.is_wanted(job, id) && self.holders(job, id).all(|holder| holder.offences > 0)
     }
 
     fn can_start(&mut self, job: &Job, id: TaskId, duty: Duty) -> bool {
@@ -148,7 +155,7 @@ impl Scheduler {
         let board = &self.boards[&job.id];
         match duty {
             Duty::Publish => true,
-            _ if !duty.runs_kernel() => board.slot(id).available,
+            _ if !duty.runs_kernel() => board.slot(id).is_held,
             _ if job.pipeline.stage(id.stage).edge == Edge::AllToAll => {
                 board.stage(id.stage - 1).outlook.all_available
             }
@@ -179,7 +186,7 @@ impl Scheduler {
             Duty::Produce => is_first_try,
             Duty::Judge => job.pipeline.stage(id.stage).cover == Cover::NotaryRun,
             Duty::Seal | Duty::Keep | Duty::Copy => true,
-            Duty::Audit | Duty::Restore | Duty::Publish => false,
+            Duty::Audit | Duty::Restore | Duty::SpotCheck | Duty::Publish => false,
         }
     }
 
@@ -236,6 +243,7 @@ pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<Duty> {
     let (task, stage) = (job.task(id), job.pipeline.stage(id.stage));
     match stage.cover {
         _ if !task.is_readable() => None,
+        Cover::NextSeal => job.awaits_spot_check(id).then_some(Duty::SpotCheck),
         Cover::Seal => (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(Duty::Seal),
         _ => (stage.is_kept() && !task.stored).then_some(Duty::Keep),
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use assay_dataflow::{Edge, TaskId};
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{AttemptId, Duty, ToRunner};
+use assay_protocol::{AttemptId, Duty, ToRunner, spot_check_pieces};
 
 use crate::{Attempt, Scheduler, fleet::Pool};
 
@@ -141,7 +141,7 @@ impl Scheduler {
             Duty::Judge if job.pipeline.stage(task.stage).edge != Edge::AllToAll => {
                 job.pipeline.producers(task).collect()
             }
-            Duty::Seal | Duty::Keep => vec![task],
+            Duty::SpotCheck | Duty::Seal | Duty::Keep => vec![task],
             _ => Vec::new(),
         };
         for source in sources {
@@ -163,10 +163,13 @@ impl Scheduler {
 /// About how much an attempt has to fetch, going by its stage's mean.
 pub(crate) fn bytes_read(job: &Job, attempt: &Attempt) -> u64 {
     let stage = attempt.task.stage;
+    let output = job.task(attempt.task).output.as_ref().map_or(0, |output| output.bytes);
     let in_all = match stage.checked_sub(1) {
-        _ if !attempt.duty.runs_kernel() => {
-            return job.task(attempt.task).output.as_ref().map_or(0, |o| o.bytes);
+        _ if attempt.duty == Duty::SpotCheck => {
+            let pieces = job.pipeline.pieces(attempt.task);
+            return output / u64::from(pieces) * u64::from(spot_check_pieces(pieces));
         }
+        _ if !attempt.duty.runs_kernel() => return output,
         Some(before) => job.counts(before).bytes,
         None => job.input.bytes,
     };

@@ -2,12 +2,11 @@
 
 use assay_dataflow::{Edge, JobId, TaskId};
 use assay_ledger::{Job, Ledger};
-use assay_protocol::Duty;
+use assay_protocol::{DIAL_BYTES, Duty};
 
 use crate::{
     Scheduler,
     board::Queued,
-    crew::DIAL_BYTES,
     fleet::{POOLS, Pool, Runner},
     patience::bytes_read,
 };

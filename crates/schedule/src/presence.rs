@@ -178,7 +178,7 @@ impl Scheduler {
             self.end(attempt);
         }
         self.drop_holdings(id);
-        self.boards.values_mut().for_each(|board| _ = board.crew.remove(&id));
+        self.boards.values_mut().for_each(|board| board.crew.lose(id));
         self.fleet.remove(id);
     }
 

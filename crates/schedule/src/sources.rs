@@ -54,9 +54,11 @@ impl Scheduler {
         let task = job.task(id);
         let root = task.root().filter(|_| task.is_readable());
         let is_sound = root.is_some() && task.seal != SealState::Broken;
-        let available = is_sound && self.holders(job, id).any(|holder| holder.shunned_until.is_none());
+        let is_held = is_sound && self.holders(job, id).any(|holder| holder.shunned_until.is_none());
+        let (available, root) = (is_held && job.is_cleared(id), root.filter(|_| job.is_cleared(id)));
         let stage = self.board(job.id).stage_mut(id.stage);
         let slot = &mut stage.slots[id.index as usize];
+        slot.is_held = is_held;
         let is_news = std::mem::take(&mut slot.holders_changed)
             | (std::mem::replace(&mut slot.announced, root) != root);
         if is_news {
@@ -93,7 +95,7 @@ impl Scheduler {
         let stage = board.stage_mut(id.stage);
         stage.wanting = if wants { stage.wanting + 1 } else { stage.wanting - 1 };
         if job.pipeline.stage(id.stage).edge != Edge::AllToAll || stage.wanting == u32::from(wants) {
-            let lost = job.pipeline.producers(id).filter(|&producer| !board.slot(producer).available);
+            let lost = job.pipeline.producers(id).filter(|&producer| !board.slot(producer).is_held);
             self.dirty.extend(lost.map(|producer| (job.id, producer)));
         }
     }
@@ -101,7 +103,7 @@ impl Scheduler {
     /// Whether the output may still be read, and all its holders are about to leave.
     pub(crate) fn needs_handing_over(&self, job: &Job, id: TaskId) -> bool {
         let awaits_seal = job.pipeline.stage(id.stage).cover == Cover::Seal && !job.is_sealed(id);
-        self.boards[&job.id].slot(id).available
+        self.boards[&job.id].slot(id).is_held
             && self.holders(job, id).all(|holder| holder.leaving)
             && (awaits_seal || need_to_read(job, id).is_some() || self.is_wanted(job, id))
     }
@@ -123,8 +125,13 @@ impl Scheduler {
         if let Some(shared) = &self.boards[&job.id].stage(id.stage - 1).sources {
             return shared.clone();
         }
-        let sources: Arc<Vec<_>> =
-            Arc::new(job.pipeline.producers(id).filter_map(|p| self.source(job, p)).collect());
+        let sources: Arc<Vec<_>> = Arc::new(
+            job.pipeline
+                .producers(id)
+                .filter(|&p| job.is_cleared(p))
+                .filter_map(|p| self.source(job, p))
+                .collect(),
+        );
         if job.feeds_a_shuffle(id.stage - 1) {
             self.board(job.id).stage_mut(id.stage - 1).sources = Some(sources.clone());
         }
@@ -161,7 +168,8 @@ impl Scheduler {
         let news: Vec<_> =
             std::mem::take(&mut soft.news).into_iter().map(|i| TaskId::new(stage, i)).collect();
         if is_shuffle {
-            self.bulletin(job, &news, self.runners_of_readers(job, news[0]));
+            let cleared: Vec<_> = news.iter().copied().filter(|&id| job.is_cleared(id)).collect();
+            self.bulletin(job, &cleared, self.runners_of_readers(job, news[0]));
         }
         for id in news {
             let mut to = if is_shuffle { BTreeSet::new() } else { self.runners_of_readers(job, id) };
@@ -176,7 +184,7 @@ impl Scheduler {
     }
 
     fn bulletin(&mut self, job: &Job, about: &[TaskId], to: BTreeSet<NodeId>) {
-        if !to.is_empty() {
+        if !to.is_empty() && !about.is_empty() {
             let sources = Arc::new(about.iter().filter_map(|&id| self.source(job, id)).collect());
             self.send(
                 to.into_iter().collect(),

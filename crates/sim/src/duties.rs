@@ -4,7 +4,9 @@ use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::Cover;
 use assay_protocol::{
     Answer, Assignment, AttemptId, Commitment, Deposit, Duty, Finding, Report, Table, manifest,
+    spot_check_pieces,
 };
+use rand::seq::index;
 
 use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, grid::Due, node::Attempt};
 
@@ -40,9 +42,10 @@ impl Sim {
             Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
             Duty::Copy => Report::Copied { attempt: id, root: self.shelve_fetched(who, &attempt) },
             Duty::Judge => finding(self.judge(who, &attempt)),
-            Duty::Seal if self.chokes_on(&attempt) => {
+            Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
                 Report::GaveUp { attempt: id, why: "it panicked".into() }
             }
+            Duty::SpotCheck => finding(self.spot_check(&attempt)),
             Duty::Seal => finding(self.seal(who, &attempt)),
             Duty::Keep => {
                 let root = self.shelve_fetched(who, &attempt);
@@ -90,6 +93,16 @@ impl Sim {
 
     fn chokes_on(&self, Attempt { assignment, fetch, .. }: &Attempt) -> bool {
         self.lies_choke_notaries && fetch.roots().any(|root| !self.jobs[&assignment.job].is_right(root))
+    }
+
+    fn spot_check(&mut self, Attempt { assignment, fetch, .. }: &Attempt) -> Finding {
+        let (root, pieces) = (
+            fetch.roots().next().expect("it fetched the output"),
+            assignment.pipeline.pieces(assignment.task),
+        );
+        let drawn = index::sample(&mut self.dice, pieces as usize, spot_check_pieces(pieces) as usize);
+        let passed = drawn.iter().all(|piece| self.jobs[&assignment.job].flaw(root, piece as u32) == 0);
+        Finding::SpotChecked { root, passed }
     }
 
     fn seal(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {

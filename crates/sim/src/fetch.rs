@@ -1,12 +1,14 @@
-//! An attempt's inputs on their way. Each link serves its requests in turn, and a transfer is over when both of its
-//! ends have served it. A reader takes whichever holder would be done first, which stands in for the real
+//! An attempt's inputs on their way. Each link serves its requests in turn, a few megabytes at a time, and a transfer
+//! is over when both of its ends have served it. A reader takes whichever holder would be done first, which stands in for the real
 //! runner's asking a second holder when the first is slow.
 
 use std::time::Duration;
 
 use assay_commit::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Assignment, AttemptId, COMPLAINT_HOLDERS_MAX, Duty, Report, Source, Welcome};
+use assay_protocol::{
+    Assignment, AttemptId, COMPLAINT_HOLDERS_MAX, Duty, Report, Source, Welcome, spot_check_pieces,
+};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -18,6 +20,9 @@ use crate::{
 };
 
 const TRANSFERS_MAX: u32 = 16;
+/// A longer output goes to the back of the queues again and again, so that a link is shared. The job's input does
+/// not: a notary really serves its mappers one after another.
+const TURN_BYTES: u64 = 4 << 20;
 /// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
 const CRAWL_MAX: Duration = Duration::from_secs(120);
 const CRAWL_BYTES_PER_S: f64 = 20_000.0;
@@ -45,6 +50,8 @@ struct Input {
     flaw: Option<Flaw>,
     from: Option<u32>,
     request: u32,
+    /// How many turns it has had.
+    turns: u32,
 }
 
 impl Input {
@@ -121,7 +128,7 @@ impl Sim {
             let (was_done, is_new) = (input.root.and(input.flaw).is_some(), input.root != Some(source.root));
             if is_new && (!assignment.duty.runs_kernel() || input.flaw != Some(data.flaw(source.root, piece)))
             {
-                input.flaw = None;
+                (input.flaw, input.turns) = (None, 0);
             }
             let holder = |nth: usize| source.holders.get(nth).map(|peer| index_of(peer.id) as u32);
             (input.root, input.holders, input.failed) = (Some(source.root), std::array::from_fn(holder), 0);
@@ -157,7 +164,7 @@ impl Sim {
     }
 
     fn request(&mut self, who: NodeIndex, id: AttemptId, at: u32) {
-        let bytes = self.input_bytes(who, id, at);
+        let (bytes, _) = self.next_turn(who, id, at);
         let seconds = |mbit: f64| bytes as f64 * 8e-6 / mbit;
         let chosen = self.choose_holder(who, id, at, seconds);
         let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
@@ -240,11 +247,22 @@ impl Sim {
         })
     }
 
+    /// Its bytes, and whether it is the last.
+    fn next_turn(&self, who: NodeIndex, id: AttemptId, at: u32) -> (u64, bool) {
+        let fetch = &self.nodes[who].attempts[&id].fetch;
+        let left = self.input_bytes(who, id, at) - u64::from(fetch.inputs[at as usize].turns) * TURN_BYTES;
+        if fetch.stage.is_some() && left > TURN_BYTES { (TURN_BYTES, false) } else { (left, true) }
+    }
+
     fn input_bytes(&self, who: NodeIndex, id: AttemptId, at: u32) -> u64 {
         let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
         let (model, pipeline) = (&self.jobs[&assignment.job].model, &assignment.pipeline);
         match fetch.stage {
             None => model.input_bytes / u64::from(model.parts),
+            Some(_) if assignment.duty == Duty::SpotCheck => {
+                model.piece_bytes(pipeline, assignment.task, 0)
+                    * u64::from(spot_check_pieces(pipeline.pieces(assignment.task)))
+            }
             Some(_) if assignment.duty == Duty::Keep => model.extra_bytes(assignment.task),
             Some(_) if !assignment.duty.runs_kernel() => model.output_bytes(assignment.task),
             Some(stage) => model.piece_bytes(pipeline, TaskId::new(stage, fetch.first + at), 0),
@@ -290,11 +308,15 @@ impl Sim {
             self.report(who, Report::Complaint { attempt: id, holders: vec![holder.id] });
         }
 
+        let (_, is_last) = self.next_turn(who, id, at);
         let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
         let input = &mut fetch.inputs[at as usize];
         input.from = None;
         fetch.transfers -= 1;
-        if arrived {
+        if arrived && !is_last {
+            input.turns += 1;
+            fetch.wanted.push(at);
+        } else if arrived {
             input.flaw = Some(flaw);
             fetch.missing -= 1;
         } else {

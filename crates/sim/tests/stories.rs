@@ -171,7 +171,7 @@ fn identities_speed_and_declining_buy_no_seat_in_a_draw() {
 fn a_failover_does_not_roll_a_draw_again() {
     let mut grid = grid(6, 20);
     grid.step();
-    let job = grid.submit(tidewater_job(1e10, 20, 20, 20));
+    let job = grid.submit(tidewater_job(1e10, 20, 20, 20).with_audit_rate(1.0));
     let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(0, 0)).auditors.clone();
     grid.run_until(LONG_ENOUGH, |grid| !auditors(grid).is_empty());
     let drawn = auditors(&grid);
@@ -288,4 +288,39 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
     };
     let (tiny_pieces, large_pieces) = (workers_used(2e7), workers_used(1e11));
     assert!(tiny_pieces < 60 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
+}
+
+/// One mapper lies, in a job with 640 reducers. Returns how it was caught, and how many reducers were redone.
+fn lie_to_a_wide_shuffle(seed: u64, spread: Spread) -> (CaughtBy, u32) {
+    let mut grid = grid(seed, 9);
+    grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
+    let job = run(&mut grid, tidewater_job(1e9, 10, 640, 640));
+    assert!(grid.is_right(job));
+    (grid.ledger().convictions()[0].caught_by, recomputed(&grid, job)[1])
+}
+
+#[test]
+fn a_spot_check_stops_a_wide_lie_before_any_reducer_reads_it() {
+    assert_eq!(lie_to_a_wide_shuffle(15, Spread::EveryPiece), (CaughtBy::SpotCheck, 0));
+}
+
+#[test]
+fn a_narrow_lie_gets_past_a_spot_check_and_not_past_the_seal() {
+    // The liar also made 64 reducers. Those not yet sealed are void.
+    let (caught_by, redone) = lie_to_a_wide_shuffle(15, Spread::Pieces(1));
+    assert!(caught_by == CaughtBy::Seal && (1..=65).contains(&redone), "{caught_by:?}, {redone}");
+}
+
+#[test]
+fn mappers_get_second_holders_only_where_workers_leave() {
+    let audits = |leavers| {
+        let mut grid = grid(16, 50);
+        grid.step();
+        let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
+        grid.step();
+        grid.workers().into_iter().take(leavers).for_each(|who| grid.kill(who, true));
+        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
+        grid.job(job).tasks().take(100).filter(|(_, task)| task.promised > Some(1)).count()
+    };
+    assert!(audits(0) < 10 && audits(2) > 90, "{} and {}", audits(0), audits(2));
 }

@@ -35,7 +35,9 @@ fn replace_the_whole_fleet(flags: &str) -> Progress {
     cluster.add_workers(&vec![None; 5]).unwrap();
     // Counted over the shuffle alone, since a whole job's audits would make up ten runs by themselves.
     let after = cluster.wait_until(job, |status| status.stages[1].committed == 10).unwrap().progress;
-    let repeats = (after.runs - before.runs) - (after.committed - before.committed);
+    // A mapper whose auditors have vanished too is run again by a notary.
+    let runs = |progress: Progress| progress.runs + progress.notary_runs;
+    let repeats = (runs(after) - runs(before)) - (after.committed - before.committed);
     assert!(repeats >= 10, "not every mapper ran again: {before:?}, then {after:?}");
     reads.expect_result(&cluster, job).progress
 }
@@ -49,8 +51,12 @@ fn the_whole_fleet_is_replaced() {
 /// An audit that was open brings a lost output back too, and is not counted as a regeneration.
 #[test]
 fn the_whole_fleet_is_replaced_while_audits_are_open() {
-    let progress = replace_the_whole_fleet("");
-    assert!(progress.runs >= progress.tasks + 10 && progress.recomputed == 0, "{progress:?}");
+    for flags in ["", "--audit-rate 1"] {
+        let progress = replace_the_whole_fleet(flags);
+        // One notary run is summarize's.
+        let repeats = progress.runs + progress.notary_runs - 1 - progress.tasks;
+        assert!(repeats >= 10 && progress.recomputed == 0, "{progress:?}");
+    }
 }
 
 #[test]

@@ -107,6 +107,7 @@ fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
     let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
     let how = match record.caught_by {
         CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",
+        CaughtBy::SpotCheck => "A piece that was drawn at random did not tally, so a notary ran the task",
         CaughtBy::Seal => "A seal broke, so a notary ran the task",
         CaughtBy::NotaryRun => "A notary ran the task",
     };

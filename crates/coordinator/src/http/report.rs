@@ -111,6 +111,7 @@ pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Convictio
     let lied_in = ledger.job(job).expect("the ledger forgets no job");
     let caught_by = match conviction.caught_by {
         CaughtBy::Audit => "audit",
+        CaughtBy::SpotCheck => "spot-check",
         CaughtBy::Seal => "seal",
         CaughtBy::NotaryRun => "notary-run",
     };

@@ -71,13 +71,4 @@ impl Work<'_> {
         });
         Outcome::Done
     }
-
-    /// Opens the draw again for a stage's unproven outputs. Auditors already drawn stay.
-    pub(super) fn reopen_draws(&mut self, stage: u8) {
-        for id in (0..self.job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
-            if self.job.task(id).promised.is_some() && !self.job.is_sealed(id) {
-                self.update(id, |task| task.promised = None);
-            }
-        }
-    }
 }

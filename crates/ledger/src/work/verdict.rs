@@ -5,21 +5,13 @@ use assay_dataflow::{Cover, TaskId};
 use assay_protocol::Answer;
 
 use super::{Work, commit::Unfit};
-use crate::{CaughtBy, Conviction, Job, Outcome, SealState, Signer, UnixTime};
+use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, UnixTime};
 
 pub(crate) struct Verdict {
     pub answer: Answer,
     pub blame: Option<Vec<u32>>,
     pub rejection: Option<String>,
     pub at: UnixTime,
-}
-
-impl Job {
-    /// Whether so many liars were caught in a stage that one has probably drawn a friend as its only auditor.
-    /// Five liars, among accounts of which 2% collude, make that a one-in-ten chance.
-    pub fn is_besieged(&self, stage: u8) -> bool {
-        self.counts(stage).convictions >= 5
-    }
 }
 
 impl Work<'_> {
@@ -79,6 +71,7 @@ impl Work<'_> {
             pipeline.stage(id.stage).cover == Cover::NextSeal && self.job.counts(id.stage + 1).broken > 0;
         match task.dissenters.is_empty() {
             false => CaughtBy::Audit,
+            true if task.spot_check == SpotCheck::Failed => CaughtBy::SpotCheck,
             true if task.seal == SealState::Broken || broke_next => CaughtBy::Seal,
             true => CaughtBy::NotaryRun,
         }
@@ -90,11 +83,8 @@ impl Work<'_> {
         if self.job.task(id).root() == Some(lie) && self.job.task(id).taint.is_none() {
             self.blame_on(id, taint);
         }
-        let was_besieged = self.job.is_besieged(id.stage);
+
         self.job.stages[usize::from(id.stage)].convictions += 1;
-        if !was_besieged && self.job.is_besieged(id.stage) && self.job.feeds_a_shuffle(id.stage) {
-            self.reopen_draws(id.stage);
-        }
     }
 
     /// The task was run rightly, and still its output is a rejection or breaks its seal.

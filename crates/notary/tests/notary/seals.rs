@@ -189,3 +189,15 @@ fn forms(secret: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let texts = [hex, format!("{secret:?}"), number.to_string(), format!("{number:x}")];
     texts.into_iter().map(String::into_bytes).chain([secret.to_vec()])
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spot_check_passes_an_honest_mapper_and_fails_one_that_spoils_every_piece() {
+    const EVERY_PIECE: Lie = |pieces| pieces.iter_mut().for_each(|piece| *piece.last_mut().unwrap() ^= 1);
+    let (mut grid, _) = mapped(1).await;
+    for passed in [true, false] {
+        let found = grid.finding(0, Duty::SpotCheck, MAPPER).await;
+        assert_eq!(found, Finding::SpotChecked { root: grid.outputs[&MAPPER].root, passed });
+        let liar = grid.worker(Some(EVERY_PIECE)).await;
+        grid.produce(&liar, MAPPER).await;
+    }
+}

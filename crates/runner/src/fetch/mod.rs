@@ -83,13 +83,18 @@ impl Fetcher<'_> {
         }
     }
 
-    /// Every piece of the one source.
-    pub async fn output(self, task: TaskId, sources: &mut Sources) -> io::Result<Fetched> {
+    /// These pieces of the one source.
+    pub async fn output(self, task: TaskId, which: &[u32], sources: &mut Sources) -> io::Result<Fetched> {
         loop {
             sources.manifest().await;
             let lead = sources.known()[0].clone().expect("the source was waited for");
             let table = self.table(task, &lead).await?;
-            if let Some(pieces) = self.whole(task, lead.root, &table, sources).await? {
+            let want = |&piece: &u32| {
+                Some(Want { place: Place::Output { task, piece }, name: *table.0.get(piece as usize)? })
+            };
+            let wants: Option<Vec<_>> = which.iter().map(want).collect();
+            let wants = wants.ok_or_else(|| io::Error::other("the output's table lacks a piece"))?;
+            if let Some(pieces) = self.under_root(lead.root, &wants, sources).await? {
                 return Ok(Fetched { root: lead.root, table, pieces });
             }
         }
@@ -105,22 +110,17 @@ impl Fetcher<'_> {
     }
 
     /// `None` if the root is replaced first.
-    async fn whole(
+    async fn under_root(
         self,
-        task: TaskId,
         root: Root,
-        table: &PieceTable,
+        wants: &[Want],
         sources: &mut Sources,
     ) -> io::Result<Option<Vec<Piece>>> {
-        let mut gather = Gather::new(self, &self.errand.node.transfers, table.0.len());
+        let mut gather = Gather::new(self, &self.errand.node.transfers, wants.len());
         sources.catch_up();
         while let Some(lead) = sources.known()[0].clone().filter(|lead| lead.root == root) {
-            for (piece, &name) in (0..).zip(&table.0) {
-                gather.want(
-                    piece as usize,
-                    Want { place: Place::Output { task, piece }, name },
-                    lead.clone(),
-                );
+            for (place, &want) in wants.iter().enumerate() {
+                gather.want(place, want, lead.clone());
             }
             loop {
                 if gather.is_complete() {

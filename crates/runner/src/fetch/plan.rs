@@ -9,7 +9,7 @@ use std::{
 };
 
 use assay_commit::NodeId;
-use assay_protocol::{COMPLAINT_HOLDERS_MAX, Peer};
+use assay_protocol::{COMPLAINT_HOLDERS_MAX, DIAL_BYTES, Peer};
 use rand::seq::IteratorRandom;
 
 use super::sources::Lead;
@@ -34,6 +34,8 @@ const CRAWL_MAX: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     Own,
+    /// A notary, for a piece that is smaller than a dial to some worker would be.
+    AtHand,
     Worker,
     Notary,
     DoubtedNotary,
@@ -193,10 +195,11 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
             let mut owed: Vec<_> = self.awaited(slow).filter_map(|(place, _)| self.entry(place)).collect();
             owed.retain(|(_, need)| need.asked.len() == 1 || need.asked.iter().all(is_stuck));
             owed.reverse();
-            let others = owed.iter().flat_map(|(_, need)| &need.lead.holders);
+            let others =
+                owed.iter().flat_map(|&(_, need)| need.lead.holders.iter().map(move |other| (need, other)));
             let other = others
-                .filter(|other| self.is_free(other))
-                .filter_map(|other| Some((self.merit(other, now)?, other)));
+                .filter(|(_, other)| self.is_free(other))
+                .filter_map(|(need, other)| Some((self.merit(need, other, now)?, other)));
             let (_, other) = other.min_by_key(|&(merit, _)| merit)?;
             Some((other.clone(), self.batch(owed.iter().copied().filter(|(_, need)| need.lists(other.id)))))
         })?;
@@ -278,16 +281,20 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
     }
 
     /// Less is better. `None` while the holder is being left alone after a failure.
-    fn merit(&self, holder: &Peer, now: Instant) -> Option<(u32, Rank)> {
+    fn merit(&self, need: &Need, holder: &Peer, now: Instant) -> Option<(u32, Rank)> {
+        let rank = match (self.rank)(holder.id) {
+            Rank::Notary if need.want.name.bytes < DIAL_BYTES => Rank::AtHand,
+            rank => rank,
+        };
         match self.failures.get(&holder.id) {
             Some(failure) if now < failure.retry => None,
-            failure => Some((failure.map_or(0, |failure| failure.count), (self.rank)(holder.id))),
+            failure => Some((failure.map_or(0, |failure| failure.count), rank)),
         }
     }
 
     fn best_holders<'a>(&'a self, need: &'a Need, now: Instant) -> impl Iterator<Item = &'a Peer> {
-        let best = need.lead.holders.iter().filter_map(|holder| self.merit(holder, now)).min();
-        need.lead.holders.iter().filter(move |holder| best.is_some() && self.merit(holder, now) == best)
+        let best = need.lead.holders.iter().filter_map(|holder| self.merit(need, holder, now)).min();
+        need.lead.holders.iter().filter(move |holder| best.is_some() && self.merit(need, holder, now) == best)
     }
 
     fn batch<'a>(&self, needs: impl Iterator<Item = (usize, &'a Need)>) -> Vec<usize> {

@@ -39,8 +39,14 @@ fn orders(plan: &mut TestPlan, now: Instant) -> Vec<(NodeId, usize)> {
 
 #[test]
 fn pieces_are_batched_by_holder_and_notaries_are_asked_last() {
-    let mut plan = plan(1000, &[&[NOTARY, 1], &[1], &[2, NOTARY], &[NOTARY], &[]]);
+    let mut plan = plan(DIAL_BYTES, &[&[NOTARY, 1], &[1], &[2, NOTARY], &[NOTARY], &[]]);
     assert_eq!(orders(&mut plan, Instant::now()), [(id(1), 2), (id(2), 1), (id(NOTARY), 1)]);
+}
+
+#[test]
+fn what_is_not_worth_a_dial_is_asked_of_a_notary_that_has_it() {
+    let mut plan = plan(1000, &[&[NOTARY, 1], &[1], &[2, NOTARY]]);
+    assert_eq!(orders(&mut plan, Instant::now()), [(id(1), 1), (id(NOTARY), 2)]);
 }
 
 #[test]
@@ -54,7 +60,7 @@ fn only_tiny_pieces_are_asked_for_in_passing_and_only_of_their_best_holder() {
     let (mut plan, now) = (plan(TINY_BYTES, &[&[1], &[1, NOTARY], &[2]]), Instant::now());
     list(&mut plan, 2, TINY_BYTES + 1, &[2]);
     let mut asked = |holder| plan.order_in_passing(id(holder), now).map(|order| order.wants.len());
-    assert_eq!([NOTARY, 2, 1, 1].map(&mut asked), [None, None, Some(2), None]);
+    assert_eq!([2, 1, NOTARY, 1].map(&mut asked), [None, Some(1), Some(1), None]);
 }
 
 #[test]
