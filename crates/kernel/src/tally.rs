@@ -237,6 +237,17 @@ mod tests {
         assert!(tallier.finish()[1] == tally(1, &singly));
     }
 
+    /// Random values need the last carry once in a billion sums, which is in one job of a few dozen.
+    #[test]
+    fn lanes_carry_as_wide_sums_do() {
+        let edges = [0, 1, u32::MAX.into(), 1 << 32, u128::from(u64::MAX) - 1, 1 << 64, u128::MAX];
+        for values in (0..7usize.pow(3)).map(|pick| [pick, pick / 7, pick / 49].map(|at| edges[at % 7])) {
+            let mut sums = Sums { wrapped: [0; _], upper: [0; _] };
+            sums.add(&values.map(|value| [Block::from(value.to_le_bytes()); LANES]));
+            assert_eq!(sums.of(LANES - 1), values.into_iter().fold(0, u128::wrapping_add));
+        }
+    }
+
     #[test]
     fn a_move_that_a_linear_hash_would_miss_shows() {
         // The same sum and the same exclusive or.
