@@ -180,7 +180,8 @@ impl Contents {
             read_table(job, task.index, output, keep)?;
         } else {
             let mut shard = output[SHARD_PIECE as usize].reader();
-            let buckets = Header::read(&mut shard)?.buckets;
+            Header::read(&mut shard)?;
+            let buckets = job.graph_buckets(task.index);
             let mut blocks = BlockReader::new(shard, buckets, job.params, Class::Solid)?;
             while let Some(block) = blocks.next(None)? {
                 keep(block);
