@@ -14,6 +14,7 @@ use iroh::{
     dns::DnsResolver,
     endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
 };
+use noq_proto::congestion::Bbr3Config;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -223,5 +224,6 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(Some(one_probe))
+        .congestion_controller_factory(Arc::new(Bbr3Config::default()))
         .build()
 }
