@@ -14,12 +14,11 @@ use iroh::{
     dns::DnsResolver,
     endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
 };
-use noq_proto::congestion::Bbr3Config;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Error, Listener, Relay, Wire,
+    Connection, Error, Listener, Relay, Wire, congestion,
     connection::CONNECTION_WINDOW_BYTES,
     error::with_causes,
     listen::{self, Routes},
@@ -224,6 +223,6 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(Some(one_probe))
-        .congestion_controller_factory(Arc::new(Bbr3Config::default()))
+        .congestion_controller_factory(Arc::new(congestion::Factory))
         .build()
 }

@@ -6,6 +6,7 @@
 //! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
 
 mod ask;
+mod congestion;
 mod connection;
 mod endpoint;
 mod error;

@@ -125,8 +125,12 @@ impl Attempt {
 
     /// All of a worker's duties that run the kernel.
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
+        let began = Instant::now();
         let inputs = self.inputs().await?;
+        let fetched = began.elapsed();
         let outcome = self.run(&inputs).await?;
+        let Assignment { task, duty, .. } = *self.assignment;
+        tracing::debug!(?task, ?duty, ?fetched, ran = ?began.elapsed(), "finished an attempt");
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
     }
 

@@ -1,0 +1,131 @@
+//! Congestion control: Cubic, deaf to stray losses.
+//!
+//! Cubic takes every loss for congestion. On a path of 50 ms that drops one packet in a thousand, as Wi-Fi does, it
+//! settles at about 10 Mbit/s, and a mapper reads its part over one connection. So a loss is ignored if it is rare
+//! and the round trip shows no queue. A full buffer shows in the round trip, and a policer in the rate of loss:
+//! either way the sender yields to the volunteer's other traffic as Cubic always does.
+
+use std::{any::Any, sync::Arc, time::Instant};
+
+use noq_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory, ControllerMetrics, Cubic, CubicConfig},
+};
+
+/// Losses are rare while they are under one byte in this many.
+const DELIVERED_PER_LOST: u64 = 100;
+/// At most three full packets are forgiven in a row, however long the path was clean before.
+const CREDIT_BYTES_MAX: u64 = 3 * 1500 * DELIVERED_PER_LOST;
+/// A round trip this many times the shortest has waited in a queue.
+const QUEUED_RATIO: f64 = 1.25;
+
+pub(crate) struct Factory;
+
+impl ControllerFactory for Factory {
+    fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
+        Box::new(Tolerant::new(now, packet_bytes))
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Tolerant {
+    cubic: Cubic,
+    /// Deliveries that have not yet paid for a loss.
+    credit_bytes: u64,
+    is_queued: bool,
+}
+
+impl Tolerant {
+    fn new(now: Instant, packet_bytes: u16) -> Self {
+        let cubic = Cubic::new(Arc::new(CubicConfig::default()), now, packet_bytes);
+        Self { cubic, credit_bytes: CREDIT_BYTES_MAX, is_queued: false }
+    }
+
+    fn delivered(&mut self, bytes: u64, is_queued: bool) {
+        self.credit_bytes = CREDIT_BYTES_MAX.min(self.credit_bytes + bytes);
+        self.is_queued = is_queued;
+    }
+
+    /// Every loss is paid for, forgiven or not, so that steady loss never earns credit.
+    fn forgives(&mut self, lost_bytes: u64) -> bool {
+        let left = self.credit_bytes.checked_sub(lost_bytes * DELIVERED_PER_LOST);
+        self.credit_bytes = left.unwrap_or(0);
+        left.is_some() && !self.is_queued
+    }
+}
+
+impl Controller for Tolerant {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, pn: u64, idle: bool, rtt: &RttEstimator) {
+        self.delivered(bytes, rtt.get() > rtt.min().mul_f64(QUEUED_RATIO));
+        self.cubic.on_ack(now, sent, bytes, pn, idle, rtt);
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        is_persistent: bool,
+        is_ecn: bool,
+        lost_bytes: u64,
+        pn: u64,
+    ) {
+        if !self.forgives(lost_bytes) || is_persistent || is_ecn {
+            self.cubic.on_congestion_event(now, sent, is_persistent, is_ecn, lost_bytes, pn);
+        }
+    }
+
+    fn on_spurious_congestion_event(&mut self) {
+        self.cubic.on_spurious_congestion_event();
+    }
+
+    fn on_mtu_update(&mut self, packet_bytes: u16) {
+        self.cubic.on_mtu_update(packet_bytes);
+    }
+
+    fn window(&self) -> u64 {
+        self.cubic.window()
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        self.cubic.metrics()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.cubic.initial_window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACKET_BYTES: u64 = 1452;
+
+    /// Whether the window shrinks on a path that loses `lost` packets after every `delivered`.
+    fn yields(delivered: u64, lost: u64, is_queued: bool, is_ecn: bool) -> bool {
+        let now = Instant::now();
+        let mut control = Tolerant::new(now, PACKET_BYTES as u16);
+        for pn in 0..20 {
+            control.delivered(delivered * PACKET_BYTES, is_queued);
+            control.on_congestion_event(now, now, false, is_ecn, lost * PACKET_BYTES, pn);
+        }
+        control.window() < control.initial_window()
+    }
+
+    #[test]
+    fn only_a_rare_loss_with_no_queue_is_ignored() {
+        assert!(!yields(1000, 1, false, false));
+        assert!(yields(1000, 1, true, false), "a full buffer");
+        assert!(yields(50, 1, false, false), "a policer");
+        assert!(yields(100_000, 4, false, false), "a burst");
+        assert!(yields(1000, 0, false, true), "a router's mark");
+    }
+}
