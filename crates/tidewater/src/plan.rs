@@ -77,8 +77,10 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> Draft {
     let slots = u64::from(fleet.workers.max(fleet.cores));
     let width = |per_slot: u64| {
-        let for_fleet = (slots * per_slot).min(bases / TASK_BASES_MIN);
-        for_fleet.max(bases.div_ceil(TASK_BASES_COMFORTABLE)).clamp(1, SHUFFLE_WIDTH_MAX) as u32
+        let (for_fleet, for_memory) = (slots * per_slot, bases.div_ceil(TASK_BASES_COMFORTABLE));
+        // With 80 mappers on 25 workers, the shuffle waits for the five uplinks that have a fourth.
+        let even = for_fleet.max(for_memory).next_multiple_of(slots.max(1));
+        even.min(bases / TASK_BASES_MIN).clamp(1, SHUFFLE_WIDTH_MAX) as u32
     };
     let mappers = overrides.mappers.unwrap_or(width(MAPPERS_PER_SLOT));
     let reducers = overrides.reducers.unwrap_or(width(REDUCERS_PER_SLOT));
