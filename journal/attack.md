@@ -114,7 +114,7 @@ None of these was mounted. The [threat model](../docs/threat-model.md) owns up t
 | Attack | What stops it |
 |---|---|
 | Change a byte that no tally covers: a header, padding, a piece boundary, a spectrum, a degree, a hash. | The seal writes the output again from what it decoded, and compares every byte of every piece. |
-| Make a k-mer weak, or move it to another piece or bucket. | The witness is tallied too, the bucket is in the item, and pieces are cut by the re-encoding. |
+| Make a k-mer weak, or move it to another piece or bucket. | The witness is tallied too, the bucket is in the item, and each piece has its own range of buckets. |
 | Give a shard another spectrum. | Its lines are items, implied by the proven table. |
 | Have a lying mapper's piece make honest reducers differ, by way of the secret hash factors or the room. | Ties are broken by the k-mer alone; a collision only ends a stretch early; every overflow is one of a sum, whatever its order. |
 | Send a piece that tallies rightly and is still rejected, so that a seal breaks with nobody to blame. | Diagnosis and reducer share one decoder, and equal tallies bound the weights. |

@@ -1,15 +1,31 @@
 # What the k-mer seals check
 
-## One encoding, by writing it again
+## One encoding
 
 A table of paths, variants and Rice codes has many ways to be not quite canonical: a k-mer twice, a path cut short, a
-worse model, a slack bit. A checker with a rule for each would be a second implementation to keep in step. Instead
-the seal decodes an output, hands its k-mers to the writer that honest tasks use, and compares bytes. Spectra,
-degrees and hashes are checked by the same comparison.
+worse model, a slack bit. At first the seal decoded an output, handed its k-mers to the writer that honest tasks use,
+and compared bytes. That needs no list of rules, but sealing the graph cost as much as running it. I estimated that a
+direct checker would save a quarter. Built (f54bbf6), it saves [57% on tables and 46% on shards](kmer-speed.md), and
+it needs no scratch file for a large bucket.
 
-The seal never sees a task's inputs, but it does repeat the last part of its work: 1.9 s against the shuffle's 2.7,
-and as long again as the graph stage. I estimated that a direct checker would save a quarter of that, and did not
-build one. These kernels are so light that sealing the graph is no cheaper than running it; a heavier one would gain.
+**Why it is sound.** The writer is a function of the multiset, in four steps. Suppose that some bytes pass. Each check
+shows that one step, applied to what the bytes hold, gives what the bytes say. So they are the writer's bytes.
+
+| The writer | The check | Why that is enough |
+|---|---|---|
+| Counts each k-mer once, and cuts a class into blocks in a fixed order. | No k-mer stands twice in a solid block and a weak one together. Counts are of their class. A class's blocks ascend without overlap, and all but the last are full. | Two equal k-mers leave the same junction, so they meet in a table of junctions. The two classes advance as in a merge, so any two blocks that could share a k-mer are checked together. |
+| Links k-mers at each junction, by a rule. | Wherever two visits of one class meet, the linker's own `Meeting` is asked, and exactly the path that it picks goes through. | Paths are determined by their links. A junction with one visit has at most one k-mer on each side, and every rule agrees with it. (In part of a large shard's bucket some are closed, which is checked apart.) |
+| Gives each path a model. | The writer's own `Models` gives the same list. | That choice no longer depends on the order of the paths, which is the one change to the format. |
+| Spells the block in bits. | The reader takes one spelling: ascending paths and substitutions, shortest shapes and numbers, no empty block, zero padding. | Every field is then a one-to-one code. |
+
+The table's hash is secret and only finds candidates, which are compared in full. So it adds no chance of error.
+Spectra, degrees and hashes are derived again and compared as bytes. The tally is as it was: the same items, AES and
+128-bit sums. Only the order of the additions changed.
+
+**Writing it again is now the oracle.** The tests' harness asks both about every table and shard that it judges, and fails if they
+differ. Random damage seldom makes a table that is subtly wrong, so one fuzzer writes random paths that differ from
+a run of `A` in a few bases, and so meet and overlap. A million such drafts and over 100,000 damaged outputs showed no
+disagreement. Buckets of several blocks are too large to fuzz, and have attacks made by hand.
 
 ## The items
 
@@ -26,7 +42,6 @@ spectrum passes through the graph stage as items of its own.
 | No foreign sides in the item | the same, and `a_palindromes_kmer_cannot_change_sides` |
 | Sums modulo 2^64 | `sums_do_not_wrap` |
 | No cipher, and so no key | `a_move_that_a_linear_hash_would_miss_shows`, and both tests of another key |
-| No comparison of bytes | `of_all_tables_with_the_right_tally_only_one_is_accepted` |
 | Trailing bytes allowed | `no_bit_is_slack` |
 | The spectrum not tallied | `a_graph_task_cannot_touch_its_digest` |
 | Counts that wrap | `counts_that_overflow_are_rejected_in_any_order_and_any_room` |
@@ -35,10 +50,20 @@ spectrum passes through the graph stage as items of its own.
 | Ties or branches ignored | `any_plan_gives_the_result_of_a_naive_counter` |
 | Paths through a junction that straddles two blocks | none at first; `a_bucket_of_many_blocks_is_still_right` now has such junctions |
 
+Then 27 rules of the direct check and the new tally were broken, one at a time. The tests in `tests/forms.rs`, `no_bit_is_slack` and
+the flood caught 22. The other five got tests, which fail as they should:
+
+| Broken on purpose | The test that it took |
+|---|---|
+| Originals in any order | `paths_that_meet_…` now leaves paths with the same first bases unsorted |
+| An empty block | `an_empty_block_is_refused` |
+| Substitutions in any order; or twice, or outside the path | `a_variant_lists_its_substitutions_in_one_way` |
+| No last carry in a lane's sum | `lanes_carry_as_wide_sums_do`. Random values need it about once in a billion sums. |
+
 ## Bugs found
 
 - A cycle made only of boundary k-mers was missing from the GFA export. The naive counter found it.
-- A dozen bits of a hostile table can stand for 21 k-mers, which take 336 bytes when spilled. Spilling is now bounded
-  by the size of the job's input.
+- A dozen bits of a hostile table can stand for 21 k-mers, which take 336 bytes when spilled. Spilling, and what a seal
+  reads, are now bounded by the size of the job's input.
 - A first count that wrapped to zero panicked the decoder. A review found it, after thousands of randomly damaged
   pieces had not: it takes 127 particular bits. A second fuzzer now builds frames from extreme numbers, and finds it.

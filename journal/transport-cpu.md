@@ -62,7 +62,7 @@ readers in silence long enough to give up and dial again. Now the charge queues 
 
 ## Why `local` did not move
 
-Of the notaries' 8.6 CPU-seconds, seals are 4.1, the operating system 2.0 (creating files 0.4, sending 0.4, page faults 0.2),
+Of the notaries' 8.6 CPU-seconds, seals are 4.1 ([since halved](kmer-speed.md#halving-the-seals)), the operating system 2.0 (creating files 0.4, sending 0.4, page faults 0.2),
 QUIC with its ciphers 0.8, copying 0.6 and BLAKE3 0.2. The coordinators add 1.0 on an idle machine. A quarter of KMC is 5.3, so seals
 and coordinators alone all but use it up, and there is no large item among the rest.
 

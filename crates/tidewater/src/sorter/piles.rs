@@ -1,7 +1,7 @@
 //! Deals records into piles as they come, so that each pile can be sorted within the cache.
 //!
-//! Piles take their pages from one buffer. That is all the memory that is touched, whatever their sizes: touching
-//! a second buffer as large, to deal into, took a tenth of a worker's time.
+//! Piles take their pages from one buffer. That is all the memory that is touched, whatever their sizes.
+//! Dealing them later would take a second buffer as large.
 
 use std::ops::Range;
 
