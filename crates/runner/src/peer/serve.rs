@@ -22,6 +22,9 @@ use crate::{Input, Office, Output, gate::Turn, runner::Node};
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_BYTES: usize = 128 << 10;
+/// Each write from disk costs a trip to another thread. Parts are the bulk of what a notary sends, and this is a
+/// quarter of what QUIC buffers for each reader anyway.
+const PART_WRITE_BYTES: usize = 512 << 10;
 
 pub(super) async fn read<T: DeserializeOwned>(
     node: &Node,
@@ -128,9 +131,10 @@ impl Request {
             // A place in the queue is for one part, so that no request can keep the link by asking for many.
             let turn =
                 (want.place == Place::Input(Input::Part)).then(|| Turn::of(self.ticket.duty, Instant::now()));
+            let bytes = if turn.is_some() { PART_WRITE_BYTES } else { WRITE_BYTES };
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
-                let fill = move |mut buffer| (encoder.fill(&mut buffer, WRITE_BYTES), encoder, buffer);
+                let fill = move |mut buffer| (encoder.fill(&mut buffer, bytes), encoder, buffer);
                 let ended;
                 (ended, encoder, buffer) =
                     if blocks { spawn_blocking(move || fill(buffer)).await? } else { fill(buffer) };
