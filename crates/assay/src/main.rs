@@ -88,21 +88,10 @@ impl Command {
             _ => None,
         }
     }
-
-    /// For a node that moves bulk, how many cores it does that on.
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    fn bulk_cores(&self) -> Option<usize> {
-        match self {
-            Self::Notary(_) => std::thread::available_parallelism().ok().map(usize::from),
-            _ => self.worker().map(|worker| worker.cores() as usize),
-        }
-    }
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    let releasing = cli.command.bulk_cores().map(heap::tune);
     #[cfg(feature = "lab")]
     if let Some(Err(error)) = cli.lab_pids.as_deref().map(assay_lab::register) {
         return report(error.into());
@@ -112,7 +101,9 @@ fn main() -> ExitCode {
     let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
     let runtime = runtime.expect("the system lets us start threads");
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    releasing.map(|chore| runtime.spawn(chore));
+    if cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_)) {
+        runtime.spawn(heap::keep_releasing());
+    }
     let outcome = runtime.block_on(run(cli.command));
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
     runtime.shutdown_background();

@@ -174,7 +174,7 @@ impl Run {
         daemon::run(config, manners, catalog).await
     }
 
-    pub fn cores(&self) -> u32 {
+    fn cores(&self) -> u32 {
         let half = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32 / 2);
         self.cores.unwrap_or_else(|| half().clamp(1, DEFAULT_CORES_MAX))
     }
