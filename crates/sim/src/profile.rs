@@ -10,6 +10,9 @@ use serde::Serialize;
 
 use crate::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, StageModel, Timing};
 
+/// A wider lie is nearly sure to fail its spot check, and a narrower one does less harm.
+const WORST_LIE: Spread = Spread::Pieces(63);
+
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub job: JobModel,
@@ -29,7 +32,7 @@ pub struct Profile {
 pub enum Liars {
     /// These, among the workers.
     Listed(Vec<Conduct>),
-    /// This many collude, and each spoils every piece of one task, in a stage drawn for it.
+    /// This many collude, and each lies in one task, in a stage drawn for it.
     EachOnce(usize),
     /// This many collude to delay the job: each lies only when the one before it has been convicted.
     InTurn(usize),
@@ -145,6 +148,7 @@ impl Profile {
             if matches!(self.liars, Liars::InTurn(_)) && awake.is_none_or(|who| is_spent(&grid, who)) {
                 awake = wake_next(&mut grid, &mut sleepers, awake);
             }
+
             let next = stage_seconds.len();
             if grid
                 .job(job)
@@ -201,7 +205,7 @@ impl Liars {
         match self {
             Self::Listed(conducts) => conducts.clone(),
             Self::EachOnce(count) => {
-                (0..*count).map(|_| Conduct::LiesOnce(dice.random_range(0..3), Spread::EveryPiece)).collect()
+                (0..*count).map(|_| Conduct::LiesOnce(dice.random_range(0..3), WORST_LIE)).collect()
             }
             Self::InTurn(count) => vec![Conduct::Vouches; *count],
         }
@@ -225,7 +229,7 @@ fn wake_next(grid: &mut Sim, sleepers: &mut Vec<NodeIndex>, last: Option<NodeInd
         Some((running.map(|attempt| attempt.assignment.task.stage).min()?, at))
     };
     let who = sleepers.swap_remove((0..sleepers.len()).filter_map(earliest).min()?.1);
-    grid.set_conduct(who, Conduct::Lies(1.0, Spread::EveryPiece));
+    grid.set_conduct(who, Conduct::Lies(1.0, WORST_LIE));
     Some(who)
 }
 

@@ -128,10 +128,10 @@ impl Request {
                 continue;
             };
             buffer.push(PIECE_FOLLOWS);
-            // A place in the queue is for one part, so that no request can keep the link by asking for many.
+            let is_part = want.place == Place::Input(Input::Part);
             let turn =
-                (want.place == Place::Input(Input::Part)).then(|| Turn::of(self.ticket.duty, Instant::now()));
-            let bytes = if turn.is_some() { PART_WRITE_BYTES } else { WRITE_BYTES };
+                is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
+            let bytes = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
                 let fill = move |mut buffer| (encoder.fill(&mut buffer, bytes), encoder, buffer);
