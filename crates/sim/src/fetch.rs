@@ -192,6 +192,7 @@ impl Sim {
         }
         let (up_s, down_s) =
             (seconds(self.nodes[from].machine.up_mbit), seconds(self.nodes[who].machine.down_mbit));
+        let up_s = up_s + self.pay_for_wire(from, who, bytes);
         let can_wait =
             self.nodes[from].is_notary && self.nodes[who].attempts[&id].assignment.duty == Duty::Audit;
         let last_in_line = self.nodes[from].up_for_audits.reserve(self.now, up_s);
@@ -206,6 +207,17 @@ impl Sim {
         {
             self.at(self.now + CRAWL_MAX, Due::Crawling { who, attempt: id, input: at, request });
         }
+    }
+
+    /// Takes the reader's part of a dial from its uplink, and returns the seconds that the holder spends besides.
+    fn pay_for_wire(&mut self, from: NodeIndex, to: NodeIndex, bytes: u64) -> f64 {
+        let Some(wire) = self.timing.wire.filter(|_| !self.nodes[from].is_notary) else { return 0.0 };
+        // Beside a large piece, it is not worth remembering four million pairs to halve the cost of a dial.
+        let is_new = bytes > 100 * wire.dial_bytes || self.met.insert((from.min(to), from.max(to)));
+        let dial = if is_new { wire.dial_bytes as f64 } else { 0.0 };
+        let reader = &mut self.nodes[to];
+        reader.up.reserve(self.now, dial * 8e-6 / reader.machine.up_mbit);
+        (dial + bytes as f64 * wire.overhead) * 8e-6 / self.nodes[from].machine.up_mbit
     }
 
     pub(crate) fn on_crawling(&mut self, who: NodeIndex, id: AttemptId, at: u32, request: u32) {

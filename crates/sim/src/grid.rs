@@ -32,6 +32,8 @@ pub struct Sim {
     /// What the liars share: for a task, the true output and what one of them said instead.
     pub(crate) told: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
     pub(crate) stored: BTreeSet<Root>,
+    /// The pairs of runners that have a connection.
+    pub(crate) met: BTreeSet<(NodeIndex, NodeIndex)>,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) lies_choke_notaries: bool,
@@ -82,6 +84,7 @@ impl Sim {
             jobs: BTreeMap::new(),
             told: BTreeMap::new(),
             stored: BTreeSet::new(),
+            met: BTreeSet::new(),
             faulty_tallies: BTreeSet::new(),
             lies_choke_notaries: false,
             checker: Checker::default(),

@@ -18,5 +18,5 @@ mod tricks;
 
 pub use conduct::{Conduct, Spread};
 pub use grid::{Sim, Totals};
-pub use model::{JobModel, Machine, StageModel, Timing};
+pub use model::{JobModel, Machine, StageModel, Timing, Wire};
 pub use node::NodeIndex;

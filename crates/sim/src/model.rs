@@ -26,12 +26,27 @@ pub struct Timing {
     pub round_trip: Duration,
     /// The share of pairs of workers that cannot reach each other but through the relay.
     pub relayed_share: f64,
+    /// `None` if links carry nothing but pieces.
+    pub wire: Option<Wire>,
+}
+
+/// What a transfer between workers takes of their uplinks besides its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Wire {
+    /// Headers, acknowledgements and keep-alives, as a share of the bytes.
+    pub overhead: f64,
+    /// Of each end, the first time that two workers meet.
+    pub dial_bytes: u64,
+}
+
+impl Wire {
+    pub const MEASURED: Self = Self { overhead: 0.08, dial_bytes: assay_protocol::DIAL_BYTES };
 }
 
 impl Default for Timing {
     fn default() -> Self {
         let millis = Duration::from_millis;
-        Self { tick: millis(20), beat: millis(400), round_trip: millis(10), relayed_share: 0.0 }
+        Self { tick: millis(20), beat: millis(400), round_trip: millis(10), relayed_share: 0.0, wire: None }
     }
 }
 

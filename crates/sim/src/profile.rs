@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rand_distr::{Distribution, LogNormal};
 use serde::Serialize;
 
-use crate::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, StageModel, Timing};
+use crate::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, StageModel, Timing, Wire};
 
 /// A wider lie is nearly sure to fail its spot check, and a narrower one does less harm.
 const WORST_LIE: Spread = Spread::Pieces(63);
@@ -75,6 +75,7 @@ impl Profile {
                 beat: millis(2500),
                 round_trip: millis(60),
                 relayed_share: 0.2,
+                wire: Some(Wire::MEASURED),
             },
             workers: 25_000 * scale as usize,
             worker: Machine::HOME,
@@ -91,7 +92,11 @@ impl Profile {
         let once = |stage| Conduct::LiesOnce(stage, Spread::Pieces(1));
         Self {
             job: tidewater_job(1e9, mappers, reducers, reducers),
-            timing: Timing { round_trip: Duration::from_millis(2), ..Timing::default() },
+            timing: Timing {
+                round_trip: Duration::from_millis(2),
+                wire: Some(Wire::MEASURED),
+                ..Timing::default()
+            },
             workers: 200,
             worker: Machine { cores: 1, down_mbit: 10.0, up_mbit: 2.0 },
             link_spread: 0.0,
@@ -256,10 +261,15 @@ pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) 
     let shard = Extra::File("graph/{}".into());
     let mut stages = vec![
         stage("count", mappers, Edge::FanIn, Cover::NextSeal, 0.67, 10.0),
-        sealed(Extra::Witness, 0.1, 3.0, stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, 0.05, 20.0)),
+        sealed(
+            Extra::Witness,
+            0.056,
+            3.0,
+            stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, 0.04, 20.0),
+        ),
         sealed(
             shard,
-            0.05,
+            0.043,
             1.0,
             digests(graph_tasks, stage("graph", graph_tasks, Edge::FanOut, Cover::Seal, 0.0, 3.0)),
         ),
