@@ -8,7 +8,7 @@ use assay_protocol::{
 };
 use rand::seq::index;
 
-use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, grid::Due, node::Attempt};
+use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, due::Due, node::Attempt};
 
 impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {

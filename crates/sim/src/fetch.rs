@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use assay_commit::Root;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{
     Assignment, AttemptId, COMPLAINT_HOLDERS_MAX, Duty, Report, Source, Welcome, spot_check_pieces,
@@ -14,8 +13,9 @@ use rand::{RngExt, seq::IndexedRandom};
 use crate::{
     Conduct, NodeIndex, Sim,
     conduct::{DRIP_MBIT, INFLATION},
-    data::{Flaw, mix},
-    grid::Due,
+    data::mix,
+    due::Due,
+    inputs::{Fetch, Input},
     node::{Attempt, index_of},
 };
 
@@ -26,58 +26,6 @@ const TURN_BYTES: u64 = 4 << 20;
 /// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
 const CRAWL_MAX: Duration = Duration::from_secs(120);
 const CRAWL_BYTES_PER_S: f64 = 20_000.0;
-
-pub(crate) struct Fetch {
-    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
-    stage: Option<u8>,
-    first: u32,
-    inputs: Vec<Input>,
-    /// Inputs to ask for, in no order, and those whose holders have all failed.
-    wanted: Vec<u32>,
-    stuck: Vec<u32>,
-    missing: u32,
-    transfers: u32,
-    is_impatient: bool,
-    pub is_computing: bool,
-}
-
-#[derive(Clone, Default)]
-struct Input {
-    root: Option<Root>,
-    holders: [Option<u32>; 4],
-    /// A bit for each holder that has failed to serve it.
-    failed: u8,
-    flaw: Option<Flaw>,
-    from: Option<u32>,
-    request: u32,
-    /// How many turns it has had.
-    turns: u32,
-}
-
-impl Input {
-    /// The holders that have not failed to serve it.
-    fn untried(&self) -> impl Iterator<Item = u32> {
-        (0..)
-            .zip(self.holders)
-            .filter(|(nth, _)| self.failed >> nth & 1 == 0)
-            .filter_map(|(_, holder)| holder)
-    }
-}
-
-impl Fetch {
-    pub fn into_cache(self) -> Vec<Option<Flaw>> {
-        self.inputs.iter().map(|input| input.flaw).collect()
-    }
-
-    pub fn roots(&self) -> impl Iterator<Item = Root> {
-        self.inputs.iter().filter_map(|input| input.root)
-    }
-
-    /// Each producer, and what is wrong with its piece.
-    pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
-        (self.first..).zip(self.inputs.iter().filter_map(|input| input.flaw))
-    }
-}
 
 impl Sim {
     pub(crate) fn begin(&mut self, who: NodeIndex, assignment: Assignment) {

@@ -9,7 +9,7 @@ use std::{
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
-use assay_protocol::{AttemptId, Report, Welcome};
+use assay_protocol::{Report, Welcome};
 use assay_schedule::Event;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -17,6 +17,7 @@ use crate::{
     Conduct, JobModel, Machine, NodeIndex, Timing,
     check::Checker,
     data::{Flaws, JobData},
+    due::Due,
     leader::Leader,
     node::Node,
 };
@@ -40,17 +41,6 @@ pub struct Sim {
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     agenda: BinaryHeap<Reverse<(Duration, Due)>>,
-}
-
-/// Something that is to happen at a set time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Due {
-    Fetched { who: NodeIndex, attempt: AttemptId, input: u32, request: u32 },
-    Crawling { who: NodeIndex, attempt: AttemptId, input: u32, request: u32 },
-    Computed { who: NodeIndex, attempt: AttemptId },
-    Impatient { who: NodeIndex, attempt: AttemptId },
-    Connect(NodeIndex),
-    Missed(NodeIndex),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

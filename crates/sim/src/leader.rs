@@ -8,7 +8,7 @@ use assay_protocol::{Report, ToRunner, Welcome};
 use assay_schedule::{Activity, Effect, Event, Policy, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
-use crate::{NodeIndex, Sim, grid::Due, node::index_of};
+use crate::{NodeIndex, Sim, due::Due, node::index_of};
 
 pub(crate) struct Leader {
     pub ledger: Ledger,

@@ -7,9 +7,11 @@
 mod check;
 mod conduct;
 mod data;
+mod due;
 mod duties;
 mod fetch;
 mod grid;
+mod inputs;
 mod leader;
 mod model;
 mod node;

@@ -6,7 +6,7 @@ use assay_commit::{Hash, NodeId, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{Assignment, AttemptId, Holding, Inventory, Peer, Report};
 
-use crate::{Conduct, Machine, data::Flaw, fetch::Fetch};
+use crate::{Conduct, Machine, data::Flaw, inputs::Fetch};
 
 /// A runner's place in the simulation.
 pub type NodeIndex = usize;

@@ -1,0 +1,57 @@
+//! What an attempt knows of its inputs.
+
+use assay_commit::Root;
+
+use crate::data::Flaw;
+
+pub(crate) struct Fetch {
+    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
+    pub stage: Option<u8>,
+    pub first: u32,
+    pub inputs: Vec<Input>,
+    /// Inputs to ask for, in no order, and those whose holders have all failed.
+    pub wanted: Vec<u32>,
+    pub stuck: Vec<u32>,
+    pub missing: u32,
+    pub transfers: u32,
+    pub is_impatient: bool,
+    pub is_computing: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Input {
+    pub root: Option<Root>,
+    pub holders: [Option<u32>; 4],
+    /// A bit for each holder that has failed to serve it.
+    pub failed: u8,
+    pub flaw: Option<Flaw>,
+    pub from: Option<u32>,
+    pub request: u32,
+    /// How many turns it has had.
+    pub turns: u32,
+}
+
+impl Input {
+    /// The holders that have not failed to serve it.
+    pub fn untried(&self) -> impl Iterator<Item = u32> {
+        (0..)
+            .zip(self.holders)
+            .filter(|(nth, _)| self.failed >> nth & 1 == 0)
+            .filter_map(|(_, holder)| holder)
+    }
+}
+
+impl Fetch {
+    pub fn into_cache(self) -> Vec<Option<Flaw>> {
+        self.inputs.iter().map(|input| input.flaw).collect()
+    }
+
+    pub fn roots(&self) -> impl Iterator<Item = Root> {
+        self.inputs.iter().filter_map(|input| input.root)
+    }
+
+    /// Each producer, and what is wrong with its piece.
+    pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
+        (self.first..).zip(self.inputs.iter().filter_map(|input| input.flaw))
+    }
+}
