@@ -46,6 +46,6 @@ Entries record what was true when they were written. Start with the first three.
 
 | | |
 |---|---|
-| [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, and reaching it. |
+| [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |

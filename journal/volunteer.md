@@ -13,9 +13,73 @@ compares one hash of every task's root with a pinned one. The sample runs with j
 same pins fail a test when a format changes under an old version number. Being a few kilobytes, it will not catch memory that fails
 now and then, nor the code that only spilling or large inputs reach.
 
-**What the limits are.** Cores are a semaphore. Disk and rates are counted as bytes are written and moved, but of QUIC's overhead only
-the handshakes are. A kernel's scratch files at first escaped the disk limit, since it was given a folder; now it is given files that lease each
-write from the same budget. Memory is a budget that the kernel and the runner keep to by spilling, and not a limit set in the
-operating system.
+**Cores and disk.** Cores are a semaphore. Disk is counted as bytes are written. A kernel's scratch files at first escaped
+the limit, since it was given a folder; now it is given files that lease each write from the same budget.
 
-Only Linux has been tried, where low priority is a niceness of 9. The one conditional line picks the shutdown signal.
+## Memory
+
+It was at first only a budget, which kernels met by spilling. To enforce it without root, on any system, we weighed these,
+and built only the last:
+
+| Way | Why not |
+|---|---|
+| `setrlimit`, cgroups, job objects | One for each system. The first counts address space, of which WebAssembly reserves gigabytes. |
+| An allocator that refuses | It may not unwind, so it too ends the process. It taxes every allocation of every role, and sees no stack, mapping or waste. |
+| A process for each kernel | Every piece would cross a process boundary, and the runner's own buffers would still be free. |
+| A thread that watches the resident size, and restarts the program | |
+
+The watcher sleeps for as long as the room left would last at 4 GB/s a core, so it is nearly free until memory is short. We
+expected to need a list of tasks to decline after the restart. But the scheduler already counts a forgotten attempt as a
+failure, and gives a task to a notary after five.
+
+A task that asked for 2 GB under a ceiling of 564 MB restarted its only worker five times, and then the job finalized. The
+process peaked at 565.4 MB. Real kernels stay far below: four cores of 64MB each, on 1 Gbase in four tasks, peaked at 258 MB of 756.
+
+## Rates
+
+The limiters saw only what asked them, plus a guess of 7 kB for each connection. Now each turn also pays the difference
+between iroh's own byte counters and what has been paid. The session and QUIC never wait, so nothing can starve them.
+
+- A download has arrived before it is read. Charging for the read and for the difference would charge twice, so it pays
+  only the difference. Under a limit, the stream window shrinks to 200 ms, or 2 MiB would arrive at any speed.
+- Debt is paid at most two quanta a turn, and not at all while that would stretch a crowd's round past 8 s. So a mapper
+  at 2 Mbit/s with 2,000 readers does pass its limit for a while, and pays afterwards.
+
+Four workers, each limited to 1,000 kbit/s one way, in a job of 1,600 tiny pieces, against their interfaces' counters. One run each:
+
+| | Fastest 5 s, before | After | Bytes counted, before | After |
+|---|---|---|---|---|
+| Upload | 1,213 | 1,018 | 90% | 101% |
+| Upload, by relay | 1,258 | 1,034 | 84% | 99% |
+| Download | 1,294 | 1,107 | 78% | 96% |
+| Download, by relay | 1,404 | 1,119 | 72% | 96% |
+
+Over 10 s, which the test uses, a later run's downloads were 1,067 and 1,078. What still escapes, about 12 kbit/s, we did not
+trace; ARP and the probes of the relay are outside iroh's counters.
+
+Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
+29.8 and 38.1 s after. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
+
+## A new user's first ten minutes
+
+We played each part from the README, on Debian 12 fresh from `debootstrap`. Rust and the crates' sources were copied in.
+`./run` and the worker ran without root. The hosts were containers that booted systemd, and passed the runbook's own test.
+Five more were upgraded one by one during a job, between two builds a few commits apart, and then lost power.
+
+| What tripped | Now |
+|---|---|
+| With an unreachable bucket, `install.sh` would have succeeded, and left the error in the journal. | It waits two seconds, and prints the error. |
+| `cp` cannot replace a running program. | The runbook says `install`. |
+| Without `sudo` or a C compiler, `./run` said "sudo: command not found". | It says what to ask for. |
+| The README put nothing on the path, gave no reads to try, and left the grid key unpinned. | It does. |
+| `systemd-analyze security` rated the units 7.7, "exposed". | 2.1, and notaries still run WebAssembly. |
+
+**Windows** needed no change. With Debian's Rust 1.96, `-Zbuild-std` and MinGW, the build without `lab` compiled for
+`x86_64-pc-windows-gnu`. Under Wine 8, given the one random-number function that it lacks, two workers passed the
+self-test and finalized a job with the reference's root.
+
+## Do the tests guard it?
+
+Each of these was broken, and its test failed: the ceiling, the count of cores, the priority, deleting on leaving, credit for a
+cancelled job, `--relay-only`, a tally key in a log, `lab` in the shipped build, and an unguarded Unix call. The build from before
+the wire was counted fails the test of rates. The test of third parties ends with a stray packet of its own, which it must see.
