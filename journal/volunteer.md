@@ -54,11 +54,11 @@ Four workers, each limited to 1,000 kbit/s one way, in a job of 1,600 tiny piece
 | Download | 1,294 | 1,107 | 78% | 96% |
 | Download, by relay | 1,404 | 1,119 | 72% | 96% |
 
-Over 10 s, which the test uses, a later run's downloads were 1,067 and 1,078. What still escapes, about 12 kbit/s, we did not
-trace; ARP and the probes of the relay are outside iroh's counters.
+Over 10 s, which the test uses, a later run's downloads were 1,067 and 1,078. What still escapes is 5 to 15 kbit/s. A capture
+points to the relay's TCP, whose segments and acknowledgements we can only estimate.
 
 Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
-29.8 and 38.1 s after. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
+29.8 and 38.1 s after; that last run made 102 outputs again for no fault, with the load near 400. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
 
 ## A new user's first ten minutes
 

@@ -34,6 +34,19 @@ fn sources(path: &Path) -> Vec<PathBuf> {
     }
 }
 
+fn is_guard(line: &str) -> bool {
+    line.contains("#[cfg(") && (line.contains("unix") || line.contains("target_os")) && !line.contains("not(")
+}
+
+/// Whether the file beside it that declares it does so under a guard.
+fn is_guarded_module(file: &Path) -> bool {
+    let declaration = format!("mod {};", file.file_stem().unwrap().display());
+    let parents = ["main.rs", "lib.rs", "mod.rs"].map(|name| fs::read_to_string(file.with_file_name(name)));
+    parents.iter().flatten().any(|text| {
+        text.lines().zip(text.lines().skip(1)).any(|(above, line)| is_guard(above) && line == declaration)
+    })
+}
+
 #[test]
 fn no_liar_or_weakened_assurance_is_compiled_in() {
     for (folder, features) in shipped_crates() {
@@ -46,13 +59,15 @@ fn no_liar_or_weakened_assurance_is_compiled_in() {
 #[test]
 fn unix_is_used_only_where_there_is_another_way() {
     for file in shipped_crates().iter().flat_map(|(folder, _)| sources(&folder.join("src"))) {
+        if is_guarded_module(&file) {
+            continue;
+        }
         let text = fs::read_to_string(&file).unwrap();
         let lines: Vec<_> = text.lines().take_while(|line| *line != "mod tests {").collect();
         for (at, line) in lines.iter().enumerate() {
             let is_unix =
                 ["nix::", "os::fd", "os::linux", "libc::", "rustix::"].iter().any(|word| line.contains(word));
-            let is_guard = |line: &&str| line.contains("cfg(unix)") || line.contains("cfg(target_os");
-            let is_guarded = lines[at.saturating_sub(GUARD_LINES)..at].iter().any(is_guard);
+            let is_guarded = lines[at.saturating_sub(GUARD_LINES)..at].iter().any(|line| is_guard(line));
             assert!(!is_unix || is_guarded, "{}:{} needs Unix", file.display(), at + 1);
         }
     }

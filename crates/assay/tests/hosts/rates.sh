@@ -26,7 +26,7 @@ fastest() {
         END { printf "%d", most * 8 / 1000 }' "link-$1"
 }
 
-# keeps_to N NAME COLUMN KBIT FIELD. A tenth is allowed for bursts, and for packets that the kernel sends of its own accord.
+# keeps_to N NAME COLUMN KBIT FIELD. A tenth of the limit is allowed for bursts, and 3% of it for what the worker cannot count.
 keeps_to() {
     local kbit counted crossed
     kbit=$(fastest "$1" "$3")
@@ -34,10 +34,11 @@ keeps_to() {
     crossed=$(tail -n 1 "link-$1" | cut -d ' ' -f "$3")
     say "pc$1's $2: at most $kbit kbit/s of $4; it counted $counted bytes of $crossed"
     ((kbit <= $4 * 110 / 100)) || fail "pc$1 passed its $2 limit"
-    ((counted >= crossed * 92 / 100 && counted <= crossed * 110 / 100)) || fail "pc$1 miscounts its $2"
+    ((crossed - counted <= $4 * 125 * (SECONDS - began) * 3 / 100 && counted <= crossed * 110 / 100)) || fail "pc$1 miscounts its $2"
 }
 
 found_grid
+began=$SECONDS
 pc 101 --upload 1 --download unlimited
 pc 102 --upload unlimited --download 1
 pc 103 --upload 1 --download unlimited --relay-only
