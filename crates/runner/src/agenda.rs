@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Attempt, runner::Node, shelf::Shelf};
+use crate::shelf::Shelf;
 
 pub struct Agenda(Mutex<State>);
 
@@ -54,7 +54,13 @@ impl Agenda {
         Self(Mutex::new(State { entries, outbox: None, cores, leaving: false, closed: false, finished: 0 }))
     }
 
-    pub fn assign(&self, node: &Arc<Node>, assignment: Assignment, ticket: Signed<Ticket>) {
+    /// Starts `run` if the attempt is new. It is handed the news of the attempt's sources.
+    pub fn assign<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        assignment: Assignment,
+        ticket: Signed<Ticket>,
+        run: impl FnOnce(Assignment, Signed<Ticket>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
+    ) {
         let (id, mut state) = (assignment.attempt, self.0.lock().unwrap());
         match state.entries.get(&id).map(|entry| &entry.progress) {
             // A new leader repeats an assignment, since news of its sources may have been missed.
@@ -68,8 +74,7 @@ impl Agenda {
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
                 let (news, heard) = mpsc::unbounded_channel();
-                let attempt = Attempt::new(node.clone(), assignment, ticket.clone(), heard);
-                let _task = AbortOnDropHandle::new(tokio::spawn(attempt.see_through()));
+                let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, ticket.clone(), heard)));
                 state
                     .entries
                     .insert(id, Entry { ticket, progress: Progress::Running { stage, news, _task } });

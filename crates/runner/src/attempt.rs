@@ -18,8 +18,8 @@ use crate::{
     fetch::{Fetcher, Sources},
     gate::Turn,
     kernel::Run,
+    node::Node,
     peer::Errand,
-    runner::Node,
     shelf::{Rack, Stash},
 };
 

@@ -1,21 +1,15 @@
 //! Running a kernel, so that whatever is signed is what every honest machine would have signed.
 
-use std::{
-    collections::HashMap,
-    io,
-    sync::{Arc, Mutex},
-};
+use std::{io, sync::Arc};
 
 use assay_commit::{Hash, Piece};
-use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{Fault, Program, Room};
 use assay_protocol::Assignment;
-use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Output,
-    runner::Node,
+    node::Node,
     shelf::{Draft, Rack, check},
 };
 
@@ -80,65 +74,5 @@ impl Run {
             return Ok(honest);
         }
         self.node.shelf.put(&self.rack, self.assignment.task, Some(self.identity()), pieces)
-    }
-}
-
-type Loaded = Arc<OnceCell<Arc<dyn Program>>>;
-
-/// The programs of the jobs under way. Loading one may mean compiling it.
-pub struct Programs {
-    catalog: Arc<dyn Catalog>,
-    loaded: Mutex<HashMap<JobId, Loaded>>,
-}
-
-impl Programs {
-    pub fn new(catalog: Arc<dyn Catalog>) -> Self {
-        Self { catalog, loaded: Mutex::default() }
-    }
-
-    pub async fn get<F: Future<Output = io::Result<Vec<Piece>>>>(
-        &self,
-        job: JobId,
-        pipeline: &Arc<Pipeline>,
-        attachments: impl FnOnce() -> F,
-    ) -> io::Result<Arc<dyn Program>> {
-        let cell = self.loaded.lock().unwrap().entry(job).or_default().clone();
-        let load = async || {
-            let (catalog, pipeline, attachments) =
-                (self.catalog.clone(), pipeline.clone(), attachments().await?);
-            let loaded = tokio::task::spawn_blocking(move || catalog.load(&pipeline, &attachments)).await?;
-            loaded.or_else(|fault| match fault {
-                Fault::Local(error) => Err(error),
-                Fault::Rejected(why) => Ok(Arc::new(Unloadable(why)) as Arc<dyn Program>),
-            })
-        };
-        cell.get_or_try_init(load).await.cloned()
-    }
-
-    pub fn forget(&self, job: JobId) {
-        self.loaded.lock().unwrap().remove(&job);
-    }
-
-    /// For when the end of some job may have gone unheard.
-    pub fn clear(&self) {
-        self.loaded.lock().unwrap().clear();
-    }
-}
-
-/// A program that every honest machine refuses to load. All its tasks are rejected, which fails the job.
-struct Unloadable(String);
-
-impl Program for Unloadable {
-    fn cut(
-        &self,
-        _: &[InputFile],
-        _: usize,
-        _: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError> {
-        Err(CutError::Emit(io::Error::other(self.0.clone())))
-    }
-
-    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
-        Err(Fault::Rejected(self.0.clone()))
     }
 }

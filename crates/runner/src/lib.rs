@@ -9,13 +9,17 @@
 
 mod agenda;
 mod attempt;
+mod contact;
 mod fetch;
 mod gate;
 mod kernel;
+mod links;
 #[cfg(feature = "lab")]
 mod mischief;
+mod node;
 mod office;
 mod peer;
+mod programs;
 mod runner;
 mod session;
 mod setup;
@@ -26,11 +30,11 @@ mod tests;
 pub use agenda::Activity;
 pub use async_trait::async_trait;
 pub use attempt::{Attempt, Fetched, Inputs};
+pub use contact::Refusal;
 pub use kernel::Outcome;
 #[cfg(feature = "lab")]
 pub use mischief::{Direction, Mischief, Serving};
 pub use office::{Input, Office};
 pub use runner::{Runner, Status};
-pub use session::Refusal;
 pub use setup::{Limits, Role, Setup};
 pub use shelf::Output;

@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::runner::Node;
+use crate::{Attempt, Refusal, node::Node};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -31,48 +31,6 @@ const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause between rounds doubles too. 25,000 workers that find nobody dial once in 4 s on average.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const DOUBLINGS_MAX: u32 = 4;
-
-/// Why retrying will not help.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("the grid turned this node away: {0}")]
-    TurnedAway(String),
-    #[error(
-        "the coordinators belong to grid {found}, and not to grid {expected}. Ask the operator for a new \
-         invitation or configuration"
-    )]
-    WrongGrid { expected: NodeId, found: NodeId },
-}
-
-/// What the rest of the runner knows of the session.
-pub struct Link {
-    pub offline: Option<String>,
-    pub beat: Duration,
-    pub released: bool,
-    pub refusal: Option<Refusal>,
-    /// The grid's time at the last welcome, and when that was.
-    clock: (u64, Instant),
-}
-
-impl Link {
-    /// What tickets expire by.
-    pub fn time(&self) -> u64 {
-        self.clock.0.saturating_add(self.clock.1.elapsed().as_secs())
-    }
-}
-
-impl Default for Link {
-    fn default() -> Self {
-        let offline = Some("still dialling".to_owned());
-        Self {
-            offline,
-            beat: Duration::from_secs(1),
-            released: false,
-            refusal: None,
-            clock: (0, Instant::now()),
-        }
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 enum Break {
@@ -96,13 +54,13 @@ pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
             break refusal;
         }
         tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
-        node.link.send_modify(|link| link.offline = Some(why.to_string()));
+        node.contact.send_modify(|contact| contact.offline = Some(why.to_string()));
         lost = Some(coordinator.peer.id);
         // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
         sleep(jitter(node.beat() / 2)).await;
     };
     node.agenda.close();
-    node.link.send_modify(|link| link.refusal = Some(refusal));
+    node.contact.send_modify(|contact| contact.refusal = Some(refusal));
 }
 
 fn jitter(most: Duration) -> Duration {
@@ -125,7 +83,7 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
                 Err(Break::Lost(why)) => {
                     tracing::debug!(coordinator = coordinator.name, %why, "no session");
                     let why = format!("coordinator {}: {why}", coordinator.name);
-                    node.link.send_modify(|link| link.offline = Some(why));
+                    node.contact.send_modify(|contact| contact.offline = Some(why));
                 }
             }
         }
@@ -167,8 +125,9 @@ fn accept(node: &Node, Welcome { roster, beat, time }: Welcome) -> Result<(), Br
         return Err(Refusal::WrongGrid { expected, found }.into());
     }
     *node.roster.write().unwrap() = Arc::new(roster);
-    node.link
-        .send_modify(|link| (link.offline, link.beat, link.clock) = (None, beat, (time, Instant::now())));
+    node.contact.send_modify(|contact| {
+        (contact.offline, contact.beat, contact.clock) = (None, beat, (time, Instant::now()))
+    });
     Ok(())
 }
 
@@ -199,12 +158,16 @@ fn obey(
     match message {
         ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
         ToRunner::Welcome(welcome) => accept(node, welcome)?,
-        ToRunner::Beat(beat) => node.link.send_modify(|link| link.beat = beat),
+        ToRunner::Beat(beat) => node.contact.send_modify(|contact| contact.beat = beat),
         ToRunner::TakeInventory => {
             node.programs.clear();
             node.agenda.take_inventory(endpoint.peer(), &node.shelf, outbox.clone());
         }
-        ToRunner::Assign { assignment, ticket } => node.agenda.assign(node, *assignment, *ticket),
+        ToRunner::Assign { assignment, ticket } => {
+            let run =
+                |assignment, ticket, news| Attempt::new(node.clone(), assignment, ticket, news).see_through();
+            node.agenda.assign(*assignment, *ticket, run);
+        }
         ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
         ToRunner::Renewed(ticket) => node.agenda.renew(*ticket),
         ToRunner::End(attempt) => node.agenda.end(attempt),
@@ -214,7 +177,7 @@ fn obey(
             node.shelf.forget(job);
             node.office().inspect(|office| office.forget(job));
         }
-        ToRunner::Released => node.link.send_modify(|link| link.released = true),
+        ToRunner::Released => node.contact.send_modify(|contact| contact.released = true),
     }
     Ok(())
 }

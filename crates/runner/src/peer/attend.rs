@@ -21,7 +21,7 @@ use super::{
     refusal,
     serve::{Request, read},
 };
-use crate::runner::Node;
+use crate::node::Node;
 
 const TICKET_BYTES_MAX: usize = 256;
 /// A caller's attempts come back for piece after piece, and a signature costs a third as much as a small request.
@@ -128,7 +128,7 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
         if !is_notary && !tickets.check(&ticket, roster.grid_key, caller) {
             return Err(refusal("that is not your ticket from this grid").into());
         }
-        if !is_notary && ticket.body.expires < node.link.borrow().time() {
+        if !is_notary && ticket.body.expires < node.contact.borrow().time() {
             return Err(refusal("your ticket has expired").into());
         }
         is_stranger = false;

@@ -1,26 +1,22 @@
 //! The protocol between runners.
 //!
-//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a frame with a [`Query`]. Pieces come back
-//! in the order asked for, each as one byte that says whether it follows, then its bao encoding. That byte is all
-//! that a small piece costs. The queries that only notaries answer come back as one frame.
+//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a
+//! frame with a [`Query`]. Pieces come back in the order asked for, each as one byte that says whether it follows,
+//! then its bao encoding. That byte is all that a small piece costs. The queries that only notaries answer come back
+//! as one frame.
 
 mod attend;
-mod lane;
+
 mod notaries;
 mod pull;
-mod queue;
+
 mod serve;
 
-use std::{
-    collections::HashMap,
-    io,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::io;
 
-use assay_commit::{NodeId, PieceRef, Root, Signed};
+use assay_commit::{PieceRef, Root, Signed};
 use assay_dataflow::TaskId;
-use assay_net::{Connection, Error, Limiter, Pool, RecvStream, encode_frame};
+use assay_net::{Connection, Error, RecvStream, encode_frame};
 use assay_protocol::Ticket;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +24,7 @@ pub use self::{
     attend::serve,
     pull::{Progress, PullError},
 };
-use crate::{Input, runner::Node};
+use crate::{Input, node::Node};
 
 pub const ALPN: &[u8] = b"assay/peer";
 
@@ -40,9 +36,6 @@ const TABLE_BYTES_MAX: usize = 3 << 20;
 
 pub const PIECE_MISSING: u8 = 0;
 pub const PIECE_FOLLOWS: u8 = 1;
-
-/// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
-const DOUBT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
@@ -71,60 +64,6 @@ pub struct Want {
 pub enum Place {
     Output { task: TaskId, piece: u32 },
     Input(Input),
-}
-
-/// A runner's connections to others, and its share of the link.
-pub struct Peers {
-    pool: Pool,
-    metered: Link,
-    unmetered: Link,
-    part_queue: queue::Queue,
-    doubted: Mutex<HashMap<NodeId, Instant>>,
-}
-
-#[derive(Default)]
-struct Link {
-    up: lane::Lane,
-    down: lane::Lane,
-}
-
-impl Peers {
-    pub fn new(pool: Pool, up: Limiter, down: Limiter) -> Self {
-        Self {
-            pool,
-            metered: Link { up: up.into(), down: down.into() },
-            unmetered: Link::default(),
-            part_queue: queue::Queue::new(),
-            doubted: Mutex::default(),
-        }
-    }
-
-    /// Bytes sent and received.
-    pub fn traffic(&self) -> (u64, u64) {
-        (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
-    }
-
-    pub fn connected(&self) -> Vec<NodeId> {
-        self.pool.peers()
-    }
-
-    pub fn doubt(&self, notary: NodeId) {
-        self.doubted.lock().unwrap().insert(notary, Instant::now());
-    }
-
-    pub fn doubts(&self, notary: NodeId) -> bool {
-        self.doubted.lock().unwrap().get(&notary).is_some_and(|since| since.elapsed() < DOUBT)
-    }
-}
-
-impl Node {
-    fn is_metered(&self, peer: NodeId) -> bool {
-        self.office().is_none() || !self.roster().is_notary(peer)
-    }
-
-    fn link_with(&self, peer: NodeId) -> &Link {
-        if self.is_metered(peer) { &self.peers.metered } else { &self.peers.unmetered }
-    }
 }
 
 /// A runner acting on one ticket.

@@ -14,8 +14,8 @@ use assay_net::{Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
 use tokio::time::{timeout, timeout_at};
 
-use super::{Errand, PIECE_FOLLOWS, Place, Query, Want, lane::Lane};
-use crate::shelf::Stash;
+use super::{Errand, PIECE_FOLLOWS, Place, Query, Want};
+use crate::{links::Lane, shelf::Stash};
 
 /// A holder sends its streams a packet each in turn. At 2 Mbit/s, a round of 2,000 takes this long.
 const SILENCE_MAX: Duration = Duration::from_secs(10);

@@ -17,7 +17,7 @@ use super::{
     BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want, notaries,
     refusal,
 };
-use crate::{Input, Office, Output, gate::Turn, runner::Node};
+use crate::{Input, Office, Output, gate::Turn, node::Node};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,0 +1,46 @@
+//! What the rest of the runner knows of its session.
+
+use std::time::{Duration, Instant};
+
+use assay_commit::NodeId;
+
+/// Why retrying will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the grid turned this node away: {0}")]
+    TurnedAway(String),
+    #[error(
+        "the coordinators belong to grid {found}, and not to grid {expected}. Ask the operator for a new \
+         invitation or configuration"
+    )]
+    WrongGrid { expected: NodeId, found: NodeId },
+}
+
+pub struct Contact {
+    pub offline: Option<String>,
+    pub beat: Duration,
+    pub released: bool,
+    pub refusal: Option<Refusal>,
+    /// The grid's time at the last welcome, and when that was.
+    pub clock: (u64, Instant),
+}
+
+impl Contact {
+    /// What tickets expire by.
+    pub fn time(&self) -> u64 {
+        self.clock.0.saturating_add(self.clock.1.elapsed().as_secs())
+    }
+}
+
+impl Default for Contact {
+    fn default() -> Self {
+        let offline = Some("still dialling".to_owned());
+        Self {
+            offline,
+            beat: Duration::from_secs(1),
+            released: false,
+            refusal: None,
+            clock: (0, Instant::now()),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! A runner's connections to others, and how it shares its own line among them.
+
+mod lane;
+mod queue;
+
+use std::{
+    collections::HashMap,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use assay_commit::NodeId;
+use assay_net::{Limiter, Pool};
+
+pub use self::lane::Lane;
+
+/// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
+const DOUBT: Duration = Duration::from_secs(30);
+
+pub struct Peers {
+    pub pool: Pool,
+    pub metered: Link,
+    pub unmetered: Link,
+    pub part_queue: queue::Queue,
+    doubted: Mutex<HashMap<NodeId, Instant>>,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub up: lane::Lane,
+    pub down: lane::Lane,
+}
+
+impl Peers {
+    pub fn new(pool: Pool, up: Limiter, down: Limiter) -> Self {
+        Self {
+            pool,
+            metered: Link { up: up.into(), down: down.into() },
+            unmetered: Link::default(),
+            part_queue: queue::Queue::new(),
+            doubted: Mutex::default(),
+        }
+    }
+
+    /// Bytes sent and received.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
+    }
+
+    pub fn connected(&self) -> Vec<NodeId> {
+        self.pool.peers()
+    }
+
+    pub fn doubt(&self, notary: NodeId) {
+        self.doubted.lock().unwrap().insert(notary, Instant::now());
+    }
+
+    pub fn doubts(&self, notary: NodeId) -> bool {
+        self.doubted.lock().unwrap().get(&notary).is_some_and(|since| since.elapsed() < DOUBT)
+    }
+}

@@ -1,0 +1,77 @@
+//! The state that a runner's parts share.
+
+use std::{
+    io,
+    sync::{Arc, RwLock},
+    time::Duration,
+};
+
+use assay_commit::{NodeId, SecretKey};
+use assay_protocol::{Report, Roster};
+use tokio::sync::watch;
+
+use crate::{
+    Limits, Office, Output, Role,
+    agenda::Agenda,
+    contact::Contact,
+    gate::Gate,
+    links::{Link, Peers},
+    programs::Programs,
+    shelf::Shelf,
+};
+
+pub(crate) struct Node {
+    pub key: SecretKey,
+    pub role: Role,
+    pub limits: Limits,
+    pub roster: RwLock<Arc<Roster>>,
+    pub contact: watch::Sender<Contact>,
+    pub agenda: Agenda,
+    pub shelf: Shelf,
+    pub peers: Peers,
+    pub programs: Programs,
+    pub cores: Gate,
+    pub transfers: Gate,
+    /// Input parts come in bulk from notaries with fast links, so a few transfers fill a downlink.
+    pub downloads: Gate,
+    #[cfg(feature = "lab")]
+    pub mischief: Option<Arc<dyn crate::Mischief>>,
+}
+
+impl Node {
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.read().unwrap().clone()
+    }
+
+    pub fn beat(&self) -> Duration {
+        self.contact.borrow().beat
+    }
+
+    pub fn office(&self) -> Option<&dyn Office> {
+        match &self.role {
+            Role::Worker(_) => None,
+            Role::Notary { office, .. } => Some(&**office),
+        }
+    }
+
+    /// Gives up an output whose file turned out to be damaged. Other errors, such as a shortage of
+    /// descriptors, say nothing about the file.
+    pub fn note_unreadable(&self, output: &Arc<Output>, error: &io::Error) {
+        let is_damage = matches!(
+            error.kind(),
+            io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+        );
+        if is_damage && self.shelf.discard(output) {
+            tracing::warn!(job = %output.job(), task = ?output.task(), %error, "an output is damaged on disk");
+            self.agenda.send(Report::Dropped { job: output.job(), task: output.task() });
+        }
+    }
+
+    fn is_metered(&self, peer: NodeId) -> bool {
+        self.office().is_none() || !self.roster().is_notary(peer)
+    }
+
+    pub fn link_with(&self, peer: NodeId) -> &Link {
+        if self.is_metered(peer) { &self.peers.metered } else { &self.peers.unmetered }
+    }
+}
