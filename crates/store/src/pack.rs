@@ -1,7 +1,7 @@
 //! A pack: the small objects of one job and kind, end to end in one file, so that one sync saves many.
 //!
 //! A record is a marker, a length, a name and the object. It counts only if the object matches the name, so the
-//! file needs no index or checksum of its own: a tail torn by a power cut and a stretch that has rotted are both
+//! file needs no index or checksum of its own: a torn tail, a stretch that has rotted and a bad sector are all
 //! passed over, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
 
 use std::{
@@ -28,6 +28,7 @@ const MARKER: [u8; 4] = *b"\xF5obj";
 const HEADER_BYTES: usize = MARKER.len() + size_of::<u32>() + size_of::<Hash>();
 const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;
 const SCAN_BYTES: u64 = 256 << 10;
+const SECTOR_BYTES: usize = 4096;
 
 /// All its methods block. The file is open only during one of them.
 pub(crate) struct Pack {
@@ -51,7 +52,7 @@ impl Pack {
         let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
         let mut pack = Self { job, kind, path, places: BTreeMap::new() };
         match File::open(&pack.path) {
-            Ok(file) => pack.scan(file)?,
+            Ok(file) => pack.scan(file.metadata()?.len(), file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
@@ -68,10 +69,12 @@ impl Pack {
         Ok(pack)
     }
 
-    fn scan(&mut self, file: File) -> io::Result<()> {
+    fn scan(&mut self, length: u64, mut file: impl Read + Seek) {
         let (mut window, mut window_offset) = (Vec::new(), 0);
-        loop {
-            let is_last = (&file).take(SCAN_BYTES).read_to_end(&mut window)? == 0;
+        for offset in (0..length).step_by(SCAN_BYTES as usize) {
+            let (carried, is_last) = (window.len(), length - offset <= SCAN_BYTES);
+            window.resize(carried + SCAN_BYTES.min(length - offset) as usize, 0);
+            salvage(&mut file, offset, &mut window[carried..]);
             let mut at = 0;
             while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= window.len() {
                 match parse(&window[at..]).filter(|&(name, object)| is_sound(self.key(name), object)) {
@@ -81,9 +84,6 @@ impl Pack {
                     }
                     None => at += 1,
                 }
-            }
-            if is_last {
-                return Ok(());
             }
             window.drain(..at);
             window_offset += at as u64;
@@ -173,6 +173,18 @@ impl Place {
     }
 }
 
+/// Fills `into` from `offset` on, with zeros for the sectors that cannot be read.
+fn salvage(file: &mut (impl Read + Seek), offset: u64, into: &mut [u8]) {
+    let mut read =
+        |offset, into: &mut [u8]| file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(into));
+    if let Err(error) = read(offset, into) {
+        tracing::warn!(%error, "part of a pack cannot be read");
+        for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(into.chunks_mut(SECTOR_BYTES)) {
+            read(offset, sector).unwrap_or_else(|_| sector.fill(0));
+        }
+    }
+}
+
 /// Writes records to a file that is `offset` bytes long, and syncs it.
 fn append(
     file: &File,
@@ -229,6 +241,35 @@ mod tests {
         fs::write(&pack.path, vec![0; record.len()]).unwrap();
         assert!(!add(&mut pack, b"shard").is_empty());
         assert!(pack.holds(Hash::of(b"shard")) && open(&dir).holds(Hash::of(b"shard")));
+    }
+
+    /// A file whose second sector cannot be read.
+    struct Scratched(io::Cursor<Vec<u8>>);
+
+    impl Read for Scratched {
+        fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+            let start = self.0.position() as usize;
+            let is_bad = start < 2 * SECTOR_BYTES && start + into.len() > SECTOR_BYTES;
+            if is_bad { Err(io::Error::other("a bad sector")) } else { self.0.read(into) }
+        }
+    }
+
+    impl Seek for Scratched {
+        fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+            self.0.seek(to)
+        }
+    }
+
+    #[test]
+    fn a_bad_sector_costs_only_the_objects_in_it() {
+        let dir = TempDir::new().unwrap();
+        let mut pack = open(&dir);
+        let objects = [1, 2, 3].map(|byte| [byte; SECTOR_BYTES - HEADER_BYTES]);
+        objects.iter().for_each(|object| _ = add(&mut pack, object));
+        let file = fs::read(&pack.path).unwrap();
+        pack.places.clear();
+        pack.scan(file.len() as u64, Scratched(io::Cursor::new(file)));
+        assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
     }
 
     proptest! {

@@ -5,7 +5,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commit::Hash;
 use assay_dataflow::JobId;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt,
+    future::{ready, try_join_all},
+    stream,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Key, Kind, Needs, Store, peer::Peer, store::Effort};
@@ -49,17 +53,18 @@ impl Store {
         outcome
     }
 
-    /// A job that cannot be restored holds up no other, but a peer that stops listing ends the round.
+    /// A job that cannot be listed or restored holds up no other. A peer that falls silent is asked no more.
     async fn repair_from(&self, peer: &Peer, needs: &dyn Needs) -> Result<(), Error> {
         let repair = |job| async move {
             let lacking = try_join_all(Kind::ALL.map(|kind| self.lacking(peer, job, kind))).await?.concat();
-            Ok::<_, Error>(self.restore(lacking, needs).await)
+            self.restore(lacking, needs).await
         };
         stream::iter(peer.jobs().await?)
+            .take_while(|_| ready(!peer.is_silent()))
             .map(repair)
             .buffer_unordered(JOBS_AT_ONCE)
-            .try_fold(Ok(()), |outcome, restored| async { Ok(outcome.and(restored)) })
-            .await?
+            .fold(Ok(()), |outcome, restored| ready(outcome.and(restored)))
+            .await
     }
 
     /// What `peer` has of a job that we should have too.
@@ -98,17 +103,23 @@ impl Store {
 
     /// Reads every copy on our own volume, so that the rotten ones are noticed before they are the last.
     pub async fn scrub(&self) -> Result<(), Error> {
+        let mut outcome = Ok(());
         for job in self.volume.jobs().await? {
             for kind in Kind::ALL {
-                for name in self.volume.names(job, kind).await? {
-                    let key = kind.key(job, name);
-                    match self.volume.get(key).await {
-                        // The volume takes note of a failure.
-                        Ok(object) => drop(object.drain().await),
-                        Err(Error::Missing(_)) => {}
-                        Err(error) => self.volume.distrust(key, &error),
-                    }
-                }
+                outcome = outcome.and(self.scrub_kind(job, kind).await);
+            }
+        }
+        outcome
+    }
+
+    async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
+        for name in self.volume.names(job, kind).await? {
+            let key = kind.key(job, name);
+            match self.volume.get(key).await {
+                // The volume takes note of a failure.
+                Ok(object) => drop(object.drain().await),
+                Err(Error::Missing(_)) => {}
+                Err(error) => self.volume.distrust(key, &error),
             }
         }
         Ok(())

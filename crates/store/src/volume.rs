@@ -149,12 +149,13 @@ impl Volume {
 
     async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
         let packed = match &self.packs {
-            Some(packs) => packs.get(key).await?,
-            None => None,
+            Some(packs) => packs.get(key).await,
+            None => Ok(None),
         };
         let object = match packed {
-            Some(read) => Object::from_chunk(read.inspect_err(|error| self.distrust(key, error))?),
-            None => self.open_alone(key).await?,
+            Ok(Some(read)) => Object::from_chunk(read.inspect_err(|error| self.distrust(key, error))?),
+            Ok(None) => self.open_alone(key).await?,
+            Err(unopened) => self.open_alone(key).await.map_err(|error| error.worse(unopened))?,
         };
         let (volume, bytes) = (self.clone(), object.bytes);
         let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
@@ -241,10 +242,6 @@ impl Volume {
     }
 
     async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
-        if let Some(packs) = &self.packs {
-            let names = packs.names(job, kind).await?.into_iter();
-            packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
-        }
         let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name));
         let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
         let mut deletions =
@@ -254,6 +251,10 @@ impl Volume {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
+        }
+        if let Some(packs) = &self.packs {
+            let names = packs.names(job, kind).await?.into_iter();
+            packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
         }
         Ok(())
     }

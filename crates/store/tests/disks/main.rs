@@ -147,6 +147,27 @@ async fn a_rotten_disk_is_mended_though_nobody_reads_from_it() {
     until(|| cluster.holders(packed).len() == 3 && cluster.holders(alone).len() == 3).await;
 }
 
+#[cfg(unix)]
+#[tokio::test]
+async fn a_pack_that_cannot_be_opened_hides_no_file_and_holds_up_no_other_job() {
+    let (mut cluster, part) = (Cluster::of(3), piece(1, 20_000));
+    let key = cluster.save_fully(Kind::Input, &part).await;
+    cluster.stop(2);
+    let others: Vec<_> = (0..20).map(|job| Kind::Input.key(JobId(100 + job), key.name)).collect();
+    for other in &others {
+        cluster.node(0).save(other.job, Kind::Input, &part).await.unwrap();
+    }
+    let pack = cluster.path(2, key).with_file_name("pack");
+    std::os::unix::fs::symlink(&pack, &pack).unwrap();
+    cluster.start(2);
+
+    cluster.node(2).repair(&*cluster.world).await.unwrap_err();
+    assert!(others.iter().all(|&other| cluster.holders(other).contains(&2)));
+    cluster.stop(0);
+    cluster.stop(1);
+    assert_eq!(cluster.node(2).load(key).await.unwrap(), part.to_bytes().unwrap());
+}
+
 #[tokio::test]
 async fn a_tally_cannot_be_passed_off_under_another_name() {
     let (cluster, ciphertext) = (Cluster::of(1), [7; 20_000]);
