@@ -20,6 +20,10 @@ const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A full roll survives two old disks of five, and a short one only one. So wait this long for the last member.
 const LATECOMER_GRACE: Duration = Duration::from_secs(3);
 
+/// If more disks were rolled back than a roll survives, an absent member may have seen the next term already, with
+/// other entries. A term drawn by lot is almost surely a new one, so that member will see the fork and stop.
+const TERMS_SKIPPED_MAX: u64 = 1024;
+
 impl<M: Machine> Node<M> {
     pub async fn rejoin(&self) {
         let others = (0..self.members).filter(|&seat| seat != self.seat);
@@ -95,7 +99,8 @@ impl<M: Machine> Node<M> {
     async fn convene(&self, called: Roll) {
         let seats: Vec<_> = called.present.iter().map(|&(seat, _)| seat).collect();
         let pledges = self.ask_each(seats.into_iter(), Request::Pledge).await;
-        let Some(roll) = called.confirm(self.members, &pledges) else { return };
+        let Some(mut roll) = called.confirm(self.members, &pledges) else { return };
+        roll.term += rand::random_range(0..TERMS_SKIPPED_MAX);
         let (term, present) = (roll.term, roll.present.len());
         if self.with_gate(|gate| gate.convene(roll)) {
             tracing::info!(term, present, "ours is the newest log on the roll; standing for election");

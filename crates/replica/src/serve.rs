@@ -9,11 +9,14 @@ use openraft::{
 
 use crate::{
     Machine,
-    gate::{Ballot, Gate, Ticket},
+    gate::{Ballot, Gate, Position, Ticket},
     node::Node,
     types::{Batch, Types, position},
     wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
+
+const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
+    those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
 
 impl<M: Machine> Node<M> {
     pub async fn serve(&self, request: Request) -> Reply {
@@ -33,7 +36,7 @@ impl<M: Machine> Node<M> {
     }
 
     fn replicates(&self, term: u64) -> Option<()> {
-        self.gate.borrow().replicates(term).then_some(())
+        (self.stopped.borrow().is_none() && self.gate.borrow().replicates(term)).then_some(())
     }
 
     fn open(&self) -> Option<()> {
@@ -43,9 +46,30 @@ impl<M: Machine> Node<M> {
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Reply> {
         let term = request.vote.leader_id.term;
         self.replicates(term)?;
+        if self.has_forked(&request).await? {
+            self.stop(FORKED.into());
+            return None;
+        }
         let result = self.raft.append_entries(request).await.ok()?;
         self.replicates(term)?;
         Some(Reply::Appended(result.into()))
+    }
+
+    /// Whether the leader's log contradicts what we have applied. That takes a restore or a forced recovery that
+    /// lost commits while we were away, and Raft, which never looks below a commit, would let both histories go on.
+    async fn has_forked(&self, request: &AppendEntriesRequest<Types>) -> Option<bool> {
+        let Some(ours) = *self.published.applied().borrow() else { return Some(false) };
+        let contradicts = |theirs: Position| {
+            theirs.index <= ours.index && theirs.term > ours.term
+                || theirs.index >= ours.index && theirs.term < ours.term
+        };
+        let shown = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        if !shown.map(position).any(contradicts) {
+            return Some(false);
+        }
+        // A deposed leader may contradict anything.
+        let term = self.raft.with_raft_state(|state| state.vote_ref().leader_id.term).await.ok()?;
+        Some(request.vote.leader_id.term >= term)
     }
 
     async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<Reply> {

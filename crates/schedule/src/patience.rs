@@ -92,7 +92,7 @@ impl Scheduler {
         let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
         let mut transfer =
             Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
-        if matches!(attempt.duty, Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
+        if matches!(attempt.duty, Duty::SpotCheck | Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
             transfer = transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
         }
         let blind = (BLIND_PATIENCE + transfer).max(usual * STRAGGLER_FACTOR) * back_off;

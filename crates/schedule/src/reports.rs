@@ -117,7 +117,7 @@ impl Scheduler {
                         stage.time_taken += took;
                         stage.time_unblocked += unblocked;
                     }
-                    (Some(Outcome::Done), Duty::Seal | Duty::Keep) => {
+                    (Some(Outcome::Done), Duty::SpotCheck | Duty::Seal | Duty::Keep) => {
                         stage.read += 1;
                         stage.time_reading += unblocked;
                     }

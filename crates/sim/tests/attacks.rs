@@ -125,6 +125,14 @@ fn a_table_that_comes_by_the_drop_is_made_anew_once_the_others_are_sealed() {
     withstand(&mut grid, job, HOUR / 2, |_| {});
 }
 
+/// Every reducer waits for it.
+#[test]
+fn a_mapper_whose_spot_check_comes_by_the_drop_is_made_anew_once_the_others_have_passed() {
+    let (mut grid, _) = grid(9, Conduct::Drips);
+    let job = grid.submit(tidewater_job(2e9, 10, 10, 50));
+    withstand(&mut grid, job, HOUR / 2, |_| {});
+}
+
 #[test]
 fn claiming_a_huge_output_buys_no_patience() {
     let (mut grid, _) = grid(0, Conduct::Drips);

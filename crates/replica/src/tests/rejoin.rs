@@ -166,8 +166,8 @@ async fn a_member_that_is_admitted_but_behind_does_not_answer() {
 async fn a_closed_member_refuses_everything_but_a_report() {
     let cluster = stopped_after_a_write(3).await;
     cluster.start([0]).await;
-    let (node, vote) = (cluster.at(0).node, Vote::new_committed(99, 1));
-    let ballot = VoteRequest::new(Vote::new(99, 1), Some(LogId::new_term_index(98, 0)));
+    let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999, 1));
+    let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(98, 0)));
     let requests = [
         Request::PreVote(ballot.clone()),
         Request::Vote { request: ballot, summons: None },
@@ -186,5 +186,44 @@ async fn a_closed_member_refuses_everything_but_a_report() {
     for request in requests {
         assert!(matches!(node.serve(request.clone()).await, Reply::Refused), "{request:?}");
     }
-    assert!(matches!(node.serve(Request::Report).await, Reply::Report(report) if report.term < 99));
+    assert!(matches!(node.serve(Request::Report).await, Reply::Report(report) if report.term < 99_999));
+}
+
+/// Backups are made one after another, so the last is the newest.
+#[tokio::test(start_paused = true)]
+async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() {
+    for (written_before_it_starts, written_after) in [(0, 3), (0, 30), (30, 3)] {
+        let cluster: Cluster = Cluster::ready(5).await;
+        let mut backups = Vec::new();
+        for seat in 0..5 {
+            let leader = cluster.settle(0..5).await;
+            for value in 0..if seat == 4 { 10 } else { 1 } {
+                cluster.at(leader).propose(value).await.unwrap();
+            }
+            wait(20).await;
+            cluster.stop([seat]).await;
+            backups.push(cluster.back_up(seat));
+            cluster.start([seat]).await;
+            wait(10).await;
+        }
+        cluster.stop(0..5).await;
+        (0..5).for_each(|seat| cluster.restore(seat, &backups[seat]));
+        cluster.start(0..4).await;
+        wait(10).await;
+        let write = async |count| {
+            for value in 0..count {
+                cluster.at(cluster.settle(0..4).await).propose(100 + value).await.unwrap();
+            }
+        };
+        write(written_before_it_starts).await;
+        cluster.start([4]).await;
+        wait(20).await;
+        write(written_after).await;
+        wait(60).await;
+
+        let (theirs, late) = (cluster.at(0).read(values).await.unwrap(), cluster.at(4).read(values).await);
+        let has_stopped =
+            matches!(cluster.at(4).health(), Health::Stopped(why) if why.contains("others lost"));
+        assert!(has_stopped || late == Ok(theirs), "{}: {late:?}", cluster.at(4).health());
+    }
 }
