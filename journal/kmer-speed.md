@@ -41,6 +41,21 @@ The last row is a loss, on processors from before about 2011. It is why there is
   slower than before. As one long loop over copies of its inputs, it is about 55 vector operations for 16 bases.
 - **The sorter deals records into piles as they come**, from pages of one buffer. It touches half the memory.
 
+These changes alone, on the whole grid: `assay lab bench local` before and after, alternately on an idle machine. The
+median and range of three seeds, all with the right root:
+
+| | Before | After |
+|---|---|---|
+| `trusted_cpu_vs_kmc` | 0.51 (0.49-0.53) | 0.38 (0.37-0.38) |
+| `cpu_vs_kmc` | 1.19 (1.13-1.24) | 0.94 (0.93-0.98) |
+| `wall_vs_kmc` | 0.70 (0.68-0.73) | 0.58 (0.57-0.60) |
+| `reference_cpu_vs_kmc` | 0.38 (0.36-0.38) | 0.32 (0.32-0.36) |
+| Notaries' CPU-seconds | 10.4 (9.6-10.5) | 7.4 (7.4-7.7) |
+| Workers' | 14.4 (13.3-15.2) | 12.1 (11.7-12.5) |
+
+That is short of a quarter for the trusted nodes, and of a half for all. Seals are now about a tenth of KMC's time, and
+the three kernels a fifth. The rest is moving, hashing and storing the bytes, and running tasks again.
+
 Tried and dropped, as none moved its stage by more than 3%: a hash table that is never cleared; adding up equal
 records without a branch; tables half and four times the size; piles and batches of other sizes.
 
