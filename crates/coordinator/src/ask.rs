@@ -83,7 +83,9 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
 
 fn kept(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
     let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.job_state(id)) };
-    let outputs = job.kept_outputs().skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect();
+    // A list that ends early is refused by the notary.
+    let outputs = job.kept_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
+    let outputs = outputs.take_while(|output| job.is_finished(output.task)).collect();
     Reply::Kept { revision: job.revision, outputs }
 }
 

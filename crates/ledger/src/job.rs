@@ -6,10 +6,10 @@ use assay_commit::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::{Edge, JobId, Pipeline, TaskId};
 use assay_kernel::InputSummary;
 use assay_protocol::{KeptOutput, manifest};
-use imbl::{OrdSet, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload};
+use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload, task::Runs};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -42,6 +42,14 @@ pub struct Job {
     pub(crate) tasks: Vec<Vector<Arc<Task>>>,
     /// The tasks that each account has ever had a say on, so that a conviction need not visit all 400,000.
     pub(crate) involvements: OrdSet<(AccountId, TaskId)>,
+    /// What each account is credited with if the job finalizes as it stands, so that need not visit them either.
+    pub(crate) earnings: OrdMap<AccountId, Earned>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Earned {
+    pub tasks: u64,
+    pub bytes: u64,
 }
 
 /// How commitments are sampled for audit, apart from what a full audit demands.
@@ -153,6 +161,7 @@ impl Job {
                 .map(|stage| (0..stage.tasks).map(|_| blank.clone()).collect())
                 .collect(),
             involvements: OrdSet::new(),
+            earnings: OrdMap::new(),
             pipeline: Arc::new(pipeline),
         }
     }
@@ -200,24 +209,27 @@ impl Job {
         self.counts(stage).proven == self.pipeline.stage(stage).tasks
     }
 
-    /// The outputs of the stages that write the result, in task order.
-    pub fn kept_outputs(&self) -> impl Iterator<Item = KeptOutput> {
-        self.tasks().filter(|(id, _)| self.pipeline.stage(id.stage).is_kept()).filter_map(|(id, task)| {
-            let output = task.output.as_ref()?;
-            Some(KeptOutput { task: id, root: output.root, table: output.table.clone() })
-        })
+    /// The outputs of the stages that write the result, in task order, from the one at `first` on.
+    pub fn kept_outputs(&self, first: usize) -> impl Iterator<Item = KeptOutput> {
+        self.tasks().filter(|(id, _)| self.pipeline.stage(id.stage).is_kept()).skip(first).filter_map(
+            |(id, task)| {
+                let output = task.output.as_ref()?;
+                Some(KeptOutput { task: id, root: output.root, table: output.table.clone() })
+            },
+        )
     }
 
-    /// Each run that stands behind the result, with the size of its output.
-    pub(crate) fn proven_runs(&self) -> impl Iterator<Item = (AccountId, u64)> {
-        self.tasks().flat_map(|(_, task)| {
-            let bytes = task.output.as_ref().map_or(0, |output| output.bytes);
-            task.signers.iter().map(move |signer| (signer.account, bytes))
-        })
+    /// Adds a task's runs to their accounts' earnings, or with `-1` takes them away.
+    pub(crate) fn earn(&mut self, (accounts, bytes): &Runs, sign: i64) {
+        for &account in accounts {
+            let earned = self.earnings.entry(account).or_default();
+            earned.tasks = earned.tasks.strict_add_signed(sign);
+            earned.bytes = earned.bytes.wrapping_add(bytes.wrapping_mul(sign as u64));
+        }
     }
 
     /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
     pub(crate) fn shed_tasks(&mut self) {
-        (self.tasks, self.involvements, self.parts) = Default::default();
+        (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
     }
 }

@@ -153,7 +153,7 @@ impl Ledger {
         let outcome = act(&mut Work { job, changes });
         if job.ending.is_some() {
             if job.phase == Phase::Finalized {
-                self.members.credit(job.proven_runs());
+                self.members.credit(&job.earnings);
             }
             job.shed_tasks();
             self.running.remove(&id);

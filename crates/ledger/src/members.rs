@@ -6,7 +6,7 @@ use assay_commit::{Hash, NodeId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Outcome, Refusal, UnixTime};
+use crate::{Change, Outcome, Refusal, UnixTime, job::Earned};
 
 /// Keeps one account from filling the ledger with identities: 10,000 take under a megabyte.
 const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
@@ -199,13 +199,12 @@ impl Members {
         (account.suspended, account.last_conviction) = (true, Some(conviction));
     }
 
-    /// Credits each run, of so many bytes, to its account.
-    pub(crate) fn credit(&mut self, runs: impl Iterator<Item = (AccountId, u64)>) {
+    pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>) {
         let mut accounts = self.accounts.focus_mut();
-        for (id, bytes) in runs {
+        for (id, earned) in earnings {
             let account = accounts.index_mut(id.0 as usize);
-            account.proven_tasks += 1;
-            account.proven_bytes = account.proven_bytes.saturating_add(bytes);
+            account.proven_tasks += earned.tasks;
+            account.proven_bytes = account.proven_bytes.saturating_add(earned.bytes);
         }
     }
 }

@@ -86,6 +86,9 @@ pub struct Signer {
     pub commitment: Signed<Commitment>,
 }
 
+/// The accounts that signed an output, and its size.
+pub(crate) type Runs = (Vec<AccountId>, u64);
+
 impl Task {
     /// The root of an output in good standing.
     pub fn root(&self) -> Option<Root> {
@@ -109,6 +112,11 @@ impl Task {
     /// Whether `account` has had, or is to have, a say on this output.
     pub fn involves(&self, account: AccountId) -> bool {
         self.accounts().any(|involved| involved == account)
+    }
+
+    pub(crate) fn runs(&self) -> Runs {
+        let accounts = self.signers.iter().map(|signer| signer.account).collect();
+        (accounts, self.output.as_ref().map_or(0, |output| output.bytes))
     }
 
     pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {

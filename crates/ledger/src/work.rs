@@ -38,12 +38,18 @@ impl Work<'_> {
         let counts = &mut self.job.stages[usize::from(id.stage)];
         let task = Arc::make_mut(&mut self.job.tasks[usize::from(id.stage)][id.index as usize]);
         counts.count(task, -1);
+        let before = task.runs();
         change(task);
+        let after = task.runs();
         counts.count(task, 1);
         for account in task.accounts() {
             if !self.job.involvements.contains(&(account, id)) {
                 self.job.involvements.insert((account, id));
             }
+        }
+        if before != after {
+            self.job.earn(&before, -1);
+            self.job.earn(&after, 1);
         }
         self.changes.push(Change::Task(self.job.id, id));
     }

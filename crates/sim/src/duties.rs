@@ -126,7 +126,7 @@ impl Sim {
     /// The notary lists whatever the ledger has. The checker notes what that listing is worth.
     fn publish(&mut self, assignment: &Assignment) -> Finding {
         let job = self.leader.ledger.job(assignment.job).expect("it was submitted");
-        let roots: Vec<_> = job.kept_outputs().map(|output| output.root).collect();
+        let roots: Vec<_> = job.kept_outputs(0).map(|output| output.root).collect();
         let root = Hash::of_value("listing", &roots);
         let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
         self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));

@@ -47,13 +47,18 @@ impl Job {
         })
     }
 
-    /// The rule itself. It is asked once in a job's life, so it trusts no running figure and visits every task.
+    /// Whether the task leaves nothing in the way of finalizing. It trusts no running figure.
+    pub fn is_finished(&self, id: TaskId) -> bool {
+        let (task, is_result) = (self.task(id), self.pipeline.stage(id.stage).is_kept());
+        task.auditors.is_empty() && !task.disputed && (!is_result || (task.stored && self.is_covered(id)))
+    }
+
+    /// The rule itself: every task is finished. Visiting 400,000 would stall the log, so it goes by the stages'
+    /// figures. The result's tasks were each asked too, when they were listed for the notary.
     fn may_finalize(&self) -> bool {
-        self.tasks().all(|(id, task)| {
-            let is_settled = task.auditors.is_empty() && !task.disputed;
-            let is_result = self.pipeline.stage(id.stage).is_kept();
-            is_settled && (!is_result || (task.stored && self.is_covered(id)))
-        })
+        let may = self.is_complete() && self.stages.iter().all(|stage| stage.auditing + stage.disputed == 0);
+        debug_assert_eq!(may, self.pipeline.tasks().all(|id| self.is_finished(id)));
+        may
     }
 }
 
