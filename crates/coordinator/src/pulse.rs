@@ -16,11 +16,14 @@ const TICK: Duration = Duration::from_millis(50);
 const STALL: Duration = Duration::from_millis(200);
 /// How long it takes to work through what piled up during a stall.
 const RECOVERY: Duration = Duration::from_secs(3);
+/// When this many runners within a tick turn out not to have been gone, it is we who cannot hear.
+const FALSE_ALARMS_MAX: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Pulse {
     awake_ms: AtomicU64,
     recovered_at_ms: AtomicU64,
+    false_alarms: AtomicU64,
 }
 
 impl Pulse {
@@ -31,8 +34,9 @@ impl Pulse {
             let took = before.elapsed();
             let awake = if took < STALL { took } else { TICK };
             self.awake_ms.fetch_add(awake.as_millis() as u64, Relaxed);
-            if took >= STALL {
-                tracing::debug!(?took, "this process was stalled");
+            let false_alarms = self.false_alarms.swap(0, Relaxed);
+            if took >= STALL || false_alarms >= FALSE_ALARMS_MAX {
+                tracing::debug!(?took, false_alarms, "this process was stalled");
                 self.recovered_at_ms.store((self.now() + RECOVERY).as_millis() as u64, Relaxed);
             }
         }
@@ -40,6 +44,11 @@ impl Pulse {
 
     fn now(&self) -> Duration {
         Duration::from_millis(self.awake_ms.load(Relaxed))
+    }
+
+    /// A runner that was given up for gone has spoken. Its packets may have been lost at our own socket.
+    pub fn note_false_alarm(&self) {
+        self.false_alarms.fetch_add(1, Relaxed);
     }
 
     /// Whether peers may lately have given up on us, through no fault of theirs.
@@ -72,6 +81,23 @@ mod tests {
     use std::{future::pending, sync::Arc};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_false_alarms_counts_as_a_stall_and_a_trickle_does_not() {
+        let pulse = Pulse::default();
+        let story = async {
+            for burst in [1, 1, 1, 1, 1, FALSE_ALARMS_MAX] {
+                assert!(!pulse.stalled_lately());
+                (0..burst).for_each(|_| pulse.note_false_alarm());
+                sleep(2 * TICK).await;
+            }
+            assert!(pulse.stalled_lately());
+        };
+        tokio::select! {
+            () = pulse.run() => {}
+            () = story => {}
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_freeze_uses_up_no_patience() {

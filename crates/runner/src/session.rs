@@ -57,7 +57,7 @@ pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
         node.contact.send_modify(|contact| contact.offline = Some(why.to_string()));
         lost = Some(coordinator.peer.id);
         // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
-        sleep(jitter(node.beat() / 2)).await;
+        sleep(jitter(node.beat())).await;
     };
     node.agenda.close();
     node.contact.send_modify(|contact| contact.refusal = Some(refusal));
@@ -71,13 +71,15 @@ type Streams = (SendStream, BufReader<RecvStream>);
 
 /// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
 async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<(Member, Streams), Refusal> {
+    // When a coordinator of a large fleet dies, the others are slow for a while. Hanging up on them makes it worse.
+    let first_dial = if lost.is_some() { FIRST_DIAL.max(node.beat() * 2) } else { FIRST_DIAL };
     let mut round = 0;
     loop {
         let mut coordinators = node.roster().coordinators.clone();
         coordinators.shuffle(&mut rand::rng());
         coordinators.sort_by_key(|member| Some(member.peer.id) == lost);
         for coordinator in coordinators {
-            match Box::pin(join(node, endpoint, &coordinator, FIRST_DIAL * (1 << round))).await {
+            match Box::pin(join(node, endpoint, &coordinator, first_dial * (1 << round))).await {
                 Ok(streams) => return Ok((coordinator, streams)),
                 Err(Break::Refused(refusal)) => return Err(refusal),
                 Err(Break::Lost(why)) => {

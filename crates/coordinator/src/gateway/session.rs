@@ -278,6 +278,7 @@ impl Session {
         take_leave(id, uplink, pulse.stalled_lately()).await;
         let late = pulse.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
         gateway.shared.metrics.false_alarms.inc();
+        pulse.note_false_alarm();
         self.slack.store(SLACK_MAX.min(2 * self.slack.load(Relaxed)), Relaxed);
         self.adjust_beat(gateway);
         self.send(Outgoing::Frame(encode_frame(&ToRunner::Beat(self.beat()))));
