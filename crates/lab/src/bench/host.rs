@@ -16,7 +16,11 @@ use assay_kernel::Catalog;
 use assay_protocol::{Assignment, Report, Ticket};
 use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
 use assay_worker::{Config, Worker};
+use nix::libc;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -36,6 +40,8 @@ use crate::{
 const WORKERS_PER_HOST: usize = 250;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
+/// All at once they get in too, but so many dials time out that it takes longer.
+const ARRIVALS_AT_ONCE: usize = 500;
 /// A worker here has a fiftieth of a core when all are busy. With the usual 64 dials at once, most would time out.
 const TRANSFERS: usize = 8;
 
@@ -73,7 +79,10 @@ impl Swarm {
         let hosts = (0..liars.len().div_ceil(WORKERS_PER_HOST)).map(&mut host).collect::<Result<_>>()?;
         let random = StdRng::seed_from_u64(cluster.spec().seed);
         let mut swarm = Self { hosts, honest: Vec::new(), started: 0, random };
-        swarm.add(cluster, liars)?;
+        for arrivals in liars.chunks(ARRIVALS_AT_ONCE) {
+            swarm.add(cluster, arrivals)?;
+            cluster.await_workers(swarm.started.saturating_sub(ARRIVALS_AT_ONCE))?;
+        }
         cluster.await_workers(liars.len())?;
         Ok(swarm)
     }
@@ -107,6 +116,7 @@ impl Swarm {
 
 /// A host's whole life, which ends with its input.
 pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
+    forgo_netlink()?;
     let (meter, mut workers) = (Meter::start(lab)?, BTreeMap::new());
     let turns: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(turns)).collect();
     let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
@@ -130,6 +140,19 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
         }
     }
     Ok(())
+}
+
+/// Keeps this process from watching the network's interfaces, which a worker on loopback has no use for.
+///
+/// iroh subscribes each endpoint to their changes, and Linux walks all subscribers under one lock whenever one comes
+/// or goes. With 25,000 on one kernel, that was a minute to start them, and most of another to stop them.
+fn forgo_netlink() -> Result<()> {
+    let is_netlink =
+        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AF_NETLINK as u64)?;
+    let rules = [(libc::SYS_socket, vec![SeccompRule::new(vec![is_netlink])?])].into();
+    let refuse = SeccompAction::Errno(libc::EAFNOSUPPORT as u32);
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refuse, std::env::consts::ARCH.try_into()?)?;
+    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
 }
 
 /// One worker of a host. It takes turns with the others at starting attempts.
