@@ -29,7 +29,8 @@ impl Scheduler {
                 ledger.running_jobs().filter(|job| self.has_queue(job.id, pool)).collect();
             let share = |this: &Self, job: &Job| (this.boards[&job.id].running[pool as usize], job.number);
             while let Some(next) = (0..waiting.len()).min_by_key(|&at| share(self, waiting[at])) {
-                if !self.place_one(waiting[next], pool) {
+                let must_wait = pool != Pool::Notary && self.has_guessed_enough();
+                if must_wait || !self.place_one(waiting[next], pool) {
                     waiting.swap_remove(next);
                 }
             }
@@ -57,7 +58,10 @@ impl Scheduler {
                 .or(freest.filter(has_room))
                 .or_else(|| self.first_able(job, task, duty, self.fleet.ranked_last(pool)).filter(has_room));
             match chosen {
-                Some(runner) => self.assign(job, task, duty, runner.peer.id),
+                Some(runner) => {
+                    self.assign(job, task, duty, runner.peer.id);
+                    self.takeover.guesses += u64::from(pool != Pool::Notary);
+                }
                 // Those who are here cannot take this one, but may take the next.
                 None if freest.is_none() && self.fleet.ranked(pool).next().is_some() => {
                     _ = self.parked.insert((job.id, task))

@@ -16,8 +16,11 @@ use crate::{
 
 /// A new leader acts once inventories have stopped coming for a moment, but within these bounds.
 const LISTENING_MIN: Duration = Duration::from_millis(500);
-const LISTENING_MAX: Duration = Duration::from_millis(2500);
+const LISTENING_MAX: Duration = Duration::from_millis(1500);
 const LISTENING_LULL: Duration = Duration::from_millis(250);
+/// Until all runners have had time to report, a task that seems to need one may well be running. So few are
+/// handed out: in those 15 s, a sixth of what 25,000 workers can have under way.
+const GUESSES_PER_SECOND: u64 = 2000;
 
 /// A claim to hold an output calls off its restoration, and rejoining wipes out complaints. So a withholder could
 /// keep an output out of reach for ever, were it believed more often than this.
@@ -32,13 +35,15 @@ pub(crate) struct Takeover {
     /// Attempts before this one are earlier leaders', and these are those of them that runners have brought.
     first_attempt: AttemptId,
     adopted: BTreeSet<AttemptId>,
+    /// How many attempts this leader has placed on workers.
+    pub guesses: u64,
 }
 
 impl Takeover {
     pub fn new(ledger: &Ledger, first_attempt: AttemptId) -> Self {
         let inherited_jobs = ledger.running_jobs().next().is_some();
         let listen_until = if inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
-        Self { inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new() }
+        Self { inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new(), guesses: 0 }
     }
 
     pub fn is_listening(&self, now: Duration) -> bool {
@@ -61,6 +66,11 @@ impl Scheduler {
     /// Whether the old leader's own runners may still be on their way here.
     pub(crate) fn is_expecting_runners(&self) -> bool {
         self.takeover.inherited_jobs && self.now < self.absence()
+    }
+
+    pub(crate) fn has_guessed_enough(&self) -> bool {
+        self.is_expecting_runners()
+            && self.takeover.guesses * 1000 > GUESSES_PER_SECOND * self.now.as_millis() as u64
     }
 
     /// Cheap work resumes at once after a takeover. Work that moves many bytes waits for those runners.

@@ -82,7 +82,7 @@ impl Term {
                 }
                 _ = views.tick() => {
                     self.publish_view();
-                    vec![Event::Beat(beat_for(self.routes.runners()))]
+                    vec![Event::Beat(self.beat())]
                 }
                 () = self.feed.ready() => Vec::new(),
                 _ = ticks.tick() => Vec::new(),
@@ -104,6 +104,12 @@ impl Term {
         }
         self.shared.metrics.scheduling_microseconds.inc_by(busy.elapsed().as_micros() as u64);
         Ok(())
+    }
+
+    /// The runners of a lost gateway still keep the beat of the whole fleet, and take that long to miss it.
+    fn beat(&self) -> Duration {
+        let (all, linked) = (self.shared.config.roster.coordinators.len(), self.routes.gateways().count());
+        beat_for(self.routes.runners() * all as u64 / linked.max(1) as u64)
     }
 
     fn perform(&mut self, effect: Effect) {
