@@ -15,8 +15,6 @@ use crate::{
 const STRETCH_FOR_LOCALITY: u32 = 2;
 const STRETCH_FOR_CREW: u32 = 4;
 const STRETCH_FOR_REPAIR: u32 = 8;
-/// A notary that reads an output smaller than a dial is waiting for round trips, and not for its link.
-const STRETCH_FOR_TINY_READINGS: u32 = 4;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
 const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
 const RUNS_FROM_TASKS: usize = 4096;
@@ -46,11 +44,7 @@ impl Scheduler {
         let Some(&queued) = self.boards[&job.id].queues[pool as usize].first() else { return false };
         let Queued { task, duty, is_routine } = queued;
         if self.is_due(job, task, duty) {
-            let stretch = match is_routine {
-                true if is_tiny_reading(job, task, duty) => STRETCH_FOR_TINY_READINGS,
-                true => 1,
-                false => STRETCH_FOR_REPAIR,
-            };
+            let stretch = if is_routine { 1 } else { STRETCH_FOR_REPAIR };
             let freest = self.first_able(job, task, duty, self.fleet.ranked(pool));
             let has_room = |runner: &&Runner| runner.has_room(pool, stretch);
             let chosen = self
@@ -138,9 +132,4 @@ impl Scheduler {
             && (runner.shunned_until.is_some() || self.holders(job, task).any(|holder| holder.peer.id == id));
         !is_at_it && !adds_nothing
     }
-}
-
-fn is_tiny_reading(job: &Job, task: TaskId, duty: Duty) -> bool {
-    let is_tiny = job.task(task).output.as_ref().is_some_and(|output| output.bytes < DIAL_BYTES);
-    is_tiny && matches!(duty, Duty::Seal | Duty::Keep)
 }
