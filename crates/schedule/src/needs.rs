@@ -16,6 +16,8 @@ use crate::{
 const FAILURES_MAX: u8 = 5;
 /// When many seals break, one mapper is the likely cause of all. Reading more tables would only waste the link.
 const BROKEN_SEALS_TOLERATED: u32 = 8;
+/// A new leader has to look at every task, which for 400,000 takes over a second. Work resumes after this many.
+const TAKEOVER_TASKS_PER_STEP: usize = 25_000;
 
 /// Audits are apart, as the ledger says whose they are.
 #[derive(Clone, Copy)]
@@ -36,14 +38,18 @@ impl Needs {
 
 impl Scheduler {
     pub(crate) fn reconsider_dirty(&mut self, ledger: &Ledger) {
+        let mut allowed = if self.is_expecting_runners() { TAKEOVER_TASKS_PER_STEP } else { usize::MAX };
         loop {
-            while let Some((job, task)) = self.dirty.pop_first() {
+            while allowed > 0
+                && let Some((job, task)) = self.dirty.pop_first()
+            {
+                allowed -= 1;
                 if let Some(job) = ledger.running_job(job).filter(|job| self.boards.contains_key(&job.id)) {
                     self.reconsider(ledger, job, task);
                 }
             }
             ledger.running_jobs().for_each(|job| self.review_stages(job));
-            if self.dirty.is_empty() {
+            if self.dirty.is_empty() || allowed == 0 {
                 return;
             }
         }
