@@ -32,13 +32,14 @@ impl Store {
         let mut backoff = REST_MIN;
         while !self.peers.is_empty() {
             let began = Instant::now();
-            let outcome = self.repair(needs).await;
-            sleep((began.elapsed() * REST_FACTOR).clamp(backoff, REST_MAX)).await;
-            if let Err(error) = outcome {
+            if let Err(error) = self.repair(needs).await {
                 tracing::info!(%error, "some copies are not restored yet");
+                // A round that failed was long from waiting for the dead, which earns no rest.
+                sleep(backoff).await;
                 backoff = REST_MAX.min(backoff * 2);
             } else {
                 backoff = REST_MIN;
+                sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)).await;
                 timeout(REPAIR_EVERY, self.volume.damaged.notified()).await.ok();
             }
         }
