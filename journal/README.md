@@ -37,6 +37,7 @@ Entries record what was true when they were written. Start with the first three.
 | [kmer-formats](kmer-formats.md), [kmer-speed](kmer-speed.md) | The bytes and the cycles of the k-mer job. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [transport-cpu](transport-cpu.md) | What a connection costs. |
+| [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [swarm](swarm.md) | How far real processes got: not to full size. |

@@ -40,10 +40,8 @@ That is 0.47 of KMC, against a target of 0.25. `perf` on three notaries, for a j
 | BLAKE3 | 3% |
 
 The notaries sent workers 227 MB, which is the input twice, since each mapper is audited. They received 92 MB, and
-copied 133 MB to each other twice. So copies between notaries are nearly half of the bytes. They go over QUIC,
-because it authenticates both ends by key with nothing more to configure. TCP with TLS costs about a third as much
-for each byte, which we estimate would save a tenth of the notaries' CPU. The store takes any byte stream, so that
-change would touch only `links.rs`. It has not been made.
+copied 133 MB to each other twice. So copies between notaries are nearly half of the bytes. They went over QUIC then, and
+[now go over TCP](trusted-cpu.md).
 
 ## Losing a notary
 
@@ -56,3 +54,7 @@ notary had all 27 result objects back, and nothing else, when we looked 22 s lat
 A notary shelves the whole of each table that it has sealed, though graph tasks read only the solid k-mers. That
 lets a table be copied, or sealed again in a new round, after its producer has gone. At full size it is terabytes
 of disk, until the job ends.
+
+The witness is about three fifths of it, and a job in which nothing goes wrong never reads it again. It is needed only to seal
+the table a second time: in a new round, or when a new leader has not heard of the first. Dropping it would save about 1% of a
+notary's CPU. But a notary would then hold part of an output, which the scheduler has no word for, so it is kept.

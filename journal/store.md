@@ -58,6 +58,12 @@ its name. So a torn tail and a rotten stretch are one case, cost only the object
 those back. That reading is why the limit is so low. Like SQLite's log, a pack assumes that a write which is cut short
 does not change the bytes before it in the same sector.
 
+The first version gave up on a pack at any read error. A reviewer showed that one bad sector then hid the job's other files
+and ended every round of repair. Now an unreadable sector counts as rot, and one job's trouble holds up no other.
+
+A pack's tests each failed when we took out what they guard: the check of records, the reading round a bad sector, and the
+skipping of objects that are there already. None cuts the power.
+
 Two designs were considered and not built. An embedded database (redb) would rewrite a page for each random name, and one
 bad page could cost every object. Syncing many files with one `syncfs` would also wait for the shelf's gigabytes.
 

@@ -30,7 +30,7 @@ ran under heavier load than the others, so its `storm_ratio` is rough.
 2. **A graph task cost two new connections**, one to its reducer and one from its notary, at 3 ms each, to move tens of
    bytes. In a stage of very many tiny tasks, the scheduler now gives a task to whoever is fetching for the one before
    it from the same holder. The graph stage of 31,680 tasks was committed at 11.5 s instead of 33.6 s, and the job took
-   24 s instead of 35 s. What is left is the store, which saves about 1,500 small shards a second on one shared disk.
+   24 s instead of 35 s. What is left is the store, which then saved about 1,500 small shards a second on one shared disk.
 3. **A slow stage was made slower.** With no reducer finished, 200 got a second attempt, and those a third and a
    fourth. Until a task of the stage finishes, one in a hundred is now hedged, not one in ten.
 
@@ -71,4 +71,5 @@ Both on 8 cores of the busy machine, with 8 workers. Every root was the referenc
 Disks come back: results apart, a coordinator ends with under 0.1 MB, a worker with 16 kB, and a notary with 4 kB for each
 job. Memory levels off under glibc. Under mimalloc a notary ends at three times its size after one job, and is still
 growing. That is not worth 3% of the CPU, so mimalloc was taken out again.
-Without it, the final code's largest coordinator, notary and worker went from 40, 39 and 43 MB to 51, 89 and 56 MB.
+Without it, the largest coordinator, notary and worker went from 40, 39 and 43 MB to 51, 89 and 56 MB.
+The last two now [give more back](trusted-cpu.md).

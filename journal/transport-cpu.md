@@ -72,8 +72,8 @@ and coordinators alone all but use it up, and there is no large item among the r
 | The allocator keeping freed memory for 10 s | Workers' page faults fell by 14%, and CPU did not. Probably most are first touches. |
 | Larger packets among trusted nodes | iroh does not expose the limit of 1,472 bytes. |
 
-Not tried: TCP between notaries, which we estimate would save 0.4 s, for a second
-authenticated transport. Two copies of a part instead of three would save about as much, and we would rather have the copy.
+TCP between notaries [came later](trusted-cpu.md).
+Two copies of a part instead of three would save about as much, and we would rather have the copy.
 
 ## Do the tests guard it?
 

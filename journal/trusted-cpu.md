@@ -1,0 +1,76 @@
+# The trusted nodes' CPU, outside the seals
+
+In `lab bench local` the coordinators and notaries should together use a quarter of KMC's CPU. They used 0.44 to 0.50.
+[Cheaper seals](kmer-seals.md) and no longer auditing every mapper did part of the work. This page is about the rest.
+**The sum now sits at the target, and misses it on a busy machine.**
+
+## Where it went
+
+`perf` on one run before and one after, in CPU-seconds, on a shared machine. KMC took 25.3 and 23.0.
+
+| | Before | After |
+|---|---|---|
+| Notaries: tallies and form checks | 4.9 | 2.4 |
+| Notaries: the operating system | 1.7 | 1.4 |
+| Notaries: QUIC and ciphers | 0.9 | 0.4 |
+| Notaries: copying and clearing memory, over half of it for the seals at first | 0.6 | 0.25 |
+| Notaries: BLAKE3 | 0.3 | 0.2 |
+| Notaries: the rest | 0.6 | 0.4 |
+| Coordinators | 1.3 | 0.75 |
+
+We had aimed at 2.8 for all but the first row, and got 3.4. No item in it is above 0.25.
+
+## What we kept
+
+**Large objects go between notaries over TCP.** Their copies were over half of all the bytes that notaries handled.
+A [tunnel](../crates/net/src/tunnel.rs) is TLS with the nodes' own keys, to the HTTP port that is open anyway, told from HTTP
+by its first byte. Plain HTTP with signed requests would have saved the cipher too. But it would show the input to the
+network, or else need the clients' certificate authority. Where no tunnel can be made, as behind a proxy, QUIC is used.
+
+**Small batches of commands start 25 ms apart.** A commit costs milliseconds of CPU whatever it holds, and most held one or
+two commands. The first after a lull does not wait, nor does a batch of 32. `dispatch` gave 25,700 tasks a second with it, in one run.
+Heartbeats are left out while entries flow, and a waiting client is woken by the log instead of looking every 5 ms.
+
+Alternately on an idle 32-core machine, with mappers still audited. Median and range of three, each on new reads:
+
+| | Before | After |
+|---|---|---|
+| Notaries' CPU-seconds | 8.1 (7.6-8.2) | 6.8 (6.5-7.2) |
+| Coordinators' | 1.08 (1.01-1.13) | 0.71 (0.70-0.85) |
+| `trusted_cpu_vs_kmc` | 0.41 (0.38-0.41) | 0.34 (0.34-0.37) |
+
+With spot checks as well, on the shared machine: 0.234 and 0.249 at a load of about 30, and 0.245 to 0.283 (median 0.267, five
+runs) at about 70. `cpu_vs_kmc` was 0.63 to 0.73. Of the workers' 8.5 s, kernels are 4.9, page faults 0.9, and much of the rest is QUIC.
+
+## What failed
+
+**Huge pages** (commit ff3c2d2). With `GLIBC_TUNABLES` set for the whole benchmark, the workers' page faults fell from 1.35 s to
+0.05. So we built it in, and they rose to between 3.3 and 4.0 s. Our virtual machine hands free huge pages back to its host after
+two seconds, and touching one again is slow. The likely reason for the first result is that KMC had the setting too, and freed
+such pages just before the job. On a machine that keeps its memory, workers used 11.7, 12.3 and 15.0 s with them, against 13.2 to
+14.0 without. That is too little for a program that has to restart itself to get them.
+
+| Also tried | Result |
+|---|---|
+| Keeping freed memory, in ordinary pages | The same page faults. They are first touches. |
+| Acknowledging every 25th QUIC packet | No gain in two runs. |
+| One runtime thread in an idle coordinator | Half the wake-ups and the same CPU: 47 ms a second for all three. |
+
+Not tried: tunnels for the parts that workers fetch. They would bypass a volunteer's rate limit, which counts QUIC's packets.
+
+## A notary's memory
+
+Over the 100 jobs of `lab bench life` it grew from 39 to 89 MB. It is no leak, but free memory that glibc keeps: the same code ends
+lower with fewer arenas. Workers and notaries now call `malloc_trim` every 15 s.
+
+| Resident MB after 0, 1, 50 and 100 jobs, one run each | Notary | Worker |
+|---|---|---|
+| With `malloc_trim` (kept) | 39, 50, 70, 70 | 42, 45, 45, 45 |
+| And `MALLOC_ARENA_MAX=2` | 39, 45, 52, 51 | 41, 45, 45, 46 |
+
+Two arenas cost the notaries about 5% more CPU in two runs of each, so we left that to operators who want the 20 MB.
+
+## Do the tests guard it?
+
+A test failed when a tunnel admitted any key, and when large objects stopped asking for one. The fault test's partitions cut only
+UDP. A notary that misses its pings is not sought by tunnel, so they still cut copies off, but up to four seconds later.
