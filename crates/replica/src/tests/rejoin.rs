@@ -167,7 +167,7 @@ async fn a_closed_member_refuses_everything_but_a_report() {
     let cluster = stopped_after_a_write(3).await;
     cluster.start([0]).await;
     let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999, 1));
-    let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(98, 0)));
+    let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(99_998, 0)));
     let requests = [
         Request::PreVote(ballot.clone()),
         Request::Vote { request: ballot, summons: None },
