@@ -118,7 +118,7 @@ impl Request {
     }
 
     async fn send_pieces(&mut self, wants: &[Want]) -> io::Result<()> {
-        let mut buffer = Vec::new();
+        let (mut buffer, mut turn) = (Vec::new(), None);
         for &want in wants {
             let found = self.find(want).await;
             #[cfg(feature = "lab")]
@@ -129,8 +129,7 @@ impl Request {
             };
             buffer.push(PIECE_FOLLOWS);
             let is_part = want.place == Place::Input(Input::Part);
-            let turn =
-                is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
+            turn = is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
             let bytes = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
@@ -148,7 +147,8 @@ impl Request {
                 buffer.clear();
             }
         }
-        self.write_in(None, &buffer).await
+        // This may be all of a small part, so it queues too.
+        self.write_in(turn, &buffer).await
     }
 
     fn office(&self) -> io::Result<&dyn Office> {
