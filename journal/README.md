@@ -41,7 +41,7 @@ Entries record what was true when they were written. Start with the first three.
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [swarm](swarm.md) | How far real processes got: not to full size. |
-| [separate-machines](separate-machines.md) | The scaling experiment that has not been run. |
+| [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**
 
