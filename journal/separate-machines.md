@@ -94,7 +94,7 @@ input. No run on one machine could have shown it. Pairs of runs, each pair from 
 | BBR on notaries alone, 100, sealed | 45.3 | 46.4 | The upload took 9.4 s, against 6.0. |
 | Cubic, deaf to stray losses, 25, unchecked | 81.6 | 73.2 | The last mapper committed at 34 s, against 54. No more bytes were sent. |
 
-BBR (commit 7703d57) gained most, but hundreds of its connections flood one uplink: in two runs, workers lost their sessions. That is
+BBR (commit 7703d57) gained most, but dozens of its connections flood one uplink: in two runs, workers lost their sessions. That is
 no way to treat a volunteer's line. So we kept Cubic, which now [ignores a loss](../crates/net/src/congestion.rs) if it is rare
 and the round trip shows no queue. How that shares a line with other traffic was not measured.
 
