@@ -26,6 +26,9 @@ use crate::{
 /// A leader unheard for this long, or that has heard no majority, is given up. Longer than an election takes.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 
+pub const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
+    those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
+
 /// No member sits here.
 const NOBODY: u64 = u64::MAX;
 

@@ -9,9 +9,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Machine,
-    gate::{self, Report, Roll, Seat},
+    gate::{self, Position, Report, Roll, Seat, Ticket},
     link::CALL_TIMEOUT,
-    node::{Node, SILENCE_MAX},
+    node::{FORKED, Node, SILENCE_MAX},
     wire::{Reply, Request},
 };
 
@@ -38,10 +38,22 @@ impl<M: Machine> Node<M> {
                 gate.wait_for(|gate| gate.ticket().is_some()).await.ok().and_then(|gate| gate.ticket());
             let Some(ticket) = ticket else { return };
             match self.call(from, Request::Admit, ADMIT_TIMEOUT).await {
-                Ok(Reply::Position(barrier)) => self.with_gate(|gate| gate.admit(ticket, barrier)),
+                Ok(Reply::Position(barrier)) => self.take_admission(ticket, barrier).await,
                 _ => sleep(RETRY).await,
             }
         }
+    }
+
+    /// A barrier is made while we are closed, so it lies beyond all that we have applied, unless the others have lost
+    /// some of that.
+    async fn take_admission(&self, ticket: Ticket, barrier: Position) {
+        let applied = *self.published.applied().borrow();
+        let has_forked = applied.is_some_and(|ours| barrier.index <= ours.index || barrier.term < ours.term);
+        if has_forked && self.gate.borrow().ticket() == Some(ticket) {
+            self.stop(FORKED.into());
+            return std::future::pending().await;
+        }
+        self.with_gate(|gate| gate.admit(ticket, barrier));
     }
 
     async fn seek_roll(&self) {

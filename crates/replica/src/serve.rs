@@ -10,13 +10,10 @@ use openraft::{
 use crate::{
     Machine,
     gate::{Ballot, Gate, Position, Ticket},
-    node::Node,
+    node::{FORKED, Node},
     types::{Batch, Types, position},
     wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
-
-const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
-    those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
 
 impl<M: Machine> Node<M> {
     pub async fn serve(&self, request: Request) -> Reply {

@@ -227,3 +227,33 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
         assert!(has_stopped || late == Ok(theirs), "{}: {late:?}", cluster.at(4).health());
     }
 }
+
+/// A cold start came between the backups. In about half of the rounds that gives the newest the higher term.
+#[tokio::test(start_paused = true)]
+async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluster() {
+    for _ in 0..12 {
+        let cluster: Cluster = Cluster::ready(5).await;
+        wait(20).await;
+        cluster.stop(0..5).await;
+        let backups: Vec<_> = (0..4).map(|seat| cluster.back_up(seat)).collect();
+        cluster.start(0..5).await;
+        let leader = cluster.settle(0..5).await;
+        for value in 100..130 {
+            cluster.at(leader).propose(value).await.unwrap();
+        }
+        wait(20).await;
+        cluster.stop(0..5).await;
+        (0..4).for_each(|seat| cluster.restore(seat, &backups[seat]));
+        cluster.start(0..4).await;
+        wait(10).await;
+        cluster.at(cluster.settle(0..4).await).propose(200).await.unwrap();
+        cluster.start([4]).await;
+        wait(30).await;
+
+        assert!(
+            matches!(cluster.at(4).health(), Health::Stopped(_))
+                && !cluster.at(4).node.gate.borrow().is_open()
+        );
+        assert_eq!(cluster.at(0).read(values).await.unwrap(), [200]);
+    }
+}
