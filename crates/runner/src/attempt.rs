@@ -45,6 +45,8 @@ pub struct Inputs {
 pub struct Fetched {
     pub root: Root,
     pub table: Arc<PieceTable>,
+    /// Where each of `pieces` is in the table.
+    pub places: Vec<u32>,
     pub pieces: Vec<Piece>,
 }
 
@@ -154,15 +156,14 @@ impl Attempt {
 
     /// Fetches what the task wrote. For the other duties.
     pub async fn output(&mut self) -> io::Result<Fetched> {
-        let all: Vec<_> = (0..self.assignment.pipeline.pieces(self.assignment.task)).collect();
-        self.some_of_output(&all).await
+        self.some_of_output(|table| (0..table.0.len() as u32).collect()).await
     }
 
-    /// Fetches these pieces of it, in this order.
-    pub async fn some_of_output(&mut self, which: &[u32]) -> io::Result<Fetched> {
+    /// Fetches the pieces of it that are chosen from its table.
+    pub async fn some_of_output(&mut self, choose: fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
         let Self { node, assignment, ticket, turn, sources, stash, .. } = self;
         let fetcher = Fetcher { errand: Errand { node, ticket }, turn: *turn, stash };
-        Box::pin(fetcher.output(assignment.task, which, sources)).await
+        Box::pin(fetcher.output(assignment.task, choose, sources)).await
     }
 
     /// Runs the kernel and shelves its output, unless this runner has already run it on these very pieces.

@@ -128,5 +128,6 @@ pub(crate) fn must_be_audited_first(job: &Job, id: TaskId) -> bool {
 fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
     let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);
-    stage.cover == Cover::Seal && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
+    matches!(stage.cover, Cover::NextSeal | Cover::Seal)
+        && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
 }

@@ -136,7 +136,7 @@ impl Scheduler {
             || self.awaits_stragglers(job, id, duty)
             || self.awaits_diagnosis(job, id, duty)
             || awaits_repairs(job, id, duty)
-            || duty == Duty::Seal && must_be_audited_first(job, id);
+            || matches!(duty, Duty::SpotCheck | Duty::Seal) && must_be_audited_first(job, id);
         if must_wait {
             self.parked.insert((job.id, id));
         }

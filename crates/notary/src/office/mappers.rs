@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
-use assay_commit::Piece;
+use assay_commit::{Piece, PieceTable};
 use assay_dataflow::TaskId;
 use assay_kernel::{Fault, Tally};
 use assay_protocol::{Assignment, Finding, spot_check_pieces};
 use assay_runner::{Attempt, Fetched, Inputs};
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::IndexedRandom;
 
 use crate::{
     error::Error,
@@ -21,17 +22,16 @@ use crate::{
 /// A mapper has few parts, so several mappers' tallies are read at once.
 const MAPPERS_AT_ONCE: usize = 8;
 
+/// A piece of more than this many times the median is always read. Otherwise one false piece could be padded to
+/// gigabytes, and its reducer kept reading for weeks.
+const OUTLIER_MEDIANS: u64 = 4;
+
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
         let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
-        let width = job.pipeline.stage(1).tasks;
-        let drawn =
-            rand::seq::index::sample(&mut rand::rng(), width as usize, spot_check_pieces(width) as usize);
-        let drawn: Vec<_> = drawn.into_iter().map(|reducer| reducer as u32).collect();
-
-        let fetching = async { Ok(attempt.some_of_output(&drawn).await?) };
-        let (Fetched { root, pieces, .. }, due) =
+        let fetching = async { Ok(attempt.some_of_output(draw).await?) };
+        let (Fetched { root, places: drawn, pieces, .. }, due) =
             tokio::try_join!(fetching, self.implied_by_mapper(&job, &vault, task.index))?;
         let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
         let passed = drawn.iter().zip(found).all(|(&reducer, found)| found == Some(due[reducer as usize]));
@@ -71,6 +71,18 @@ impl Notary {
     }
 }
 
+/// The pieces that a spot check reads.
+fn draw(PieceTable(pieces): &PieceTable) -> Vec<u32> {
+    let mut by_size: Vec<_> = (0..pieces.len() as u32).collect();
+    let count = spot_check_pieces(by_size.len() as u32) as usize;
+    let mut drawn: Vec<_> = by_size.sample(&mut rand::rng(), count).copied().collect();
+    let bytes = |at: &u32| pieces[*at as usize].bytes;
+    by_size.sort_by_key(bytes);
+    let median = by_size.get(by_size.len().saturating_sub(1) / 2).map_or(0, bytes);
+    drawn.extend(by_size.last().filter(|&at| bytes(at) / OUTLIER_MEDIANS > median && !drawn.contains(at)));
+    drawn
+}
+
 /// Tallies each piece as an input of its reducer. `None` for one that is malformed.
 async fn tally_each(
     attempt: &Attempt,
@@ -89,4 +101,19 @@ async fn tally_each(
         reducers.into_iter().zip(pieces.iter()).map(tally).collect()
     });
     tallying.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commit::PieceRef;
+
+    use super::*;
+
+    #[test]
+    fn a_padded_piece_is_always_read() {
+        let mut table = PieceTable(vec![PieceRef::of(&[0; 1000]); 2000]);
+        assert_eq!(draw(&table).len(), 32);
+        table.0[7].bytes = 1 << 30;
+        assert!((0..10).all(|_| draw(&table).contains(&7)));
+    }
 }

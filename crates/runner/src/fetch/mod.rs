@@ -83,19 +83,23 @@ impl Fetcher<'_> {
         }
     }
 
-    /// These pieces of the one source.
-    pub async fn output(self, task: TaskId, which: &[u32], sources: &mut Sources) -> io::Result<Fetched> {
+    /// The chosen pieces of the one source.
+    pub async fn output(
+        self,
+        task: TaskId,
+        choose: fn(&PieceTable) -> Vec<u32>,
+        sources: &mut Sources,
+    ) -> io::Result<Fetched> {
         loop {
             sources.manifest().await;
             let lead = sources.known()[0].clone().expect("the source was waited for");
             let table = self.table(task, &lead).await?;
-            let want = |&piece: &u32| {
-                Some(Want { place: Place::Output { task, piece }, name: *table.0.get(piece as usize)? })
-            };
-            let wants: Option<Vec<_>> = which.iter().map(want).collect();
-            let wants = wants.ok_or_else(|| io::Error::other("the output's table lacks a piece"))?;
+            let places = choose(&table);
+            let want =
+                |&piece: &u32| Want { place: Place::Output { task, piece }, name: table.0[piece as usize] };
+            let wants: Vec<_> = places.iter().map(want).collect();
             if let Some(pieces) = self.under_root(lead.root, &wants, sources).await? {
-                return Ok(Fetched { root: lead.root, table, pieces });
+                return Ok(Fetched { root: lead.root, table, places, pieces });
             }
         }
     }

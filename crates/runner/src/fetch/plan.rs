@@ -98,7 +98,8 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         self.missing.is_empty()
     }
 
-    /// Says what a place needs now, and who holds it. A holder that is new, or has moved, starts afresh.
+    /// Says what a place needs now, and who holds it. A new holder starts afresh. One that has moved is tried again at
+    /// once, but its failures stand, or by moving every second it could withhold and never be complained of.
     pub fn need(&mut self, place: usize, want: Want, lead: Lead) {
         let before = self.take(place);
         if before.is_none() {
@@ -108,9 +109,13 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         let mut asked = Vec::new();
         for holder in &lead.holders {
             self.listings.insert((holder.id, place));
-            match before.as_ref().filter(|before| before.lead.holders.contains(holder)) {
-                Some(before) => asked.extend(before.asked.iter().filter(|&&id| id == holder.id)),
-                None => _ = self.failures.remove(&holder.id),
+            let Some(before) = before.as_ref().filter(|before| before.lists(holder.id)) else {
+                self.failures.remove(&holder.id);
+                continue;
+            };
+            asked.extend(before.asked.iter().filter(|&&id| id == holder.id));
+            if !before.lead.holders.contains(holder) {
+                self.failures.entry(holder.id).and_modify(|failure| failure.retry = failure.since);
             }
         }
         self.needs[place] = Some(Need { want, lead, asked });

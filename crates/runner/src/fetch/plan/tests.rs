@@ -133,3 +133,17 @@ fn many_crawling_holders_are_each_tried_and_then_complained_of() {
     });
     assert_eq!((crawling.len(), complained), (36, Some(start + 3 * CRAWL_MAX)));
 }
+
+#[test]
+fn a_holder_that_fails_is_complained_of_however_often_it_moves() {
+    let (mut plan, start) = (plan(1000, &[&[1]]), Instant::now());
+    let complaints = (0..10u16).filter_map(|second| {
+        let now = start + Duration::from_secs(second.into());
+        let want = plan.order(now).expect("a holder that has moved is tried at once").wants[0];
+        plan.end(id(1), now);
+        let holders = vec![Peer { id: id(1), addresses: vec![([127, 0, 0, 1], second).into()] }];
+        plan.need(0, want, Source { index: 0, root: Root::REJECTED, table: None, holders }.into());
+        plan.complaint(now, PATIENCE)
+    });
+    assert_eq!(complaints.collect::<Vec<_>>(), [[id(1)]]);
+}
