@@ -14,7 +14,8 @@ the list that it works from.
   enough to compare calls that did not overlap.
 - **Calms.** After each 30 s of faults everything is healed, and every job must end. Under unbroken faults the next
   failover would shake a stuck job loose, and hide it. 180 s counts as a stall; the longest real wait was 24 s.
-- **Partitions cut UDP only,** in a network namespace of our own. Clients can then still ask a coordinator that is cut off.
+- **Partitions spare clients,** in a network namespace of our own: they can still ask a coordinator that is cut off. So they
+  cut UDP, and of TCP only the notaries' tunnels, known by their first byte. Cutting one notary off cuts every tunnel.
 - **Stricter than the promise:** a job that fails without having been cancelled is a violation, and so is any exit of an
   honest node.
 - **Liars are replaced** when they are thrown out, by one of 16 kinds, or the later jobs would meet none.

@@ -73,6 +73,10 @@ impl Harm {
         matches!(self, Self::Wipe | Self::Restore)
     }
 
+    fn percent_lost(self) -> u32 {
+        if self == Self::Lossy { 33 } else { 100 }
+    }
+
     fn needs_network(self) -> bool {
         matches!(self, Self::Isolate | Self::Deafen | Self::Mute | Self::Lossy)
     }
@@ -151,7 +155,9 @@ impl<'a> Faults<'a> {
             return Ok(Wound::Paused);
         }
         if let Some(network) = self.network.as_ref().filter(|_| harm.needs_network()) {
-            return Ok(Wound::Cut(network.cut(&rules(harm, &ports([&*node]))).await?));
+            let mut rules = rules(harm, &ports([&*node]));
+            rules.extend((node.role == "notary").then(|| Rule::Tunnels { percent: harm.percent_lost() }));
+            return Ok(Wound::Cut(network.cut(&rules).await?));
         }
         node.kill().await?;
         match harm {
@@ -180,9 +186,9 @@ fn ports<'n>(nodes: impl IntoIterator<Item = &'n Node>) -> Vec<u16> {
 
 /// The rules that do a network's `harm` between `ports` and all others.
 fn rules(harm: Harm, ports: &[u16]) -> Vec<Rule> {
-    let percent = if harm == Harm::Lossy { 33 } else { 100 };
-    let outward = Rule { from: ports.to_vec(), to: Vec::new(), percent };
-    let inward = Rule { from: Vec::new(), to: ports.to_vec(), percent };
+    let percent = harm.percent_lost();
+    let outward = Rule::Datagrams { from: ports.to_vec(), to: Vec::new(), percent };
+    let inward = Rule::Datagrams { from: Vec::new(), to: ports.to_vec(), percent };
     match harm {
         Harm::Mute => vec![outward],
         Harm::Deafen => vec![inward],

@@ -2,7 +2,8 @@
 //!
 //! Rules are only ever made inside a network namespace of our own, where they can touch nobody else's traffic. They
 //! name UDP ports, which is how nodes talk to each other. Clients use TCP, and so still reach a coordinator that is
-//! cut off: just what it takes to draw a stale answer from it.
+//! cut off: just what it takes to draw a stale answer from it. The exception is the notaries' tunnels, which share a
+//! TCP port with clients, and are told from them by their knock.
 
 use std::{
     cell::Cell,
@@ -13,6 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
+use assay_net::KNOCK;
 use tokio::process::Command;
 
 use crate::grid::output;
@@ -20,18 +22,20 @@ use crate::grid::output;
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
 const CAME_FROM: &str = "ASSAY_TORTURE_CAME_FROM";
 const UNSHARE: [&str; 5] = ["--map-root-user", "--net", "--mount", "sh", "-c"];
-const SET_UP: &str = "ip link set lo up && nft add table inet torture";
+/// 20 bytes of IP header, 32 of TCP header, and the knock, which is sent alone.
+const KNOCK_PACKET_BYTES: u32 = 53;
 
 /// Proof that this process has a network and mounts of its own.
 pub struct Network {
     cuts: Cell<u64>,
 }
 
-/// Drops `percent` of the packets from some ports to others. No ports means all that the other side does not name.
-pub struct Rule {
-    pub from: Vec<u16>,
-    pub to: Vec<u16>,
-    pub percent: u32,
+/// Which packets to drop, and what `percent` of them.
+pub enum Rule {
+    /// From some UDP ports to others. No ports means all that the other side does not name.
+    Datagrams { from: Vec<u16>, to: Vec<u16>, percent: u32 },
+    /// Of every tunnel, both ways, since a packet on loopback does not show which notary dialled.
+    Tunnels { percent: u32 },
 }
 
 /// Rules that are in force.
@@ -46,16 +50,16 @@ impl Network {
             return (before != here && before.to_string_lossy().starts_with("net:"))
                 .then(|| Self { cuts: Cell::new(0) });
         }
-        let unshare = || process::Command::new("unshare");
+        let (unshare, set_up) = (|| process::Command::new("unshare"), set_up());
         unshare()
             .args(UNSHARE)
-            .arg(SET_UP)
+            .arg(&set_up)
             .stderr(Stdio::null())
             .status()
             .ok()
             .filter(|status| status.success())?;
         let mut again = unshare();
-        again.args(UNSHARE).arg(format!(r#"{SET_UP} && exec "$0" "$@""#)).arg(env::current_exe().ok()?);
+        again.args(UNSHARE).arg(format!(r#"{set_up} && exec "$0" "$@""#)).arg(env::current_exe().ok()?);
         let _only_on_failure = again.args(env::args_os().skip(1)).env(CAME_FROM, here).exec();
         None
     }
@@ -64,10 +68,15 @@ impl Network {
         let chain = format!("inet torture cut{}", self.cuts.replace(self.cuts.get() + 1));
         // On the way in, because a drop on the way out would tell the sender.
         let mut script = format!("add chain {chain} {{ type filter hook input priority 0; }}");
-        for rule in rules.iter().filter(|rule| rule.from.len() + rule.to.len() > 0) {
-            let (from, to) = (ports(&rule.from, &rule.to), ports(&rule.to, &rule.from));
-            let chance = format!("numgen random mod 100 <= {}", rule.percent - 1);
-            script += &format!("; add rule {chain} udp sport {from} udp dport {to} {chance} drop");
+        for rule in rules {
+            let (packets, percent) = match rule {
+                Rule::Datagrams { from, to, .. } if from.is_empty() && to.is_empty() => continue,
+                Rule::Datagrams { from, to, percent } => {
+                    (format!("udp sport {} udp dport {}", ports(from, to), ports(to, from)), percent)
+                }
+                Rule::Tunnels { percent } => (format!("ct mark {KNOCK}"), percent),
+            };
+            script += &format!("; add rule {chain} {packets} numgen random mod 100 <= {} drop", percent - 1);
         }
         output(Command::new("nft").arg(script)).await?;
         Ok(Cut(chain))
@@ -78,6 +87,14 @@ impl Cut {
     pub async fn heal(self) -> Result<()> {
         output(Command::new("nft").arg(format!("flush chain {0}; delete chain {0}", self.0))).await.map(drop)
     }
+}
+
+/// Marks each tunnel as it knocks, so that a cut also finds those that are open already.
+fn set_up() -> String {
+    let knock = format!("ip protocol tcp ip length {KNOCK_PACKET_BYTES} @th,256,8 {KNOCK}");
+    let chain =
+        format!("chain knocks {{ type filter hook input priority -1; {knock} ct mark set {KNOCK}; }}");
+    format!("ip link set lo up && echo 'table inet torture {{ {chain}; }}' | nft -f -")
 }
 
 fn ports(these: &[u16], others: &[u16]) -> String {

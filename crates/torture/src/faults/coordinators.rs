@@ -63,7 +63,11 @@ impl Faults<'_> {
         let (victims, survivors) = seats.split_at(seats.len() / 2);
         let side = || victims.iter().map(|&seat| &nodes[seat]);
         let (near, far) = (ports(side()), ports([&nodes[survivors[0]]]));
-        let link = |from: &Vec<u16>, to: &Vec<u16>| Rule { from: from.clone(), to: to.clone(), percent: 100 };
+        let link = |from: &Vec<u16>, to: &Vec<u16>| Rule::Datagrams {
+            from: from.clone(),
+            to: to.clone(),
+            percent: 100,
+        };
         let (kind, rules) = match rng.random_range(0..3) {
             0 => ("coordinators split", rules(Harm::Isolate, &near)),
             1 => ("coordinators' link cut", vec![link(&near, &far), link(&far, &near)]),
