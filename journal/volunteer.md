@@ -57,6 +57,12 @@ Four workers, each limited to 1,000 kbit/s one way, in a job of 1,600 tiny piece
 Over 10 s, which the test uses, a later run's downloads were 1,067 and 1,078. What still escapes is 5 to 15 kbit/s. A capture
 points to the relay's TCP, whose segments and acknowledgements we can only estimate.
 
+That estimate was wrong: we charged an acknowledgement for every second segment, and at these rates nearly each gets one. By relay only
+92% of a download was counted, and the test's bound of 92% had been swapped for one by time. Charging for each gives 98%, direct
+and by relay, and 101-102% of uploads; the test now has both bounds. Its job does not always fill the download limit (670 and 936 in that run).
+A limit of 400 kbit/s is filled, and passed: the fastest 10 s were 507 and 506 before, and 426 and 468 after. The likely cause is that
+each stream's window is at least 32 KiB. Not mended.
+
 Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
 29.8 and 38.1 s after; that last run made 102 outputs again for no fault, with the load near 400. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
 

@@ -26,8 +26,8 @@ const IPV4_HEADER_BYTES: u64 = 14 + 20 + 8;
 const IPV6_HEADER_BYTES: u64 = 14 + 40 + 8;
 /// Ethernet, IP, TCP, TLS, WebSocket and the relay's own frame.
 const RELAY_HEADER_BYTES: u64 = 14 + 20 + 32 + 22 + 8 + 34;
-/// TCP acknowledges every second segment, with a packet of 66 bytes.
-const RELAY_ACK_BYTES: u64 = 33;
+/// At a home's rates segments come one by one, and TCP acknowledges nearly each with a packet of its own.
+const RELAY_ACK_BYTES: u64 = 14 + 20 + 32;
 
 /// An endpoint's rate limits, which hold for all that it puts on the wire or is sent.
 pub struct Wire {

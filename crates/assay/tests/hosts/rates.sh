@@ -34,7 +34,8 @@ keeps_to() {
     crossed=$(tail -n 1 "link-$1" | cut -d ' ' -f "$3")
     say "pc$1's $2: at most $kbit kbit/s of $4; it counted $counted bytes of $crossed"
     ((kbit <= $4 * 110 / 100)) || fail "pc$1 passed its $2 limit"
-    ((crossed - counted <= $4 * 125 * (SECONDS - began) * 3 / 100 && counted <= crossed * 110 / 100)) || fail "pc$1 miscounts its $2"
+    ((counted >= crossed * 92 / 100 && counted <= crossed * 110 / 100)) || fail "pc$1 miscounts its $2"
+    ((crossed - counted <= $4 * 125 * (SECONDS - began) * 3 / 100)) || fail "too much of pc$1's $2 goes uncounted"
 }
 
 found_grid

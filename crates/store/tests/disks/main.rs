@@ -207,8 +207,11 @@ async fn collect_and_repair_objects_of(bytes: usize) {
     cluster.ledger_says(Some(Needed::Result { listing: listing.name() }));
     cluster.node(0).collect(world).await.unwrap();
     assert_eq!((held(&cluster, result), held(&cluster, garbage)), ([true; 2], [false; 2]));
-    fs::remove_dir_all(cluster.dir(0).join(JOB.to_string())).unwrap();
-    cluster.start(0);
+    // A file can vanish under a running store. A packed object has none, and goes only with its folder.
+    if fs::remove_file(cluster.path(0, result[0])).is_err() {
+        fs::remove_dir_all(cluster.dir(0).join(JOB.to_string())).unwrap();
+        cluster.start(0);
+    }
     cluster.node(0).repair(world).await.unwrap();
     assert_eq!((held(&cluster, result), held(&cluster, garbage)), ([true; 2], [false; 2]));
 
