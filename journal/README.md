@@ -40,7 +40,7 @@ Entries record what was true when they were written. Start with the first three.
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
-| [swarm](swarm.md) | How far real processes got: not to full size. |
+| [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**

@@ -1,53 +1,102 @@
-# The swarm: how far real processes got
+# The swarm: 25,000 real workers on one machine
 
-**The full-size `swarm` has not finalized.** 25,000 workers join and run the mappers, but no run got through the
-shuffle of 2,000 by 2,000. The largest size that has finalized is 5,000 workers, 80,079 tasks and 160,000 pieces.
+`assay lab bench swarm` finalizes at full size with the reference root, in all three of its legs: 25,000 workers, 400,388
+tasks and 2,000 by 2,000 pieces. It has been run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
+had six cores between them, notaries six, and workers twenty. Only the second run has the quicker takeover described below.
 
-Every figure is from a single run. "Quiet" is a machine with 32 cores and 128 GB that ran nothing else. "Busy" is
-one like it, at a load of 25 to 100. Runs marked * kept all disks in memory (`TMPDIR=/dev/shm`), so fsync was free.
+| | Seed 1 | Seed 2 | Aim |
+|---|---|---|---|
+| Whole benchmark, seconds (without deleting its folders) | 748 | 693 | 720 |
+| Memory of all processes, GB | 52 | 51 | |
+| Job, seconds: calm, rough, storm | 227, 230, 188 | 226, 200, 169 | |
+| Largest coordinator, MB | 2,536 | 2,567 | 4,000 |
+| Status p99, ms: calm, rough, storm | 72, 31, 29 | 18, 25, 32 | 100 |
+| From killing the leader to the next assignment, seconds | **5.3** | 3.1 | 5 |
+| `storm_ratio` | 0.73 | 1.32 | 2 |
+| The rough leg's busiest second, failover included, over the calm one's | 0.76 | 1.54 | |
+| Rough: lies, convictions, outputs regenerated | 1,645, 255, 30,294 | 1,791, 256, 29,743 | |
+| Calm: shuffle pieces that crossed a connection, audits included | 4,107,836 | 4,025,558 | |
+| Calm: dials between workers, and with notaries | 163,253, 176,852 | 98,158, 159,795 | |
+| Applying the entry that finalizes, ms | 5-12 | 4-12 | |
+| Fetching, then verifying, 396,000 shards, seconds | 15, 10 | 12, 9 | |
+
+The dashboard's view of the running job mostly took 50 to 120 ms, and the slowest that we saw 255.
+
+**What this does not show.** A piece is about 64 bytes, so no link is tried. The shuffle runs among a crew of a few hundred
+workers, so few of the 500 liars get a mapper or a reducer: nearly all lies are in the graph stage. Churn spares the liars, and
+replaces 20% in the calm leg's time. The workers' cores are full for most of the job, which caps every rate of messages, and
+the calm leg's busiest second differed by 1.7 times between the runs.
+
+## "The grid is unavailable"
+An early full-size run ended with those words, and its logs were lost. We guessed at a harness that starved its coordinators.
+Run again with logs, on 16 busy cores, the same code showed **a fault of the grid**. Within three seconds of the first workers'
+dialling, the kernel was dropping over 10,000 packets a second at the coordinators' sockets, Raft's among them, and the leader
+resigned. With no leader nobody was admitted, so everybody went on dialling. No leader was elected in the three minutes that we
+waited. With cores of their own, the coordinators still lost their leader twice in one calm run, each time in such a burst of drops.
+A gateway with no leader also sheds its sessions, which turns a full fleet into that crowd. We cannot prove that the lost run
+went this way, but it had the same symptom.
+
+Now Raft and the gateways' links have a UDP port of their own, and the public socket has threads of its own (`porch.rs`). It costs
+operators one more port, and coordinators can no longer reach each other through the relay. After that, all 25,000 workers were
+started within five seconds against coordinators with one core each. Up to 70,000 packets a second were dropped, the leader stayed, and
+all were in after 56 s. No later run lost a leader that was not killed. Its test blocks all of the porch's threads and expects an
+election; with the second socket on those threads, it fails.
+
+**Still weak:** nothing sheds handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the
+peak left as few as 2,300 workers connected, and it took four minutes to get them back. With six cores all were back in 30 s.
+
+## Four million dials
+A dial costs 3 ms and 21 kB, so a shuffle in which no pair meets twice costs 12,000 CPU-seconds. The scheduler's *crew* keeps a
+shuffle of small pieces among few workers. We expected that to be enough, and it was not. On 16 cores:
+
+| | Dials between workers | Pieces fetched by then |
+|---|---|---|
+| The crew alone; stopped | 144,000 | 1.0 million |
+| And the two rules below, with up to 16 tasks to a member; stopped | 69,000 | 2.2 million |
+| And 8 transfers at once for a hosted worker, not 64; two thirds through the graph stage | 87,000 | 4.9 million |
+
+- **Tiny pieces wait for the last mapper.** Fetched as they were made, each cost a request, and often a dial.
+- **A worker's reducers share each dial.** They took turns, most urgent first, so each found the last one's connections closed.
+  Now all ask for their tiny pieces while a connection is open.
+
+Tiny is 512 bytes, by the sizes in the piece tables. The real job's pieces are a thousand times that.
+
+## The takeover
+Of 5.3 s, the new leader spent 2.5 listening for inventories, and then looked at all 400,000 tasks before it assigned one. Now it
+listens for 1.5 s, looks at 25,000 tasks a step, and hands out at most 2,000 a second until the dead leader's own runners have had
+time to return. That time had been too short, as it went by the beat of the two thirds that were left. Those runners also spread
+their return over a whole beat, and wait longer for a handshake. A gateway that finds many of its departed runners alive counts
+the next as away rather than gone. We did not time these apart, and only the last has a test of its own.
+
+## Finalizing
+That entry visited every task twice, to check it and to credit its signers, and then freed it. With the freeing moved to another
+thread it still took 350 to 580 ms on a busy machine. Now earnings are summed as tasks change, and the rule goes by the stages'
+figures. The visit that trusts no figure is made when the result is listed for the notary, off the log's thread, and debug builds
+assert that the two agree.
+
+## What else broke
+- A reducer's fetch plan was quadratic. Needs are now indexed by holder.
+- A graph task cost two dials to move tens of bytes. Tiny tasks now go out in runs: 31,680 took 11.5 s instead of 33.6.
+- Hedging a slow stage made it slower. Until one of its tasks finishes, one in a hundred is hedged, not one in ten.
+- Each scrape of `/metrics` weighed the whole ledger. That now takes a twentieth of a core at most.
+- iroh gives each endpoint a netlink socket, and Linux walks them all under one lock when one comes or goes. Starting the fleet took
+  80 s, and stopping it over 40. Hosts now do without netlink, and start it in under 30.
+- **Failed:** four times as many seals at once for tiny outputs (918ddba). Notaries were short of CPU and not of attempts. On three
+  cores they sealed about 2,100 a second, against 4,200 in an earlier, different run. Sealing is still the job's last 80 s.
+
+## Nothing grows with pieces
+`assay lab bench pieces`: 1,000 real workers, the same reads, 1,000 mappers and about 22,020 tasks, with 10 reducers and then
+1,000. So 10,000 pieces, and then a million. The second over the first, for three seeds; the first was on the quiet machine.
+
+| Largest snapshot (7.8 MB) | Log (8.8 MB) | Messages in | Without beats (46,000) |
+|---|---|---|---|
+| 1.00, 0.99, 0.99 | 1.01, 1.01, 1.01 | 1.09, 0.86, 1.08 | 1.00, 1.00, 1.00 |
+
+What coordinators *send* does grow: each worker with a reducer is told of every mapper.
 
 ## Dispatch
 Quiet, on 8 cores, three coordinators with fsync: **26,131 tasks a second**, and 25,596 with `--slots 256`. A task costs
-the coordinators 158 µs and its worker 121 µs. That was before every change below.
-
-## Every run of the swarm
-
-| Run | Workers | Leg | What happened |
-|---|---|---|---|
-| 1, quiet | 5,000 | calm | Stopped after 90 s, at 69,382 of 79,200 graph tasks. 1,100 tasks a second. |
-| 2, quiet | 25,000 | calm | All joined within a minute; mappers done at 41 s. Stopped at 264 s with no reducer done and every core busy. Coordinators 1.1 GB each, the machine 52 GB. |
-| 3*, busy | 2,000 | all | The reference root in all three: 60 s calm, 23 s rough (the load had fallen), 33 s storm. Status p99 59 ms, failover 3.8 s, `storm_ratio` 1.06, coordinators 307 MB. |
-| 4*, quiet | 25,000 | rough | **Failed** a little over 30 s into the job: "the grid is unavailable". Every core busy, coordinators up to 1.7 GB, the machine 96 GB. |
-| 5*, quiet | 5,000 | all | Calm finalized in 45 s, and rough in 46 s, with 219 lies, 53 convictions and 1,447 outputs regenerated. Status p99 37 and 61 ms, failover 4.6 s, coordinators 685 MB. Stopped during the storm, so the verdict on the roots was never printed. |
-
-Between runs 2 and 3, two more (busy, 2,000 workers, 20 mappers) compared the second fix below. Run 3's calm leg
-ran under heavier load than the others, so its `storm_ratio` is rough.
-
-## What run 2 showed, and the fixes
-1. **A reducer's fetch plan was quadratic.** Each order read all 2,000 needs to fill a batch, and five times a second
-   it looked up each one's holders for something to complain of. Iterators and hashing led the profile. Needs are now
-   indexed by holder. The gain was not measured alone.
-2. **A graph task cost two new connections**, one to its reducer and one from its notary, at 3 ms each, to move tens of
-   bytes. In a stage of very many tiny tasks, the scheduler now gives a task to whoever is fetching for the one before
-   it from the same holder. The graph stage of 31,680 tasks was committed at 11.5 s instead of 33.6 s, and the job took
-   24 s instead of 35 s. What is left is the store, which then saved about 1,500 small shards a second on one shared disk.
-3. **A slow stage was made slower.** With no reducer finished, 200 got a second attempt, and those a third and a
-   fourth. Until a task of the stage finishes, one in a hundred is now hedged, not one in ten.
-
-Runs 1 and 5 differ by these, by [cheaper connections](transport-cpu.md), and by the disk.
-
-## What stands in the way
-- **Four million dials on one machine.** Each pair of mapper and reducer is a connection, and at 3 ms that is 12,000
-  CPU-seconds, or over six minutes with all 32 cores full. On 25,000 PCs it is a few seconds each.
-- **Run 4's failure is not explained.** Its logs were not kept. The coordinators share those full cores with 400
-  threads of workers, so the likely cause is a lost leader, and a harness that gives up when it cannot get an
-  invitation for a replacement worker. It may equally be a fault of the grid. Next: keep the logs (`ASSAY_LAB_KEEP=1`),
-  and give the trusted nodes cores of their own.
-- **Memory.** Early in the job, run 4 used about 90 GB where run 2 used under 30. Between them came mimalloc, liars, and
-  disks in memory. The allocator is the suspect: see the next section.
-
-Not measured with real processes: the growth of the ledger and of messages with a hundred times the pieces. Finalizing
-400,000 tasks is known to stall the ledger for a few hundred milliseconds, and that is not fixed.
+the coordinators 158 µs and its worker 121 µs. That was before every change above.
 
 ## One large job, and a long life
 Both on 8 cores of the busy machine, with 8 workers. Every root was the reference's.
