@@ -21,9 +21,6 @@ const HANDICAP: Duration = Duration::from_secs(10);
 pub struct Turn(Instant);
 
 impl Turn {
-    pub fn at(time: Instant) -> Self {
-        Self(time)
-    }
     pub fn of(duty: Duty, assigned: Instant) -> Self {
         Self(if matches!(duty, Duty::Audit | Duty::Copy) { assigned + HANDICAP } else { assigned })
     }

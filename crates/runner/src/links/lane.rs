@@ -4,63 +4,47 @@
 //! with each of them, every one would wait seconds, and the holders that it should be draining would stand idle.
 //! So pieces first queue among themselves, and together take the turn of one stream.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use assay_net::Limiter;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
-    time::Instant,
+    sync::Mutex,
 };
-
-use crate::gate::{Gate, Turn};
 
 /// Fits in one packet on any path.
 const TURN_BYTES_MIN: u64 = 1150;
 /// Readers give up after ten seconds of silence, and a request may come between any two pieces' turns.
 const ROUND_SECONDS_MAX: u64 = 3;
 
+#[derive(Default)]
 pub struct Lane {
     /// All but pieces use it directly.
     pub limiter: Limiter,
-    pieces: Gate,
+    pieces: Mutex<()>,
     /// Counts them: each holds a clone.
     writers: Arc<()>,
 }
 
 impl From<Limiter> for Lane {
     fn from(limiter: Limiter) -> Self {
-        Self { limiter, pieces: Gate::new(1), writers: Arc::default() }
-    }
-}
-
-impl Default for Lane {
-    fn default() -> Self {
-        Limiter::default().into()
+        Self { limiter, ..Self::default() }
     }
 }
 
 impl Lane {
     /// Waits until this much of a piece may pass. Others wait meanwhile, so it should be little.
-    pub async fn pass(&self, bytes: usize, handicap: Duration) {
+    pub async fn pass(&self, bytes: usize) {
         let is_capped = self.limiter.bytes_per_second().is_some();
-        let _turn = if is_capped {
-            Some(self.pieces.enter(Turn::at(Instant::now().into_std() + handicap)).await)
-        } else {
-            None
-        };
+        let _turn = if is_capped { Some(self.pieces.lock().await) } else { None };
         self.limiter.take_repaying(bytes, self.debt_bytes_max(bytes)).await;
     }
 
-    pub async fn write_pieces(
-        &self,
-        to: &mut (impl AsyncWrite + Unpin),
-        mut bytes: &[u8],
-        handicap: Duration,
-    ) -> io::Result<()> {
+    pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
         let _writing = self.writers.clone();
         while !bytes.is_empty() {
             let turn = bytes.split_off(..self.turn_bytes().min(bytes.len())).expect("it is within the slice");
-            self.pass(turn.len(), handicap).await;
+            self.pass(turn.len()).await;
             to.write_all(turn).await?;
         }
         Ok(())
@@ -101,7 +85,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_deposit_does_not_wait_behind_hundreds_of_pieces() {
         let lane = Lane::from(Limiter::new(Some(250_000)));
-        let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &[0; 50_000], Duration::ZERO).await;
+        let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &[0; 50_000]).await;
         tokio::select! {
             biased;
             _ = join_all((0..100).map(serve)) => panic!("the pieces went first"),
@@ -114,9 +98,9 @@ mod tests {
         let dials = Meter { direction: Direction::Up, read: Box::new(|| 1000 * 10_000) };
         let lane = Lane::from(Limiter::metered(Some(250_000), dials));
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..600).map(|_| tokio::io::duplex(9000)).unzip();
-        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000], Duration::ZERO)));
+        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
         let ask = async { while lane.write_request(&mut tokio::io::sink(), &[0; 300]).await.is_ok() {} };
-        let silence = Duration::from_secs(10);
+        let silence = std::time::Duration::from_secs(10);
         assert!(tokio::time::timeout(silence, async { tokio::join!(serve, ask) }).await.is_err());
         drop(writers);
         for reader in &mut readers {
@@ -129,9 +113,9 @@ mod tests {
         let dials = Meter { direction: Direction::Up, read: Box::new(|| 2000 * 7000) };
         let lane = Lane::from(Limiter::metered(Some(250_000), dials));
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..2000).map(|_| tokio::io::duplex(9000)).unzip();
-        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000], Duration::ZERO)));
+        let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
         // The first few writers began before there was a crowd, and took longer turns.
-        let round = Duration::from_secs(11);
+        let round = std::time::Duration::from_secs(11);
         assert!(tokio::time::timeout(round, serve).await.is_err());
         drop(writers);
         for reader in &mut readers {

@@ -168,7 +168,7 @@ impl<'a> Inflow<'a> {
             SILENCE_MAX.min(deadline.saturating_duration_since(now) + TIME_PER_BYTE * bytes as u32);
         self.progress.add(bytes as u64, now);
         (self.start, self.end) = (0, bytes);
-        self.lane.pass(bytes, Duration::ZERO).await;
+        self.lane.pass(bytes).await;
         Ok(())
     }
 }

@@ -26,19 +26,6 @@ const WRITE_BYTES: usize = 128 << 10;
 /// quarter of what QUIC buffers for each reader anyway.
 const PART_WRITE_BYTES: usize = 512 << 10;
 
-/// Served evenly, all reducers would finish at once, and their tables would then queue for the notaries' link with
-/// nothing else to do. So on a capped link, a piece waits up to this much longer the later its reader is in its stage.
-const STAGGER: Duration = Duration::from_secs(3);
-/// A larger piece has many turns, and would seem to crawl if each of them waited.
-const STAGGERED_BYTES_MAX: u64 = 64 << 10;
-
-/// How some bytes wait for the uplink.
-#[derive(Clone, Copy)]
-enum Order {
-    Part(Turn),
-    Piece { handicap: Duration },
-}
-
 pub(super) async fn read<T: DeserializeOwned>(
     node: &Node,
     caller: NodeId,
@@ -90,13 +77,13 @@ impl Request {
         }
     }
 
-    async fn write_in(&mut self, order: Order, bytes: &[u8]) -> io::Result<()> {
+    async fn write_in(&mut self, turn: Option<Turn>, bytes: &[u8]) -> io::Result<()> {
         let up = &self.node.link_with(self.caller).up;
-        match order {
-            Order::Part(turn) => {
+        match turn {
+            Some(turn) => {
                 self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, bytes).await
             }
-            Order::Piece { handicap } => up.write_pieces(&mut self.send, bytes, handicap).await,
+            None => up.write_pieces(&mut self.send, bytes).await,
         }
     }
 
@@ -131,7 +118,7 @@ impl Request {
     }
 
     async fn send_pieces(&mut self, wants: &[Want]) -> io::Result<()> {
-        let (mut buffer, mut order) = (Vec::new(), Order::Piece { handicap: Duration::ZERO });
+        let (mut buffer, mut turn) = (Vec::new(), None);
         for &want in wants {
             let found = self.find(want).await;
             #[cfg(feature = "lab")]
@@ -141,8 +128,9 @@ impl Request {
                 continue;
             };
             buffer.push(PIECE_FOLLOWS);
-            order = self.order_of(want, output.as_deref());
-            let bytes = if matches!(order, Order::Part(_)) { PART_WRITE_BYTES } else { WRITE_BYTES };
+            let is_part = want.place == Place::Input(Input::Part);
+            turn = is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
+            let bytes = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
                 let fill = move |mut buffer| (encoder.fill(&mut buffer, bytes), encoder, buffer);
@@ -155,27 +143,12 @@ impl Request {
                 if matches!(ended, Ok(true)) {
                     break;
                 }
-                self.write_in(order, &buffer).await.and(ended)?;
+                self.write_in(turn, &buffer).await.and(ended)?;
                 buffer.clear();
             }
         }
         // This may be all of a small part, so it queues too.
-        self.write_in(order, &buffer).await
-    }
-
-    fn order_of(&self, want: Want, output: Option<&Output>) -> Order {
-        let share = match (want.place, output) {
-            (Place::Input(Input::Part), _) => {
-                return Order::Part(self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
-            }
-            (Place::Output { piece, .. }, Some(output))
-                if !self.is_notary && want.name.bytes <= STAGGERED_BYTES_MAX =>
-            {
-                f64::from(piece) / output.table().0.len() as f64
-            }
-            _ => 0.0,
-        };
-        Order::Piece { handicap: STAGGER.mul_f64(share) }
+        self.write_in(turn, &buffer).await
     }
 
     fn office(&self) -> io::Result<&dyn Office> {
