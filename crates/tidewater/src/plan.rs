@@ -93,7 +93,11 @@ pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> 
 pub fn part_bytes(draft: &Pipeline, bases: u64) -> usize {
     let bytes = bases / BASES_PER_BYTE;
     let split = bytes.div_ceil(draft.stage(COUNT).tasks.max(1).into());
-    let even = split.div_ceil(split.div_ceil(PART_BYTES_MAX).max(1));
+    let even = match split.div_ceil(PART_BYTES_MAX) {
+        // A little over, since with one part too many some worker gets one mapper more, and every reducer waits for it.
+        0 | 1 => (split + split / 32).min(PART_BYTES_MAX),
+        parts => split.div_ceil(parts),
+    };
     // Leaves room for an input four times its estimate.
     even.max(bytes / u64::from(PARTS_MAX / 4)).max(PART_BYTES_MIN) as usize
 }
