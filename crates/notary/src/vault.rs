@@ -4,7 +4,7 @@
 //! needed and never stored. Tallies reach the store only encrypted, under a key of their own that depends on the
 //! job, the round and the subject: one cannot be read there, altered, or passed off as another.
 
-use assay_commit::Hash;
+use assay_commit::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_kernel::{Tally, TallyKey};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
@@ -40,6 +40,11 @@ impl Vault {
     pub fn tally_key(&self) -> TallyKey {
         let derived = derive(&self.secret, "assay tally key", &());
         TallyKey::new(*derived.first_chunk().expect("16 of 32 bytes"))
+    }
+
+    /// Secret dice that fall the same way for one output every time, so that stalling buys no second throw.
+    pub fn lot(&self, root: Root) -> [u8; 32] {
+        derive(&self.secret, "assay spot check", &root)
     }
 
     /// The subject's name in the store. It depends on the secret, so a notary that was given the wrong one

@@ -160,7 +160,7 @@ impl Attempt {
     }
 
     /// Fetches the pieces of it that are chosen from its table.
-    pub async fn some_of_output(&mut self, choose: fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
+    pub async fn some_of_output(&mut self, choose: impl Fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
         let Self { node, assignment, ticket, turn, sources, stash, .. } = self;
         let fetcher = Fetcher { errand: Errand { node, ticket }, turn: *turn, stash };
         Box::pin(fetcher.output(assignment.task, choose, sources)).await

@@ -9,7 +9,7 @@ use assay_kernel::{Fault, Tally};
 use assay_protocol::{Assignment, Finding, spot_check_pieces};
 use assay_runner::{Attempt, Fetched, Inputs};
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::seq::IndexedRandom;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     error::Error,
@@ -30,7 +30,8 @@ impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
         let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
-        let fetching = async { Ok(attempt.some_of_output(draw).await?) };
+        let fetching =
+            async { Ok(attempt.some_of_output(|table| draw(table, vault.lot(table.root()))).await?) };
         let (Fetched { root, places: drawn, pieces, .. }, due) =
             tokio::try_join!(fetching, self.implied_by_mapper(&job, &vault, task.index))?;
         let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
@@ -72,10 +73,10 @@ impl Notary {
 }
 
 /// The pieces that a spot check reads.
-fn draw(PieceTable(pieces): &PieceTable) -> Vec<u32> {
+fn draw(PieceTable(pieces): &PieceTable, lot: [u8; 32]) -> Vec<u32> {
     let mut by_size: Vec<_> = (0..pieces.len() as u32).collect();
     let count = spot_check_pieces(by_size.len() as u32) as usize;
-    let mut drawn: Vec<_> = by_size.sample(&mut rand::rng(), count).copied().collect();
+    let mut drawn: Vec<_> = by_size.sample(&mut StdRng::from_seed(lot), count).copied().collect();
     let bytes = |at: &u32| pieces[*at as usize].bytes;
     by_size.sort_by_key(bytes);
     let median = by_size.get(by_size.len().saturating_sub(1) / 2).map_or(0, bytes);
@@ -112,8 +113,8 @@ mod tests {
     #[test]
     fn a_padded_piece_is_always_read() {
         let mut table = PieceTable(vec![PieceRef::of(&[0; 1000]); 2000]);
-        assert_eq!(draw(&table).len(), 32);
+        assert_eq!(draw(&table, [0; 32]).len(), 32);
         table.0[7].bytes = 1 << 30;
-        assert!((0..10).all(|_| draw(&table).contains(&7)));
+        assert!((0..10).all(|lot| draw(&table, [lot; 32]).contains(&7)));
     }
 }

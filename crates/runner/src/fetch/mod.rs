@@ -87,7 +87,7 @@ impl Fetcher<'_> {
     pub async fn output(
         self,
         task: TaskId,
-        choose: fn(&PieceTable) -> Vec<u32>,
+        choose: impl Fn(&PieceTable) -> Vec<u32>,
         sources: &mut Sources,
     ) -> io::Result<Fetched> {
         loop {

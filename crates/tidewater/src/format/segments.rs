@@ -101,6 +101,8 @@ pub fn read(
             require(!bits.has_overrun(), "a frame ends too soon")?;
             each(segment, weight)?;
         }
+        // Slack would tally, and so let a mapper make a true piece as long as it likes.
+        require(bits.is_at_padding(), "bytes follow a frame's last segment")?;
     }
     frames.finish()
 }

@@ -6,8 +6,11 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 
 use super::*;
 use crate::{
-    format::segments::SegmentWriter,
-    kmer::{BUCKETS, Kmer, Segment},
+    format::{
+        frame::{FrameReader, FrameWriter},
+        segments::{self, SegmentWriter},
+    },
+    kmer::{BUCKETS, Geometry, Kmer, Segment},
     lab::reads::Random,
     plan::{COUNT, GRAPH},
 };
@@ -136,4 +139,23 @@ fn a_flood_of_kmers_is_rejected_before_it_fills_the_disk() {
         grid.with_output(table, larger.attempt(table, &inputs).unwrap()).verdict(table),
         Verdict::Malformed
     );
+}
+
+#[test]
+fn a_mappers_frame_may_not_be_padded() {
+    let geometry = Geometry::new(31);
+    let read = |bytes: &[u8]| {
+        segments::read(&Piece::from_bytes(bytes.to_vec()), 0..BUCKETS, geometry, |_, _| Ok(()))
+    };
+    let piece = Grid::run(&reads(Shape::Genome, 3000), Params::default(), [1, 1, 1]).outputs
+        [&TaskId::new(COUNT, 0)][0]
+        .clone();
+    let mut frames = FrameReader::new(piece.reader(), 0..BUCKETS);
+    let (bucket, mut writer) = (frames.advance().unwrap().unwrap(), FrameWriter::new(0));
+    assert!(read(writer.frame(bucket, frames.payload())).is_ok());
+    writer.restart(0);
+    assert!(matches!(
+        read(writer.frame(bucket, &[frames.payload(), &[0]].concat())),
+        Err(Fault::Rejected(_))
+    ));
 }
