@@ -23,7 +23,12 @@ const OUTSIZED_AUDITORS: usize = 2;
 impl Scheduler {
     pub(crate) fn see_to_audits(&mut self, ledger: &Ledger, job: &Job, id: TaskId) {
         let proposal = Proposal::Draw(job.id, id);
-        if let Some(owed) = job.auditors_owed(id).filter(|_| !self.proposed.contains(&proposal)) {
+        let owed = job.auditors_owed(id).filter(|_| !self.proposed.contains(&proposal));
+        // After a failover, colluders hurry back and the honest are paced. A proof waits for a fair hat.
+        let is_proof = matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..));
+        if owed.is_some() && is_proof && self.is_expecting_runners() {
+            self.parked.insert((job.id, id));
+        } else if let Some(owed) = owed {
             let task = job.task(id);
             let root = task.root().expect("only a standing output is owed a draw");
             let count = if task.promised.is_none() { owed.max(self.sample(ledger, job, id)) } else { owed };

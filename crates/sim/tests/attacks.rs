@@ -215,3 +215,18 @@ fn a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers() {
     let sybil = grid.ledger().members().account_of(grid.id_of(sybils[0])).unwrap();
     assert_eq!(grid.job(job).tasks().filter(|(_, task)| task.involves(sybil)).count(), 1);
 }
+
+#[test]
+fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
+    let (mut grid, _) = grid(19, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e9, 60, 1, 1).with_cover(Cover::FullAudit(2)).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    grid.fail_over();
+    let drawn = |grid: &Sim| grid.job(job).tasks().filter(|(_, task)| task.promised.is_some()).count();
+    let before = drawn(&grid);
+    // The slowest take four beats of 400 ms.
+    grid.run_for(Duration::from_millis(1600));
+    assert!(before < grid.job(job).counts(0).committed as usize, "nothing was left to draw");
+    assert_eq!(drawn(&grid), before);
+    withstand(&mut grid, job, HOUR, |_| {});
+}
