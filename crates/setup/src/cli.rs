@@ -66,8 +66,10 @@ impl Init {
         println!("Founded the grid {}.", grid.grid_key.id());
         println!("Keep {dir} safe and private: it holds every secret.\n");
         println!(
-            "1. On each host, open ports {first}-{last} for TCP and UDP, and put assay in /usr/local/bin."
+            "1. On each host, open ports {first}-{} for TCP and UDP, and put assay in /usr/local/bin.",
+            last - 1
         );
+        println!("   Open UDP port {last} to the grid's other hosts, and to nobody else.");
         println!(
             "2. Copy each of these folders to its host, and there run as root: sh install.sh --new-grid"
         );

@@ -37,6 +37,8 @@ pub(crate) struct Pack {
     path: PathBuf,
     /// Only of records that are synced.
     places: BTreeMap<Hash, Place>,
+    /// A read failed while it was scanned. The fault may pass, so the file is not rewritten from what was seen.
+    has_unread: bool,
 }
 
 /// Where an object's bytes lie.
@@ -50,7 +52,7 @@ impl Pack {
     /// Reads the pack of a job and kind under the volume's `dir`. One that does not exist is empty.
     pub fn read(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
         let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
-        let mut pack = Self { job, kind, path, places: BTreeMap::new() };
+        let mut pack = Self { job, kind, path, places: BTreeMap::new(), has_unread: false };
         match File::open(&pack.path) {
             Ok(file) => pack.scan(file.metadata()?.len(), file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -74,7 +76,7 @@ impl Pack {
         for offset in (0..length).step_by(SCAN_BYTES as usize) {
             let (carried, is_last) = (window.len(), length - offset <= SCAN_BYTES);
             window.resize(carried + SCAN_BYTES.min(length - offset) as usize, 0);
-            salvage(&mut file, offset, &mut window[carried..]);
+            self.has_unread |= !salvage(&mut file, offset, &mut window[carried..]);
             let mut at = 0;
             while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= window.len() {
                 match parse(&window[at..]).filter(|&(name, object)| is_sound(self.key(name), object)) {
@@ -121,6 +123,10 @@ impl Pack {
 
     /// Drops all other objects. A crash leaves the old file or the new one.
     pub fn retain(&mut self, keep: impl Fn(Hash) -> bool) -> io::Result<()> {
+        if self.has_unread {
+            self.places.retain(|&name, _| keep(name));
+            return Ok(());
+        }
         if !self.names().any(&keep) {
             self.places.clear();
             return self.remove();
@@ -173,16 +179,16 @@ impl Place {
     }
 }
 
-/// Fills `into` from `offset` on, with zeros for the sectors that cannot be read.
-fn salvage(file: &mut (impl Read + Seek), offset: u64, into: &mut [u8]) {
+/// Fills `into` from `offset` on, with zeros for the sectors that cannot be read. Says whether all went well.
+fn salvage(file: &mut (impl Read + Seek), offset: u64, into: &mut [u8]) -> bool {
     let mut read =
         |offset, into: &mut [u8]| file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(into));
-    if let Err(error) = read(offset, into) {
-        tracing::warn!(%error, "part of a pack cannot be read");
-        for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(into.chunks_mut(SECTOR_BYTES)) {
-            read(offset, sector).unwrap_or_else(|_| sector.fill(0));
-        }
+    let Err(error) = read(offset, into) else { return true };
+    tracing::warn!(%error, "part of a pack cannot be read");
+    for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(into.chunks_mut(SECTOR_BYTES)) {
+        read(offset, sector).unwrap_or_else(|_| sector.fill(0));
     }
+    false
 }
 
 /// Writes records to a file that is `offset` bytes long, and syncs it.
@@ -270,6 +276,8 @@ mod tests {
         pack.places.clear();
         pack.scan(file.len() as u64, Scratched(io::Cursor::new(file)));
         assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
+        pack.retain(|name| name != Hash::of(&objects[0])).unwrap();
+        assert!(open(&dir).holds(Hash::of(&objects[1])), "it was lost although the fault has passed");
     }
 
     proptest! {

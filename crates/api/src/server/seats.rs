@@ -60,10 +60,10 @@ impl Seats {
     }
 }
 
-/// One IPv6 subscriber has 2^64 addresses.
+/// One IPv6 subscriber may have a whole /48.
 fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
         address => address,
     }
 }
