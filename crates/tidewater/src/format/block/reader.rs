@@ -29,6 +29,7 @@ pub struct Decoded {
 }
 
 impl Decoded {
+    #[cfg(any(test, feature = "lab"))]
     pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
         self.kmers.iter().copied().zip(self.paths.counts.iter().copied())
     }
