@@ -14,6 +14,7 @@ Entries record what was true when they were written. Start with the first three.
 | | |
 |---|---|
 | [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
+| [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
@@ -39,6 +40,7 @@ Entries record what was true when they were written. Start with the first three.
 | [transport-cpu](transport-cpu.md) | What a connection costs. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
+| [crew](crew.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |

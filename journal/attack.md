@@ -130,3 +130,24 @@ None of these was mounted. The [threat model](../docs/threat-model.md) owns up t
 
 Not reviewed: `replica` (it has its own model check), the FASTQ parser and the vectorised scan, the dashboard's page,
 and the insides of wasmtime and iroh.
+
+## A second round
+
+Two more independent reviews took the parts left out above, and all that had been written since. Neither found a way to a
+wrong result, an honest worker's conviction, a job lost within the fault model, an entry without papers, or out of the sandbox.
+
+| Found | Mounted | Closed by |
+|---|---|---|
+| A withholder changes its address every second, which wiped its readers' record of its failures. Nobody ever complained, and the job stalled for good. | on real processes | Failures outlast a move. |
+| Three ways to stall or steer a spot check. | two of them | [spot-checks.md](spot-checks.md) |
+| Restoring every coordinator from backups of different ages forked the ledger. | with whole members | [rejoin.md](rejoin.md) |
+| One bad sector in a pack hid whole files, and ended every round of repair. After a passing fault, pruning dropped what had not been read. | the first | It costs only the objects in it, and such a pack is not rewritten. |
+| Just after a failover, full audits were drawn from whoever was back first. | no | They wait for the rest. |
+| One IPv6 /48 counted as 65,536 parties at an HTTP server. | no | It counts as one. |
+
+Each fix but the last and the spot check's draw has a test. The two stalls on real processes were mounted again, and their
+jobs, which had been stuck after 420 s, finalized in 4 s and 1 s.
+
+Still open, and owned up to in the threat model: a few dozen keys with tickets can fill a worker's buffers until it restarts
+itself; and a ticket that has expired is honoured by a holder that has just restarted, and renewed by a new leader if its work is
+still needed. Not reviewed by either round: the relay, S3, most of the client, and the insides of wasmtime and iroh.

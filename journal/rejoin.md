@@ -87,3 +87,14 @@ these tests say nothing about power cuts.
 One test was wrong at first. With the gate off and no downtime, the dead leader's last heartbeat sometimes told the wiped
 member of the lost commit, and openraft panicked over it instead of serving the loss. The ungated test now waits a second;
 the gated one runs both ways.
+
+## Beyond the model: everybody restored, from backups of different ages
+
+The gate assumes that a roll has a witness to every commit. Restoring a whole grid breaks that on purpose, and an independent
+attack showed what followed. The newest backup, started a few seconds late, was admitted and kept its own snapshot. Raft never
+looks below a commit, so it then answered from a ledger that lacked 9 acknowledged writes and had 10 others.
+
+Three things now stop it. A member compares each append with what it has applied. It refuses an admission whose barrier is
+not beyond that; without this second check, a late backup of a higher term won an election and took the others with it, in 5
+rounds of 80 (now 0). And a convener skips a random number of terms, so that two histories hardly ever share one. The late
+member stops and says why, or is given the others' snapshot. Either way what only it knew is lost, so start the newest first.

@@ -53,8 +53,8 @@ auditors once the stage has seen five convictions), 7.8 TB over 10 Gbit/s. Four 
 time did not seem worth making the default; `--mappers` is there for a grid with a wider link. A two-level shuffle was
 not built. It sends every byte over a home uplink twice.
 
-The next gain at full size is therefore to let auditors read the input from the mapper's other auditors, not from the
-notaries.
+[Spot checks](spot-checks.md) have since taken that load off the link, and the answer stands: 8,000 mappers finish the
+checked job in 1.65 simulated hours against 1.66, with `T` at 1.12 against 1.44.
 
 ## Is auditing every mapper worth it?
 We guessed not: the seal catches a lying mapper anyway.
@@ -69,6 +69,6 @@ We guessed not: the seal catches a lying mapper anyway.
 With four liars who spoil a piece or two, it is a draw. With forty who spoil every piece, each that survives to the seals
 costs a whole round of reducers, and the guess is badly wrong.
 
-Mappers get a second auditor only after five convictions in their stage, not after one as first planned. With 2% of
+All this was later [replaced by spot checks](spot-checks.md). Until then, mappers got a second auditor only after five convictions in their stage, not after one as first planned. With 2% of
 accounts colluding, five caught liars mean a one-in-ten chance that another drew a friend; with one, it is one in
 fifty, and not worth reading the whole input again.
