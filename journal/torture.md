@@ -111,6 +111,21 @@ the seed is now a test. This is from reading: no test gives the real reader that
 real reader asks a second holder only when it has at most eight transfers, so with nine that crawl, each with an untried
 second holder, it neither asks nor complains.
 
+## On the latest code
+
+Commit 21b2744, a release build, after the round's last fix. Each check was run once. The first two were run by people who had
+written none of the system.
+
+| | Faults | Jobs | Lies | Convictions | Violations |
+|---|---|---|---|---|---|
+| `lab torture --seconds 340`, seeds 48611 and 90277 | 1,197 | 481 | 618 | 84 | 0 |
+| 30 machines, with nine power cuts and five partitions | 267 | 320 | 345 | 24 | 0 |
+| `lab liars --jobs 300` | | 307 with a lie | 882 | 387 | 0 |
+
+The simulator passed 40,000 seeds. On the 30 machines, two coordinators lost their power just after an unsynced restore. They found
+their snapshots empty, set them aside and caught up; the runbook now says to sync. The store's packs lost nothing, though these
+power cuts never tear a block.
+
 ## Planted bugs
 
 `crates/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
