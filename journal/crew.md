@@ -32,7 +32,7 @@ Once the rate limits counted every byte on the wire, `T` went from 29 s to 39. O
 
 The last cure makes the price of trust *worse*, since a sealed run's auditors hid the imbalance and `T` had none.
 
-## Why the price stays near 1.4
+## Why the price stays above 1.4
 Both runs are bound by the workers' uplinks. The sealed one sends 12% to 18% more pieces for lost reducers, and 100 MB of tables,
 while its original workers dwindle from 200 to 140. A newcomer's uplink hardly helps: joining costs it and the others 4 MB,
 which is 16 s of it. That arithmetic gives 43 s against 33 before any tail, and each worker lost near the end adds a round

@@ -33,7 +33,8 @@ and shards to reach the notaries, with the rounds that churn adds at the end.
 
 ## How far to trust the model
 `assay lab bench home-simulated` gives `T` of 30.0 to 30.5 s and a sealed run of 39.8 to 44.1 s: a price of 1.31 to 1.46.
-[Real processes](baseline.md) take longer, as the table there shows. The model charges for dials and headers, but has no upload, no requests
+[Real processes](baseline.md) take 33 to 35 s and 48 to 53 s: 1.43 to 1.59. So the model is 9% too fast unchecked and
+19% sealed, and **understates the price by 9%**. The model charges for dials and headers, but has no upload, no requests
 and no loss, and shares a link in turns of 4 MB. Its bytes for each base are those of 1 Gbase; buckets at 20 TB are far
 fuller, and their size and speed were not measured.
 
