@@ -38,8 +38,8 @@ Median, and worst in brackets.
 
 **`home` is slower than at the baseline: 50 s sealed, against 38.** The two are not run on the same links. The baseline's
 limits counted only payload, and the final version's count every byte on the wire, which in this job is about twice as
-much. We did not run the baseline under the honest limits, so we cannot say that they are the whole cause. But one scheduler
-took 40 and 42 s just before the limits changed, and 50 to 57 s just after. [crew.md](crew.md) has the arithmetic of
+much. We did not run the baseline under the honest limits, so we cannot say that they are the whole cause. But nearly the same
+scheduler took 40 and 42 s just before the limits changed, and 50 to 57 s just after. [crew.md](crew.md) has the arithmetic of
 what remains. Sealed runs of one build differ by 8 s, by where the churn falls, which swamps the cost of killing the leader.
 
 **`local` takes 46% less CPU, and its trusted nodes half as much.** On another machine, two runs of the final version gave a trusted

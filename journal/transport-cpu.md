@@ -54,7 +54,7 @@ All seven against the commit before them, alternately on an idle 32-core machine
 | `trusted_cpu_vs_kmc` | 0.53 (0.48-0.54) | 0.50 (0.50-0.51) |
 
 Both of `local`'s differences are within the noise. Of the 1,594 MB, we estimate that 535 are the upload and the notaries' copies,
-and that the limits count 860. So up to a fifth of the workers' traffic is still uncounted: headers, acknowledgements,
+and that the limits count 860. So up to a fifth of the workers' traffic was uncounted, [until later](volunteer.md): headers, acknowledgements,
 keep-alives and sessions. Since these figures, [all of it is counted](volunteer.md), and the charge of 7 kB is gone.
 
 After that comparison we saw that paying for 2,000 dials at once would take three quarters of a 2 Mbit/s uplink, and leave

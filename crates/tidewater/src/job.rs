@@ -1,20 +1,18 @@
-//! The job as the engine sees it, and which buckets each of its tasks has.
+//! A job, and which buckets each of its tasks has.
 //!
 //! Ranges of buckets nest: a reducer's is split among its graph tasks, or a graph task's among its reducers, and a
 //! summary covers the ranges of the digests that it reads.
 
 use std::{io, ops::Range};
 
-use assay_commit::Piece;
 use assay_dataflow::{Extra, Pipeline, TaskId, share};
-use assay_kernel::{CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+use assay_kernel::{CutError, Fault, InputFile, InputSummary};
 
 use crate::{
     NAME, Params, VERSION,
     format::{malformed, part::Packer, require, text},
     kmer::{BUCKETS, Geometry},
-    plan::{self, COUNT, GRAPH, SHUFFLE},
-    stage::{count, graph, shuffle, summarize},
+    plan::{self, GRAPH, SHUFFLE},
 };
 
 pub struct Job {
@@ -89,30 +87,6 @@ impl Job {
     /// Only the reference, which nobody seals, does without.
     pub fn has_witnesses(&self) -> bool {
         self.pipeline.stage(SHUFFLE).extras.contains(&Extra::Witness)
-    }
-}
-
-impl Program for Job {
-    fn cut(
-        &self,
-        files: &[InputFile],
-        part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError> {
-        cut(self.params, files, part_bytes, emit)
-    }
-
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-        match task.stage {
-            COUNT => count::run(self, inputs, output, room),
-            SHUFFLE => shuffle::run(self, task.index, inputs, output, room),
-            GRAPH => graph::run(self, task.index, inputs, output, room),
-            _ => summarize::run(self, task, inputs, output),
-        }
-    }
-
-    fn seal(&self) -> Option<&dyn Seal> {
-        Some(self)
     }
 }
 

@@ -18,6 +18,7 @@ mod kmer;
 pub mod lab;
 mod params;
 pub mod plan;
+mod program;
 mod reference;
 mod result;
 mod seal;

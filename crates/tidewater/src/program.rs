@@ -1,0 +1,37 @@
+//! The job as the engine sees it: which kernel runs for which stage.
+
+use std::io;
+
+use assay_commit::Piece;
+use assay_dataflow::TaskId;
+use assay_kernel::{CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+
+use crate::{
+    job::{Job, cut},
+    plan::{COUNT, GRAPH, SHUFFLE},
+    stage::{count, graph, shuffle, summarize},
+};
+
+impl Program for Job {
+    fn cut(
+        &self,
+        files: &[InputFile],
+        part_bytes: usize,
+        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        cut(self.params, files, part_bytes, emit)
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        match task.stage {
+            COUNT => count::run(self, inputs, output, room),
+            SHUFFLE => shuffle::run(self, task.index, inputs, output, room),
+            GRAPH => graph::run(self, task.index, inputs, output, room),
+            _ => summarize::run(self, task, inputs, output),
+        }
+    }
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        Some(self)
+    }
+}
