@@ -92,6 +92,11 @@ Each leg: seconds (total CPU seconds; outputs regenerated). Every leg with liars
 `dispatch` gave 25,803, 20,130 and 25,340 tasks a second. One run of `lab bench memory`, 5 Gbases, took 17 s, and its largest
 process 640 MB.
 
+One run each of the rest, on this version or the next. The swarm's rough leg took 231 s, with the largest coordinator at 2,604 MB, a status
+p99 of 17 ms and a failover of 3.0 s. With a hundred times the pieces, the ledger was 1.00 times as large and the messages 1.05.
+Over the 100 jobs of `life`, the largest coordinator, notary and worker went from 44, 40 and 44 MB to 55, 77 and 50. An
+earlier run of `life` was cut short by our own time limit, and gave no figures.
+
 ## On the way
 
 Between the two, commit dec13db charged 7 kB for each connection and nothing else. Its price was 1.39 (1.47), its CPU 1.04 to

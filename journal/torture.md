@@ -122,7 +122,8 @@ written none of the system.
 | 30 machines, with nine power cuts and five partitions | 267 | 320 | 345 | 24 | 0 |
 | `lab liars --jobs 300` | | 307 with a lie | 882 | 387 | 0 |
 
-The simulator passed 40,000 seeds, and all five planted bugs were caught again. On the 30 machines, two coordinators lost their power just after an unsynced restore. They found
+One function moved to another file after that. On that commit, 0e02205, the torture (1,113 faults, 681 jobs) and the liars (307 jobs)
+were clean again. The simulator passed 40,000 seeds, and all five planted bugs were caught again. On the 30 machines, two coordinators lost their power just after an unsynced restore. They found
 their snapshots empty, set them aside and caught up; the runbook now says to sync. The store's packs lost nothing, though these
 power cuts never tear a block.
 
