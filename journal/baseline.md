@@ -93,7 +93,8 @@ Each leg: seconds (total CPU seconds; outputs regenerated). Every leg with liars
 process 640 MB.
 
 One run each of the rest, on this version or the next. The swarm's rough leg took 231 s, with the largest coordinator at 2,604 MB, a status
-p99 of 17 ms and a failover of 3.0 s. With a hundred times the pieces, the ledger was 1.00 times as large and the messages 1.05.
+p99 of 17 ms and a failover of 3.0 s. A whole swarm on a faster machine (seed 64) took 119, 154 and 123 s for its three legs, with
+2,568 MB, 28 ms, 3.2 s and a `storm_ratio` of 1.31. With a hundred times the pieces, the ledger was 1.00 times as large and the messages 1.05.
 Over the 100 jobs of `life`, the largest coordinator, notary and worker went from 44, 40 and 44 MB to 55, 77 and 50. An
 earlier run of `life` was cut short by our own time limit, and gave no figures.
 
