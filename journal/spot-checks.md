@@ -33,7 +33,7 @@ So **every mapper is audited once a hundredth of the job's workers have gone**, 
 newcomers now skips both sides of a shuffle: in a first job everybody is new, so it would add a quarter to the traffic.
 
 ## What an independent attack did to it
-Every reducer waits for a spot check, which made it a new place to stall. Each of these now has a test.
+Every reducer waits for a spot check, which made it a new place to stall. The first two now have tests.
 
 - **Drip the spot check.** 2 Gbases took 16,855 simulated seconds instead of 83. Seals had a rule for this, and spot checks
   had been left out of it. Our own tests of dripping all fixed the audit rate, which turns spot checks off.
