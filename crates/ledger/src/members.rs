@@ -97,12 +97,21 @@ impl Members {
         self.workers.get(&worker).map(|invitation| self.invitations[invitation].account)
     }
 
-    /// The invitation with this hash, if it would enroll a new worker at `at`.
-    pub fn check_invitation(&self, invitation: &Hash, at: UnixTime) -> Result<&Invitation, Refusal> {
+    /// Whether the worker is a member, or could become one at `at` with the invitation that has this hash.
+    ///
+    /// A worker keeps its first account for life, so a fresh invitation does not launder a conviction.
+    pub fn would_admit(&self, worker: NodeId, invitation: &Hash, at: UnixTime) -> Result<AccountId, Refusal> {
+        match self.admit(worker) {
+            Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
+            standing => return standing,
+        }
         match self.usable(invitation)? {
             found if found.expires.is_some_and(|expires| expires <= at) => Err(Refusal::InvitationExpired),
             found if found.workers >= WORKERS_PER_INVITATION_MAX => Err(Refusal::InvitationSpent),
-            found => Ok(found),
+            found if self.account_of(worker).is_some_and(|first| first != found.account) => {
+                Err(Refusal::InvitationRevoked)
+            }
+            found => Ok(found.account),
         }
     }
 
@@ -134,24 +143,16 @@ impl Members {
         }
     }
 
-    /// A worker keeps its first account for life, so a fresh invitation does not launder a conviction.
     pub(crate) fn enroll(&mut self, worker: NodeId, invitation: Hash, at: UnixTime) -> Outcome {
-        match self.admit(worker) {
-            Ok(_) => return Outcome::Done,
-            Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
-            Err(refusal) => return Outcome::Refused(refusal),
-        }
-        let account = match self.check_invitation(&invitation, at) {
-            Ok(found) => found.account,
+        let account = match self.would_admit(worker, &invitation, at) {
+            Ok(_) if self.admit(worker).is_ok() => return Outcome::Done,
+            Ok(account) => account,
             Err(refusal) => return Outcome::Refused(refusal),
         };
-        match self.account_of(worker) {
-            Some(first) if first != account => return Outcome::Refused(Refusal::InvitationRevoked),
-            Some(_) => {}
-            None => self.accounts[account.0 as usize].workers += 1,
-        }
         self.invitations[&invitation].workers += 1;
-        self.workers.insert(worker, invitation);
+        if self.workers.insert(worker, invitation).is_none() {
+            self.accounts[account.0 as usize].workers += 1;
+        }
         Outcome::Done
     }
 

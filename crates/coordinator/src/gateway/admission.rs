@@ -53,13 +53,9 @@ pub(super) fn check_version(version: u32) -> Result<(), Denial> {
 /// Whether the worker is a member, or could become one with this invitation's secret.
 pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>) -> Result<(), Refusal> {
     let members = ledger.members();
-    match (members.admit(worker), secret) {
-        (Err(Refusal::UnknownWorker | Refusal::InvitationRevoked), Some(secret)) => {
-            let account = members.check_invitation(&Hash::of(&secret.0), unix_time())?.account;
-            let is_own = members.account_of(worker).is_none_or(|first| first == account);
-            if is_own { Ok(()) } else { Err(Refusal::InvitationRevoked) }
-        }
-        (standing, _) => standing.map(drop),
+    match secret {
+        Some(secret) => members.would_admit(worker, &Hash::of(&secret.0), unix_time()).map(drop),
+        None => members.admit(worker).map(drop),
     }
 }
 
