@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use assay_api::StageProof;
 use assay_commit::Hash;
-use assay_dataflow::{Cover, Edge, JobId, Stage};
+use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
     Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
 };
@@ -83,7 +83,7 @@ impl JobView {
         };
         let mut tasks = job
             .tasks()
-            .map(|(id, task)| if is_covered(job, id.stage) { Cell::Proven } else { Cell::of(task) });
+            .map(|(id, task)| if job.is_proven_by_next(id.stage) { Cell::Proven } else { Cell::of(task) });
         let stage = |(stage, counts): (&Stage, StageCounts)| StageView {
             name: stage.name.clone(),
             tasks: stage.tasks,
@@ -120,16 +120,8 @@ impl JobView {
     }
 }
 
-/// The ledger never proves a stage that the next one's seal covers. Once that is proven, it is shown as proven too.
-fn is_covered(job: &Job, stage: u8) -> bool {
-    job.pipeline.stage(stage).cover == Cover::NextSeal && job.stage_proven(stage + 1)
-}
-
 pub(crate) fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {
-    (0..).zip(&job.stages).map(|(at, &counts)| match is_covered(job, at) {
-        true => StageCounts { proven: job.pipeline.stage(at).tasks, ..counts },
-        false => counts,
-    })
+    (0..job.stages.len() as u8).map(|stage| job.shown_counts(stage))
 }
 
 fn cell_of(index: u32, width: u32) -> u32 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use assay_commit::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{Edge, JobId, Pipeline, TaskId};
+use assay_dataflow::{Cover, Edge, JobId, Pipeline, TaskId};
 use assay_kernel::InputSummary;
 use assay_protocol::{KeptOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
@@ -178,6 +178,17 @@ impl Job {
 
     pub fn counts(&self, stage: u8) -> &StageCounts {
         &self.stages[usize::from(stage)]
+    }
+
+    /// The figures for people. No task that the next stage's seals cover is ever proven by itself, so once those
+    /// all hold, its whole stage is shown as proven.
+    pub fn shown_counts(&self, stage: u8) -> StageCounts {
+        let (plan, counts) = (self.pipeline.stage(stage), *self.counts(stage));
+        if self.is_proven_by_next(stage) { StageCounts { proven: plan.tasks, ..counts } } else { counts }
+    }
+
+    pub fn is_proven_by_next(&self, stage: u8) -> bool {
+        self.pipeline.stage(stage).cover == Cover::NextSeal && self.stage_proven(stage + 1)
     }
 
     /// An input part, dressed as the output of a task so that the first stage reads like any other.

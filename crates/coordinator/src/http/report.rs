@@ -9,7 +9,6 @@ use assay_api::{
     StageStatus,
 };
 use assay_commit::{Hash, PieceRef};
-use assay_dataflow::Cover;
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 
 use crate::shared::View;
@@ -75,12 +74,11 @@ pub fn activity(job: &Job, view: &View) -> Activity {
 }
 
 fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
-    let (counts, plan) = (job.counts(stage), job.pipeline.stage(stage));
-    let is_proven_by_next = plan.cover == Cover::NextSeal && job.stage_proven(stage + 1);
+    let counts = job.shown_counts(stage);
     StageActivity {
         running,
         standing: counts.standing,
-        proven: if is_proven_by_next { plan.tasks } else { counts.proven },
+        proven: counts.proven,
         stored: counts.stored,
         auditing: counts.auditing,
         disputed: counts.disputed,
