@@ -1,6 +1,7 @@
 //! The rules of a running job, a file for each part of the story:
 //!
 //! - `commit`: an answer becomes a task's output, or agrees with it, or dissents.
+//! - `replace`: what it takes to become the output, and which pieces that changes.
 //! - `audit`: who is drawn to check it, and what their silence means.
 //! - `spot_check`: a notary's look at a few of a mapper's pieces, before the reducers read it.
 //! - `verdict`: a notary's run settles a dispute and names the liars.
@@ -11,6 +12,7 @@ mod audit;
 mod commit;
 mod cover;
 mod lineage;
+mod replace;
 mod spot_check;
 mod verdict;
 

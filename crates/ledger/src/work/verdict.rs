@@ -4,7 +4,7 @@ use assay_commit::Root;
 use assay_dataflow::{Cover, TaskId};
 use assay_protocol::Answer;
 
-use super::{Work, commit::Unfit};
+use super::{Work, replace::Unfit};
 use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, UnixTime};
 
 pub(crate) struct Verdict {
