@@ -10,6 +10,8 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{Proposal, Scheduler, attempts::pool_for};
 
+/// The share of ordinary commitments that is audited.
+const AUDIT_RATE: f64 = 0.03;
 /// An account with no proven work has its first commitment audited at this rate. Those on either side of a shuffle
 /// are passed over, since each would move a 2,000th of the job again, and a notary is about to look at them anyway.
 const NEWCOMER_AUDIT_RATE: f64 = 0.25;
@@ -59,7 +61,7 @@ impl Scheduler {
                     && task.signers.first().is_some_and(|producer| {
                         is_new(producer.account) && self.newcomers_seen.insert(producer.account)
                     });
-                let rate = if is_first { NEWCOMER_AUDIT_RATE } else { self.policy.audit_rate };
+                let rate = if is_first { NEWCOMER_AUDIT_RATE } else { AUDIT_RATE };
                 usize::from(self.dice.random::<f64>() < rate)
             }
         };

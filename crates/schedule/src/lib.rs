@@ -101,23 +101,9 @@ pub struct Start {
     pub seed: [u8; 32],
     /// The date when `now` is zero.
     pub unix_time: UnixTime,
-    pub policy: Policy,
-}
-
-#[derive(Clone, Debug)]
-pub struct Policy {
-    /// The share of ordinary commitments that is audited.
-    pub audit_rate: f64,
-}
-
-impl Default for Policy {
-    fn default() -> Self {
-        Self { audit_rate: 0.03 }
-    }
 }
 
 pub struct Scheduler {
-    policy: Policy,
     now: Duration,
     unix_time: UnixTime,
     beat: Duration,
@@ -147,7 +133,6 @@ impl Scheduler {
     pub fn new(start: Start, ledger: &Ledger) -> Self {
         let first_attempt = AttemptId(start.term << 40);
         let mut scheduler = Self {
-            policy: start.policy,
             now: Duration::ZERO,
             unix_time: start.unix_time,
             beat: Duration::from_millis(400),

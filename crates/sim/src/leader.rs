@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use assay_ledger::{Command, Ledger, Outcome};
 use assay_protocol::{Report, ToRunner, Welcome};
-use assay_schedule::{Activity, Effect, Event, Policy, Proposal, Scheduler, Start};
+use assay_schedule::{Activity, Effect, Event, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
 use crate::{NodeIndex, Sim, due::Due, node::index_of};
@@ -52,7 +52,7 @@ impl Leader {
 }
 
 fn scheduler(term: u64, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
-    Scheduler::new(Start { term, seed: dice.random(), unix_time: 0, policy: Policy::default() }, ledger)
+    Scheduler::new(Start { term, seed: dice.random(), unix_time: 0 }, ledger)
 }
 
 impl Sim {

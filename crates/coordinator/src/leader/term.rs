@@ -11,7 +11,7 @@ use std::{
 use assay_api::Fleet;
 use assay_ledger::Command;
 use assay_replica::{Feed, Lapsed};
-use assay_schedule::{Activity, Effect, Event, JobActivity, Policy, Proposal, Scheduler, Start};
+use assay_schedule::{Activity, Effect, Event, JobActivity, Proposal, Scheduler, Start};
 use tokio::{
     runtime::Handle,
     sync::mpsc,
@@ -40,7 +40,7 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver
     let (stop, runtime, ours) = (CancellationToken::new(), Handle::current(), shared.clone());
     let _stop_when_dropped = stop.clone().drop_guard();
     let thread = tokio::task::spawn_blocking(move || {
-        let start = Start { term, seed: rand::random(), unix_time: unix_time(), policy: Policy::default() };
+        let start = Start { term, seed: rand::random(), unix_time: unix_time() };
         let (scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
         runtime.block_on(stop.run_until_cancelled(term.lead(arrivals, decisions)))
