@@ -1,17 +1,15 @@
 //! Downloading a result.
 //!
 //! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
-//! arrives and a notary with a rotten copy is simply passed over. Files are gathered in a hidden folder and
-//! moved into place at the end, the receipt last: a folder with a receipt holds a whole result.
+//! arrives and a notary with a rotten copy is simply passed over.
 
-use std::{
-    fs, io,
-    path::{Path, PathBuf},
-};
+mod staging;
+
+use std::{fs, io, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
-    RECEIPT_FILE, SignedReceipt,
+    SignedReceipt,
     notary::{BATCH_FILES_MAX, file_path, files_path},
 };
 use assay_commit::{NodeId, PieceRef};
@@ -22,6 +20,7 @@ use indicatif::ProgressBar;
 use reqwest::{Method, Response};
 use tokio::io::{AsyncWriteExt, BufWriter};
 
+use self::staging::{Staging, is_vacant};
 use crate::{
     Client,
     error::{Miss, send},
@@ -29,7 +28,6 @@ use crate::{
     verify::verify_files,
 };
 
-const STAGING: &str = ".assay-partial";
 /// Small files travel together, up to this much a request.
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCHES_IN_FLIGHT: usize = 8;
@@ -68,14 +66,6 @@ impl Client {
         signed.files = listing.files().to_vec();
         staging.publish(&signed).with_context(cannot_write)?;
         Ok(signed)
-    }
-}
-
-fn is_vacant(dir: &Path) -> io::Result<bool> {
-    match fs::read_dir(dir) {
-        Ok(mut entries) => Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGING))),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-        Err(error) => Err(error),
     }
 }
 
@@ -215,42 +205,5 @@ impl Provisional<'_> {
 impl Drop for Provisional<'_> {
     fn drop(&mut self) {
         self.progress.dec(self.bytes);
-    }
-}
-
-/// The hidden folder. Dropped unpublished, it leaves things as it found them.
-struct Staging {
-    dir: PathBuf,
-    out: PathBuf,
-    made_out: bool,
-}
-
-impl Staging {
-    fn create(out: &Path, listing: &Listing) -> io::Result<Self> {
-        let staging = Self { dir: out.join(STAGING), out: out.into(), made_out: !out.exists() };
-        let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
-        fs::create_dir_all(&staging.dir)?;
-        let mut folders: Vec<_> =
-            listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
-        folders.dedup();
-        folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
-        Ok(staging)
-    }
-
-    fn publish(self, receipt: &SignedReceipt) -> io::Result<()> {
-        let names: Vec<_> =
-            fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
-        fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
-        let mut names = names.into_iter().chain([RECEIPT_FILE.into()]);
-        names.try_for_each(|name| fs::rename(self.dir.join(&name), self.out.join(&name)))
-    }
-}
-
-impl Drop for Staging {
-    fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.dir);
-        if self.made_out {
-            let _fails_unless_empty = fs::remove_dir(&self.out);
-        }
     }
 }

@@ -1,0 +1,59 @@
+//! The hidden folder in which a result is gathered.
+//!
+//! Its files are moved into place at the end, the receipt last: a folder with a receipt holds a whole result.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use assay_api::{RECEIPT_FILE, SignedReceipt};
+use assay_dataflow::Listing;
+
+const STAGING: &str = ".assay-partial";
+
+/// Dropped unpublished, it leaves things as it found them.
+pub(super) struct Staging {
+    pub dir: PathBuf,
+    out: PathBuf,
+    made_out: bool,
+}
+
+impl Staging {
+    pub fn create(out: &Path, listing: &Listing) -> io::Result<Self> {
+        let staging = Self { dir: out.join(STAGING), out: out.into(), made_out: !out.exists() };
+        let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
+        fs::create_dir_all(&staging.dir)?;
+        let mut folders: Vec<_> =
+            listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+        folders.dedup();
+        folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
+        Ok(staging)
+    }
+
+    pub fn publish(self, receipt: &SignedReceipt) -> io::Result<()> {
+        let names: Vec<_> =
+            fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
+        let mut names = names.into_iter().chain([RECEIPT_FILE.into()]);
+        names.try_for_each(|name| fs::rename(self.dir.join(&name), self.out.join(&name)))
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.dir);
+        if self.made_out {
+            let _fails_unless_empty = fs::remove_dir(&self.out);
+        }
+    }
+}
+
+/// Whether `dir` holds nothing, apart from what a killed fetch left.
+pub(super) fn is_vacant(dir: &Path) -> io::Result<bool> {
+    match fs::read_dir(dir) {
+        Ok(mut entries) => Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGING))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        Err(error) => Err(error),
+    }
+}
