@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use super::{
     confine,
-    timed::{Timed, Widths, Workload},
+    timed::{Timed, Widths},
+    workload::Workload,
 };
 use crate::{
     Assay, Cluster, Role,

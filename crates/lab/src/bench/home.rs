@@ -9,7 +9,10 @@ use anyhow::{Context, Result};
 use assay_api::JobStatus;
 use serde_json::{Value, json};
 
-use super::timed::{Timed, Widths, Workload};
+use super::{
+    timed::{Timed, Widths},
+    workload::Workload,
+};
 use crate::{Assay, Churn, ChurnRate, Cluster, Link, Metrics, Spec, traffic::Traffic};
 
 const LINK: Link = Link { down_mbit: 10.0, up_mbit: 2.0 };

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 
 use super::{
     confine,
-    timed::{Cost, Timed, Widths, Workload},
+    timed::{Timed, Widths},
+    workload::{Cost, Workload},
 };
 use crate::{Assay, Cluster, Spec};
 

@@ -13,6 +13,8 @@ mod pieces;
 mod simulated;
 mod swarm;
 mod timed;
+mod timeline;
+mod workload;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;

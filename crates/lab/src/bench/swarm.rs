@@ -17,7 +17,8 @@ use serde_json::{Value, json};
 
 use super::{
     host::Swarm,
-    timed::{Cost, Timed, Widths, Workload},
+    timed::{Timed, Widths},
+    workload::{Cost, Workload},
 };
 use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::Traffic, waiting::until};
 

@@ -1,0 +1,59 @@
+//! A timed job's story, told on stderr.
+
+use std::time::{Duration, Instant};
+
+use assay_api::JobStatus;
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(10);
+const MARKS: [f64; 4] = [f64::MIN_POSITIVE, 0.5, 0.95, 1.0];
+
+/// When each stage's first, middle, 95th-percentile and last task was committed, and when they were proven.
+pub struct Timeline {
+    pub began: Instant,
+    told: Instant,
+    acknowledged: Option<f64>,
+    stages: Vec<[[Option<f64>; MARKS.len()]; 2]>,
+}
+
+impl Timeline {
+    pub fn begin() -> Self {
+        Self { began: Instant::now(), told: Instant::now(), acknowledged: None, stages: Vec::new() }
+    }
+
+    pub fn see(&mut self, status: &JobStatus) {
+        let now = self.began.elapsed().as_secs_f64();
+        self.acknowledged.get_or_insert(now);
+        self.stages.resize(status.stages.len(), Default::default());
+        for (at, (stage, rows)) in status.stages.iter().zip(&mut self.stages).enumerate() {
+            let proven = status.activity.stages.get(at).map_or(0, |activity| activity.proven);
+            for (count, row) in [stage.committed, proven].into_iter().zip(rows) {
+                let share = f64::from(count) / f64::from(stage.tasks);
+                row.iter_mut().zip(MARKS).filter(|&(_, mark)| share >= mark).for_each(|(when, _)| {
+                    when.get_or_insert(now);
+                });
+            }
+        }
+        if self.told.elapsed() >= PROGRESS_EVERY {
+            self.told = Instant::now();
+            let stages = status.stages.iter().zip(&status.activity.stages);
+            let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.standing));
+            let (counts, activity) = (counts.collect::<Vec<_>>().join(", "), &status.activity);
+            let (running, workers) = (activity.running, activity.workers_online);
+            eprintln!("  {now:5.0} s  proven/standing: {counts}; {running} attempts on {workers} workers");
+        }
+    }
+
+    pub fn print(&self, status: &JobStatus) {
+        let times = |row: &[Option<f64>]| -> String {
+            row.iter().map(|when| when.map_or(format!("{:>7}", "-"), |when| format!("{when:7.1}"))).collect()
+        };
+        eprintln!("  acknowledged at {:.1} s", self.acknowledged.unwrap_or_default());
+        eprintln!(
+            "  stage       tasks  redone  committed:  first   half    95%    all  proven:  first   half    95%    all"
+        );
+        for (stage, [committed, proven]) in status.stages.iter().zip(&self.stages) {
+            let (name, tasks, redone) = (&stage.name, stage.tasks, stage.recomputed);
+            eprintln!("  {name:10}{tasks:7}{redone:8}{:12}{}{:9}{}", "", times(committed), "", times(proven));
+        }
+    }
+}
