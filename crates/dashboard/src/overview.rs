@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger, Phase, UnixTime};
+use itertools::Itertools;
 use serde::Serialize;
 
 use crate::{job::counts, verdict::Verdict};
@@ -43,33 +44,24 @@ struct Leader {
 
 impl Overview {
     pub fn of(ledger: &Ledger) -> Self {
-        let jobs = least(ledger.jobs(), JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
+        let jobs = ledger
+            .jobs()
+            .k_smallest_relaxed_by_key(JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
         let accounts = ledger.members().accounts().map(|(_, account)| account);
         let credited = accounts.filter(|account| account.proven_tasks > 0 && !account.suspended);
-        let leaders = least(credited, LEADERS_MAX, |account| (Reverse(account.proven_tasks), &account.name));
+        let leaders = credited
+            .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.proven_tasks), &account.name));
         let convictions = 0..ledger.convictions().len();
         Self {
-            jobs: jobs.into_iter().map(JobRow::of).collect(),
+            jobs: jobs.map(JobRow::of).collect(),
             jobs_total: ledger.jobs().count(),
             leaders: leaders
-                .into_iter()
                 .map(|it| Leader { account: it.name.clone(), tasks: it.proven_tasks, bytes: it.proven_bytes })
                 .collect(),
             convictions_total: convictions.len(),
             convictions: convictions.rev().take(CONVICTIONS_MAX).map(|at| Verdict::of(ledger, at)).collect(),
         }
     }
-}
-
-/// The `count` items with the least keys, in order, without sorting the rest.
-fn least<T, K: Ord>(items: impl Iterator<Item = T>, count: usize, key: impl Fn(&T) -> K) -> Vec<T> {
-    let mut items: Vec<T> = items.collect();
-    if items.len() > count {
-        items.select_nth_unstable_by_key(count, &key);
-        items.truncate(count);
-    }
-    items.sort_by_key(key);
-    items
 }
 
 impl JobRow {

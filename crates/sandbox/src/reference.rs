@@ -6,15 +6,13 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    panic,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    thread,
 };
 
 use assay_commit::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
 use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Scratch, Sink};
+use rayon::{ThreadPoolBuilder, prelude::*};
 
 use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 
@@ -61,7 +59,8 @@ pub fn reference(
     pipeline.validate()?;
 
     let run = Run { program: &*catalog.load(&pipeline, modules)?, pipeline: &pipeline, disk };
-    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage, threads))?;
+    let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
+    pool.install(|| (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage)))?;
     Ok(run.publish(out)?)
 }
 
@@ -72,23 +71,12 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn stage(&self, at: u8, threads: usize) -> Result<(), ReferenceError> {
+    /// Tasks start in order, and none starts after one has failed.
+    fn stage(&self, at: u8) -> Result<(), ReferenceError> {
         let stage = self.pipeline.stage(at);
-        let (next, end) = (AtomicU64::new(0), u64::from(stage.tasks));
-        let work = || {
-            let take = || Some(next.fetch_add(1, Relaxed)).filter(|&index| index < end);
-            std::iter::from_fn(take).try_for_each(|index| {
-                self.task(TaskId::new(at, index as u32)).map_err(|fault| {
-                    next.store(end, Relaxed);
-                    ReferenceError::Task { stage: stage.name.clone(), index: index as u32, fault }
-                })
-            })
-        };
-        thread::scope(|scope| {
-            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().unwrap_or_else(|p| panic::resume_unwind(p)))
+        (0..stage.tasks).par_bridge().try_for_each(|index| {
+            let failed = |fault| ReferenceError::Task { stage: stage.name.clone(), index, fault };
+            self.task(TaskId::new(at, index)).map_err(failed)
         })
     }
 

@@ -8,8 +8,8 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, OpenOptions},
-    io::Write,
+    fs,
+    io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -18,6 +18,7 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use assay_api::server::Tls;
 use assay_commit::NodeId;
 use serde::Serialize;
+use tempfile::NamedTempFile;
 
 use crate::{Grid, Node, authority::Authority, host::Host};
 
@@ -160,15 +161,14 @@ impl Folder {
     /// For the owner's eyes only, and all or nothing: there may be no other copy of a key.
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
-        let draft = path.with_added_extension("new");
-        let mut options = OpenOptions::new();
-        #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        fs::create_dir_all(path.with_file_name(""))
-            .and_then(|()| options.write(true).create(true).truncate(true).open(&draft))
-            .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-            .and_then(|()| fs::rename(&draft, &path))
-            .with_context(|| format!("cannot write {}", path.display()))
+        let write = |dir: &Path| -> io::Result<()> {
+            fs::create_dir_all(dir)?;
+            let mut draft = NamedTempFile::new_in(dir)?;
+            draft.write_all(text.as_bytes())?;
+            draft.as_file().sync_all()?;
+            Ok(draft.persist(&path).map(drop)?)
+        };
+        write(&path.with_file_name("")).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -4,13 +4,12 @@ use std::{
     fs::{self, File},
     io::{self, BufWriter, Write},
     path::Path,
-    sync::atomic::{AtomicU32, Ordering},
-    thread,
 };
 
 use assay_commit::{Extent, Hash, Piece};
 use assay_dataflow::{Extra, ResultFile, TaskId};
 use assay_kernel::{Fault, InputFile, Program, Sink};
+use rayon::{ThreadPoolBuilder, prelude::*};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -50,9 +49,13 @@ fn run(files: &[InputFile], params: Params, out: &Path, threads: usize) -> Resul
 
     let staged = scratch.path().join("result");
     at(&staged, |staged| Ok(fs::create_dir_all(staged.join(SHARD_FOLDER))?))?;
+    let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other);
+    let pool = pool.map_err(Fault::from)?;
     for (stage, spec) in (0..).zip(&job.pipeline.stages) {
         let run = |index| run_task(&job, TaskId::new(stage, index), &outputs, &staged);
-        outputs = in_parallel(spec.tasks, threads, run)?;
+        // One task at a time, since a hot k-mer makes one far longer than its neighbours.
+        let tasks = (0..spec.tasks).into_par_iter().with_max_len(1);
+        outputs = pool.install(|| tasks.map(run).collect::<Result<_, _>>())?;
     }
     at(out, |out| Ok(publish(&staged, out)?))?;
     let root = outputs[0][ROOT_PIECE as usize].to_bytes().map_err(Fault::from)?;
@@ -100,28 +103,6 @@ fn publish(staged: &Path, out: &Path) -> io::Result<()> {
     [SHARD_FOLDER, plan::SPECTRUM_FILE, plan::SUMMARY_FILE]
         .iter()
         .try_for_each(|name| fs::rename(staged.join(name), out.join(name)))
-}
-
-fn in_parallel<T: Send>(
-    tasks: u32,
-    threads: usize,
-    run: impl Fn(u32) -> Result<T, Fault> + Sync,
-) -> Result<Vec<T>, Fault> {
-    let next = AtomicU32::new(0);
-    let work = || {
-        let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
-            .take_while(|&index| index < tasks);
-        mine.map(|index| Ok((index, run(index)?))).collect::<Result<Vec<_>, Fault>>()
-    };
-    let mut done = Vec::new();
-    thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        workers
-            .into_iter()
-            .try_for_each(|worker| worker.join().expect("kernels do not panic").map(|mine| done.extend(mine)))
-    })?;
-    done.sort_by_key(|&(index, _)| index);
-    Ok(done.into_iter().map(|(_, output)| output).collect())
 }
 
 /// One file for all of a task's pieces. Without a witness, every kernel ends one piece before it starts another.

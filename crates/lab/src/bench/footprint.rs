@@ -1,11 +1,10 @@
 //! `memory` and `life`: what the nodes take of their machines, during one large job and after many.
 
-use std::{
-    collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, process::Command, time::Duration,
-};
+use std::{collections::BTreeMap, os::unix::fs::MetadataExt, path::Path, process::Command, time::Duration};
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use walkdir::WalkDir;
 
 use super::{
     confine,
@@ -106,13 +105,9 @@ fn footprint(cluster: &Cluster, jobs: u64) -> Value {
     figures
 }
 
-fn disk_bytes_but_results(path: &Path) -> u64 {
-    if path.ends_with(RESULTS) {
-        return 0;
-    }
-    let inside = fs::read_dir(path).into_iter().flatten().flatten();
-    let own = fs::symlink_metadata(path).map_or(0, |file| file.blocks() * 512);
-    own + inside.map(|entry| disk_bytes_but_results(&entry.path())).sum::<u64>()
+fn disk_bytes_but_results(dir: &Path) -> u64 {
+    let entries = WalkDir::new(dir).into_iter().filter_entry(|entry| entry.file_name() != RESULTS);
+    entries.flatten().flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum()
 }
 
 fn megabytes(bytes: u64) -> f64 {
