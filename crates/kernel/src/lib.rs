@@ -4,12 +4,14 @@
 //! pieces to pieces. If its stages conserve something, it also offers a [`Seal`]. The engine knows no more.
 
 mod input;
+mod parallel;
 mod program;
 mod scratch;
 mod seal;
 mod tally;
 
 pub use input::{CutError, InputFile, InputSummary};
+pub use parallel::in_parallel;
 pub use program::{Catalog, Fault, Program, Room, Sink};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};

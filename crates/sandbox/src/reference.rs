@@ -11,8 +11,7 @@ use std::{
 
 use assay_commit::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Scratch, Sink};
-use rayon::{ThreadPoolBuilder, prelude::*};
+use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel};
 
 use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 
@@ -59,8 +58,7 @@ pub fn reference(
     pipeline.validate()?;
 
     let run = Run { program: &*catalog.load(&pipeline, modules)?, pipeline: &pipeline, disk };
-    let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
-    pool.install(|| (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage)))?;
+    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage, threads))?;
     Ok(run.publish(out)?)
 }
 
@@ -71,13 +69,13 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Tasks start in order, and none starts after one has failed.
-    fn stage(&self, at: u8) -> Result<(), ReferenceError> {
+    fn stage(&self, at: u8, threads: usize) -> Result<(), ReferenceError> {
         let stage = self.pipeline.stage(at);
-        (0..stage.tasks).par_bridge().try_for_each(|index| {
+        let run = |index| {
             let failed = |fault| ReferenceError::Task { stage: stage.name.clone(), index, fault };
             self.task(TaskId::new(at, index)).map_err(failed)
-        })
+        };
+        in_parallel(stage.tasks, threads, run).map(drop)
     }
 
     fn task(&self, task: TaskId) -> Result<(), Fault> {

@@ -8,8 +8,7 @@ use std::{
 
 use assay_commit::{Extent, Hash, Piece};
 use assay_dataflow::{Extra, ResultFile, TaskId};
-use assay_kernel::{Fault, InputFile, Program, Sink};
-use rayon::{ThreadPoolBuilder, prelude::*};
+use assay_kernel::{Fault, InputFile, Program, Sink, in_parallel};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -49,13 +48,9 @@ fn run(files: &[InputFile], params: Params, out: &Path, threads: usize) -> Resul
 
     let staged = scratch.path().join("result");
     at(&staged, |staged| Ok(fs::create_dir_all(staged.join(SHARD_FOLDER))?))?;
-    let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other);
-    let pool = pool.map_err(Fault::from)?;
     for (stage, spec) in (0..).zip(&job.pipeline.stages) {
         let run = |index| run_task(&job, TaskId::new(stage, index), &outputs, &staged);
-        // One task at a time, since a hot k-mer makes one far longer than its neighbours.
-        let tasks = (0..spec.tasks).into_par_iter().with_max_len(1);
-        outputs = pool.install(|| tasks.map(run).collect::<Result<_, _>>())?;
+        outputs = in_parallel(spec.tasks, threads, run)?;
     }
     at(out, |out| Ok(publish(&staged, out)?))?;
     let root = outputs[0][ROOT_PIECE as usize].to_bytes().map_err(Fault::from)?;
