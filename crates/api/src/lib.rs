@@ -1,4 +1,5 @@
-//! The JSON that clients exchange with coordinators and notaries. Only data: both sides compile against it.
+//! The JSON that clients exchange with coordinators and notaries. Both sides compile against it, and
+//! the feature `axum` adds the server that the two kinds of node share.
 //!
 //! Every request is safe to send twice, and to two nodes at once. That is what lets a client fail over without
 //! knowing whether a silent node is dead or only slow. A coordinator lists its routes at `/v1/openapi.json`.

@@ -15,12 +15,6 @@ pub enum Error {
     Settings(String),
 }
 
-impl Error {
-    pub fn is(&self, cause: Cause) -> bool {
-        matches!(self, Self::Refused(problem) if problem.cause == cause)
-    }
-}
-
 /// The last word from each node that was tried.
 #[derive(Debug, thiserror::Error)]
 #[error("{summary}{}", .nodes.iter().map(|(url, why)| format!("\n  {url}: {why}")).collect::<String>())]

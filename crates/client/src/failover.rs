@@ -141,6 +141,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_refusal_is_final() {
-        assert!(ask(&nodes(&["strict", "good"])).await.0.unwrap_err().is(Cause::Unauthorized));
+        let (answer, _) = ask(&nodes(&["strict", "good"])).await;
+        assert!(matches!(answer, Err(Error::Refused(problem)) if problem.cause == Cause::Unauthorized));
     }
 }

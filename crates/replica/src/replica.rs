@@ -15,7 +15,7 @@ use tokio_util::{
 
 use crate::{
     Feed, Health, Leader, Machine, ProposeError, StartError, Unavailable,
-    gate::{Gate, Seat},
+    gate::Gate,
     node::Node,
     quic::Quic,
     requests::{PATIENCE, Proposal, QUEUED_MAX, Read},
@@ -92,10 +92,6 @@ impl<M: Machine> Replica<M> {
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
-    }
-
-    pub fn seat(&self) -> Seat {
-        self.node.seat
     }
 
     /// Returns once the command is on a majority of disks and applied on the leader, or fails within 7.5 s.

@@ -61,8 +61,6 @@ impl Manifest {
 }
 
 impl Role {
-    pub const ALL: [Self; 4] = [Self::Coordinator, Self::Notary, Self::Relay, Self::Worker];
-
     /// Also the subcommand that runs it.
     pub fn name(self) -> &'static str {
         match self {
