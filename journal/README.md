@@ -51,4 +51,5 @@ Entries record what was true when they were written. Start with the first three.
 |---|---|
 | [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |
+| [libraries](libraries.md) | What is still written by hand, and why. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |

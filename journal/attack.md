@@ -34,7 +34,7 @@ dripper, whose inputs were at hand, won the race. Sending the task straight to a
 notary then had to fetch the mappers' pieces, from the same dripper. Now a task that has kept a notary waiting is not
 raced for merely lagging.
 
-## The second round
+## What the review left
 
 The review left these unmounted and unfixed. Each now has a test, which was seen to fail with the fix taken out.
 

@@ -72,6 +72,6 @@ by colluders, so its root is reported apart and does not void a run.
 
 `swarm` puts many workers on one runtime, which separate PCs never share. At first all their attempts started at once.
 With 500 workers in a process, a session's beat queued behind the others' handshakes, and at worst 2 of the 500 were
-counted as present in a run with no faults. Now a process has 250 workers, who take turns: 16 attempts of a stage at once,
+counted as present in a run with no faults. Now a process has 250 workers, who take turns: 16 attempts of a stage at once (64 since),
 each with 8 transfers. A calm run then kept 1,000 of 1,000. The turns also pace the fleet, so `storm_ratio` is that of a
 paced fleet; `--turns` raises the bound.

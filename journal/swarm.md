@@ -101,7 +101,7 @@ the coordinators 158 µs and its worker 121 µs. That was before every change ab
 ## One large job, and a long life
 Both on 8 cores of the busy machine, with 8 workers. Every root was the reference's.
 
-`assay lab bench memory`*, 5 Gbases, peak resident MB. No process, the client included, came near 2 GB.
+`assay lab bench memory`, 5 Gbases, peak resident MB. No process, the client included, came near 2 GB.
 
 | Reads | Allocator | Worker | Notary | Coordinator | Seconds |
 |---|---|---|---|---|---|

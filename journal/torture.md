@@ -92,14 +92,14 @@ The script now syncs the files, and that change was checked independently. The p
 so its restored disks may have been empty ones.
 
 It taught us two things. The runbook's backup did not sync either, and now does. And a coordinator whose database is
-damaged stays down until an operator empties it; all that time it counts among the minority without disks.
+damaged stayed down until an operator emptied it. It [now sets it aside](attack.md) and catches up.
 
 **The second run was not clean either.** Every job ended rightly, through nine power cuts and five partitions, and a
 submission without a majority was refused in 7.0 s. But **stays-up** failed on three machines. On each, the step that
 replaces the fleet came within a second of a random kill, and both started a worker in the same folder. The second one
 exited with "another worker is running there", as it should, and the first worked on. (One machine
-did so twice more, and counts once.) That race is the script's too. We have not
-mended it or run again, so **there is no run on separate machines with no violation.**
+did so twice more, and counts once.) That race is the script's too. It was
+mended for the next run.
 
 **The last run on 30 machines**, on commit dec13db, had the script's race closed by a lock, a change that was checked
 independently. With the same plan and seed it had 264 faults, 428 jobs, 397 lies and 29 convictions, and **no violation**.
@@ -107,13 +107,13 @@ independently. With the same plan and seed it had 264 faults, 428 jobs, 397 lies
 **One change to the simulator** was reviewed too. Seed 6499 stalled because the modelled reader, with a slow holder and one
 that had failed it, started the slow transfer afresh every two minutes and never complained. The real reader keeps the
 transfer, and complains of both after those two minutes, so the fault was the model's. No assertion or limit changed, and
-the seed is now a test. This is from reading: no test gives the real reader that pair. The model is kinder in one way. The
-real reader asks a second holder only when it has at most eight transfers, so with nine that crawl, each with an untried
-second holder, it neither asks nor complains.
+the seed is now a test. This is from reading: no test gives the real reader that pair. The model was kinder in one way. The
+real reader asked a second holder only when it had at most eight transfers, so with nine that crawled, each with an untried
+second holder, it neither asked nor complained. That is [since mended](attack.md).
 
 ## On the latest code
 
-Commit 21b2744, a release build, after the round's last fix. Each check was run once. The first two were run by people who had
+Commit 21b2744, a release build, after the last fix up to then. Each check was run once. The first two were run by people who had
 written none of the system.
 
 | | Faults | Jobs | Lies | Convictions | Violations |
