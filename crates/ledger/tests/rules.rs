@@ -302,6 +302,17 @@ fn invitations_expire_for_newcomers_and_are_revoked_for_all() {
 }
 
 #[test]
+fn a_worker_whose_invitation_was_revoked_comes_back_only_under_its_own_account() {
+    let mut grid = Grid::sealed();
+    grid.apply(Command::Admin(Admin::RevokeInvitation(Hash([0; 32]))));
+    assert_eq!(grid.enroll(0, 1, 0), Outcome::Refused(Refusal::InvitationRevoked));
+    grid.invite(20, 0, None);
+    assert_eq!(grid.enroll(0, 20, 0), Outcome::Done);
+    let members = grid.ledger.members();
+    assert_eq!((members.admit(node(0)), members.account(AccountId(0)).workers), (Ok(AccountId(0)), 1));
+}
+
+#[test]
 fn a_key_names_one_job_until_its_upload_is_abandoned() {
     let mut grid = Grid { ledger: Ledger::default(), attempts: 0 };
     assert_eq!(grid.apply(open(JobId(1), 0)), Outcome::Opened(JobId(1)));
