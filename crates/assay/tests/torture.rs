@@ -16,4 +16,7 @@ fn the_promises_hold_under_random_faults() {
     let mut violations = summary["violations"].as_array().unwrap().iter();
     assert!(violations.all(|violation| violation["promise"] == "refused-promptly"), "{summary:#}");
     assert!(summary["jobs"].as_u64() >= Some(4) && summary["faults"].as_u64() >= Some(4), "{summary:#}");
+    for figure in ["pipelines", "sabotage_refused"] {
+        assert!(summary[figure].as_u64() > Some(0), "{summary:#}");
+    }
 }

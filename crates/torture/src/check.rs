@@ -20,12 +20,14 @@ use crate::record::{Entry, Event, Recovery, Reply, SECOND, Time};
 pub enum Promise {
     /// No coordinator ever denies an acknowledged job.
     NeverLost,
-    /// Every job ends, and faults cost only time: none fails unless it was cancelled.
+    /// Every job ends, and faults cost only time: none fails unless it was cancelled or its kernel traps.
     Finishes,
     /// One key makes one job, and there is no job that nobody submitted.
     OneJobPerKey,
     /// A finalized job has the reference's root, and files to match.
     RightResult,
+    /// A pipeline's receipt states the risk that follows from its terms.
+    RiskStated,
     /// A result can always be fetched, under the same receipt.
     ResultKept,
     /// A finalized job has every task proven, and no audit or dispute open.
@@ -47,6 +49,8 @@ pub enum Promise {
     StaysUp,
     /// Nothing is shown to a stranger.
     NeedsToken,
+    /// A submitter cannot cancel another's job.
+    OwnerOnly,
     /// Answers have the documented form.
     WellFormed,
     /// Not the grid's promise but ours: the record is complete, and so says something.
@@ -175,6 +179,15 @@ fn on_its_own(entry: &Entry, found: &mut Findings) {
         // A coordinator that cannot read the ledger cannot tell a token from a stranger's.
         Event::Trespass { via, code } if ![401, 503].contains(code) => {
             found.add(Promise::NeedsToken, at, &format!("coordinator {via}"), format!("answered {code}"));
+        }
+        // One that worked but got no answer shows as a job that failed though its owner never cancelled it.
+        Event::Sabotage { via, job, code } if ![403, 503].contains(code) => {
+            found.add(
+                Promise::OwnerOnly,
+                at,
+                job,
+                format!("coordinator {via} answered another owner {code}"),
+            );
         }
         Event::Submit { reply: Reply::Garbled(why), .. }
         | Event::Status { reply: Reply::Garbled(why), .. }

@@ -39,6 +39,9 @@ enum Part {
         access: Access,
         #[command(flatten)]
         load: Load,
+        /// The most accounts that lie at any one time. Pipelines ask for more auditors than that
+        #[arg(long, default_value_t = 6)]
+        liars: usize,
         /// Where to write the record
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -58,10 +61,10 @@ pub async fn run(args: Args) -> Result<()> {
     match &args.part {
         None => torture(&args).await,
         Some(Part::Check { records, lies }) => judge(records, lies, args.json),
-        Some(Part::Record { access, load, out }) => {
+        Some(Part::Record { access, load, liars, out }) => {
             let scratch = tempfile::tempdir()?;
             let grid = Grid::new(access.clone(), Recorder::create(out)?, scratch.path(), load.patience())?;
-            interruptible(run::observe(&grid, load)).await
+            interruptible(run::observe(&grid, load, *liars)).await
         }
     }
 }

@@ -1,78 +1,66 @@
 //! What clients do: submit, retry, cancel, poll every coordinator, and fetch. They judge nothing.
+//!
+//! The k-mer jobs are the operator's. Two more owners run pipelines, and each tries to cancel all jobs but its own.
 
-use std::{cell::RefCell, path::PathBuf, time::Duration};
+use std::{cell::RefCell, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, future::join_all, stream};
-use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    grid::{COMMAND_WAIT_MAX, Grid, assay, field, output, until},
+    grid::{COMMAND_WAIT_MAX, Grid, until},
+    inputs::{self, Files, Input},
+    options::Load,
     record::{Event, Phase, Reply},
 };
 
-/// Shape, share of `--bases`, k and least count.
-const INPUTS: [(&str, f64, u32, u32); 5] = [
-    ("genome", 1.0, 31, 2),
-    ("genome", 0.3, 21, 1),
-    ("metagenome", 0.5, 27, 2),
-    ("hot", 0.5, 31, 3),
-    ("genome", 0.02, 11, 2),
-];
+const OWNERS: [&str; 2] = ["torture-ada", "torture-bob"];
 const BROWSE_PAUSE: Duration = Duration::from_secs(4);
+const SABOTAGE_PAUSE: Duration = Duration::from_millis(200);
 const LAST_LOOKS_AT_ONCE: usize = 8;
-
-/// Reads, and what one honest machine makes of them.
-struct Input {
-    args: Vec<String>,
-    reference: PathBuf,
-    root: String,
-}
 
 /// A job that a client wants run.
 pub struct Order {
+    token: String,
     key: String,
     args: Vec<String>,
-    reference: PathBuf,
+    files: Files,
 }
 
 pub struct Clients<'a> {
     grid: &'a Grid,
-    inputs: Vec<Input>,
-    /// Each acknowledged job, and the folder of its reference.
-    jobs: RefCell<Vec<(String, PathBuf)>>,
+    reads: Vec<Input>,
+    pipelines: Vec<Input>,
+    /// The tokens of [`OWNERS`].
+    owners: Vec<String>,
+    /// The owners have dice of their own, so that a seed's k-mer jobs and faults do not depend on them.
+    owners_rng: RefCell<StdRng>,
+    /// Each acknowledged job, oldest first.
+    jobs: RefCell<Vec<Job>>,
 }
 
-impl Input {
-    async fn make(grid: &Grid, index: usize, bases: u64, seed: u64) -> Result<Self> {
-        let (shape, share, k, min_count) = INPUTS[index];
-        let reads = grid.scratch.join(format!("reads-{index}.fq"));
-        let reference = grid.scratch.join(format!("reference-{index}"));
-        let bases = (bases as f64 * share) as u64;
-        output(assay(&format!("lab reads --bases {bases} --seed {seed} --shape {shape} --out")).arg(&reads))
-            .await?;
-
-        let args = vec![format!("--k={k}"), format!("--min-count={min_count}"), reads.display().to_string()];
-        let mut command = assay("reference --json --threads 2 --out");
-        let reply = field(command.arg(&reference).args(&args), "root", grid.patience).await;
-        let root = reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone();
-        Ok(Self { args, reference, root })
-    }
+struct Job {
+    id: String,
+    token: String,
+    files: Files,
 }
 
 impl<'a> Clients<'a> {
-    /// Makes the inputs, and begins the record.
-    pub async fn prepare(grid: &'a Grid, bases: u64, rng: &mut StdRng) -> Result<Self> {
-        let mut inputs = Vec::new();
-        for index in 0..INPUTS.len() {
-            inputs.push(Input::make(grid, index, bases, rng.random()).await?);
-        }
+    /// Makes the inputs and the owners, and begins the record.
+    pub async fn prepare(grid: &'a Grid, load: &Load, liars: usize, rng: &mut StdRng) -> Result<Self> {
+        let mut owners_rng = StdRng::seed_from_u64(!load.seed);
+        let reads = inputs::reads(grid, load.bases, rng).await?;
+        let pipelines = inputs::pipelines(grid, liars, &mut owners_rng).await?;
+        let owners = timeout(grid.patience, join_all(OWNERS.map(|name| grid.new_submitter(name)))).await;
+        let owners = owners.context("the grid issues no tokens; is ours an admin's?")?;
+
         let reply = grid.list(0).await;
         let older = reply.ok().with_context(|| format!("the grid is not ready: {reply:?}"))?;
         let jobs = older.iter().map(|status| status.id.clone()).collect();
         grid.record.note(Event::Began { coordinators: grid.coordinators(), jobs });
-        Ok(Self { grid, inputs, jobs: RefCell::default() })
+        Ok(Self { grid, reads, pipelines, owners, owners_rng: owners_rng.into(), jobs: RefCell::default() })
     }
 
     fn any_coordinator(&self, rng: &mut StdRng) -> usize {
@@ -86,28 +74,45 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// The same for each owner.
+    pub async fn run_pipelines(&self, end: Instant) {
+        let owner = async |token: &String| {
+            let rng = &mut StdRng::from_rng(&mut *self.owners_rng.borrow_mut());
+            while Instant::now() < end {
+                self.see_through(self.intend(token, &self.pipelines, rng), rng).await;
+            }
+        };
+        join_all(self.owners.iter().map(owner)).await;
+    }
+
+    /// A k-mer job.
     pub fn order(&self, rng: &mut StdRng) -> Order {
-        let input = self.inputs.choose(rng).expect("there are inputs");
-        // The time keeps a second run with the same seed from resuming the first one's jobs.
-        let key = format!("{:08x}-{}", rng.random::<u32>(), self.grid.record.now());
-        let mut args = input.args.clone();
+        let mut order = self.intend(self.grid.token(), &self.reads, rng);
         if rng.random_bool(0.8) {
             let reducers = rng.random_range(1..=12);
-            args.push(format!("--mappers={}", rng.random_range(1..=12)));
-            args.push(format!("--reducers={reducers}"));
-            args.push(format!("--graph-tasks={}", reducers * rng.random_range(1..=3)));
+            order.args.push(format!("--mappers={}", rng.random_range(1..=12)));
+            order.args.push(format!("--reducers={reducers}"));
+            order.args.push(format!("--graph-tasks={}", reducers * rng.random_range(1..=3)));
         }
-        self.grid.record.note(Event::Intent { key: key.clone(), root: input.root.clone() });
-        Order { key, args, reference: input.reference.clone() }
+        order
+    }
+
+    fn intend(&self, token: &str, inputs: &[Input], rng: &mut StdRng) -> Order {
+        let input = inputs.choose(rng).expect("there are inputs");
+        // The time keeps a second run with the same seed from resuming the first one's jobs.
+        let key = format!("{:08x}-{}", rng.random::<u32>(), self.grid.record.now());
+        self.grid.record.note(Event::Intent { key: key.clone(), root: input.root.clone(), risk: input.risk });
+        Order { token: token.into(), key, args: input.args.clone(), files: input.files.clone() }
     }
 
     pub async fn try_submit(&self, order: &Order, via: usize, wait_max: Duration) -> Option<String> {
-        self.grid.submit(via, &order.key, &order.args, wait_max).await.ok().cloned()
+        self.grid.submit(&order.token, via, &order.key, &order.args, wait_max).await.ok().cloned()
     }
 
     pub async fn see_through(&self, order: Order, rng: &mut StdRng) {
         let job = self.submit(&order, rng).await;
-        self.jobs.borrow_mut().push((job.clone(), order.reference.clone()));
+        let (token, files) = (order.token.clone(), order.files.clone());
+        self.jobs.borrow_mut().push(Job { id: job.clone(), token, files });
 
         let via = self.any_coordinator(rng);
         let (whim, delay) = (rng.random_range(0..10), Duration::from_millis(rng.random_range(0..3_000)));
@@ -115,7 +120,7 @@ impl<'a> Clients<'a> {
             match whim {
                 0 => {
                     sleep(delay).await;
-                    self.grid.cancel(via, &job).await;
+                    self.grid.cancel(&order.token, via, &job).await;
                 }
                 1 => {
                     sleep(delay).await;
@@ -127,7 +132,7 @@ impl<'a> Clients<'a> {
         let (phase, ()) = tokio::join!(self.watch(&job, rng), meddle);
         if phase == Some(Phase::Finalized) {
             // At once, since an early finalization shows best now. The last look insists on success.
-            self.grid.fetch(via, &job, &order.reference).await;
+            self.grid.fetch(via, &job, &order.files).await;
         }
     }
 
@@ -167,7 +172,7 @@ impl<'a> Clients<'a> {
     pub async fn browse(&self) {
         let onlooker = async |via| {
             loop {
-                let newest = self.jobs.borrow().last().map(|(job, _)| job.clone());
+                let newest = self.jobs.borrow().last().map(|job| job.id.clone());
                 if let Some(job) = newest {
                     self.grid.status(via, &job).await;
                 }
@@ -180,7 +185,23 @@ impl<'a> Clients<'a> {
                 sleep(BROWSE_PAUSE).await;
             }
         };
-        tokio::join!(join_all((0..self.grid.coordinators()).map(onlooker)), operator);
+        let saboteurs = join_all(self.owners.iter().map(|token| self.sabotage(token)));
+        tokio::join!(join_all((0..self.grid.coordinators()).map(onlooker)), operator, saboteurs);
+    }
+
+    /// Keeps trying to cancel the newest job of the other owner, and that of the operator, at every coordinator.
+    async fn sabotage(&self, token: &str) {
+        let victims = self.owners.iter().map(String::as_str).chain([self.grid.token()]);
+        for via in (0..self.grid.coordinators()).cycle() {
+            for victim in victims.clone().filter(|victim| *victim != token) {
+                let newest =
+                    self.jobs.borrow().iter().rfind(|job| job.token == victim).map(|job| job.id.clone());
+                if let Some(job) = newest {
+                    self.grid.sabotage(token, via, &job).await;
+                }
+            }
+            sleep(SABOTAGE_PAUSE).await;
+        }
     }
 
     /// With every fault healed, asks every coordinator about every job, and fetches every result again.
@@ -188,7 +209,7 @@ impl<'a> Clients<'a> {
         let grid = self.grid;
         grid.record.note(Event::Settled);
         let coordinators = || 0..grid.coordinators();
-        let look = async |(index, (job, reference)): (usize, (String, PathBuf))| {
+        let look = async |(index, Job { id: job, files, .. }): (usize, Job)| {
             let answered = |via| {
                 let job = &job;
                 until(
@@ -198,7 +219,7 @@ impl<'a> Clients<'a> {
             join_all(coordinators().map(answered)).await;
             let via = index % grid.coordinators();
             if grid.status(via, &job).await.ok().is_none_or(|status| status.phase == Phase::Finalized) {
-                grid.fetch(via, &job, &reference).await;
+                grid.fetch(via, &job, &files).await;
             }
         };
         let jobs = self.jobs.take();

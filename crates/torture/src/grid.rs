@@ -16,7 +16,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::record::{Event, Fetched, Recorder, Recovery, Reply, Status};
+use crate::{
+    inputs::Files,
+    record::{Event, Fetched, Recorder, Recovery, Reply, Status},
+};
 
 /// Longer than a pause, so that a paused coordinator gets to give whatever stale answer it has.
 const HTTP_WAIT_MAX: Duration = Duration::from_secs(15);
@@ -28,7 +31,7 @@ pub struct Access {
     /// The coordinators' URLs, comma-separated
     #[arg(long, env = "ASSAY_API", value_delimiter = ',', required = true)]
     pub api: Vec<String>,
-    /// A token that may submit, cancel and list convictions
+    /// A token with the scope `admin`
     #[arg(long, env = "ASSAY_TOKEN", hide_env_values = true)]
     pub token: String,
     /// The grid's certificate authority (PEM)
@@ -86,7 +89,9 @@ async fn send<T: DeserializeOwned>(request: RequestBuilder) -> Reply<T> {
     match exchange.await {
         Ok((StatusCode::OK, body)) => parse(&body),
         Ok((StatusCode::NOT_FOUND, _)) => Reply::Missing,
-        Ok((StatusCode::UNAUTHORIZED, _)) => Reply::Garbled("a good token was refused".into()),
+        Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _)) => {
+            Reply::Garbled("a good token was refused".into())
+        }
         Ok((code, body)) => Reply::Error(format!("{code} {}", String::from_utf8_lossy(&body))),
         Err(error) if error.is_timeout() => Reply::Abandoned,
         Err(_) => Reply::Error("unreachable".into()),
@@ -105,16 +110,25 @@ impl Grid {
         self.access.api.len()
     }
 
+    /// The operator's token. Whatever takes no other is done with it.
+    pub fn token(&self) -> &str {
+        &self.access.token
+    }
+
     fn request(&self, method: Method, via: usize, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.access.api[via])).bearer_auth(&self.access.token)
+        self.request_as(self.token(), method, via, path)
+    }
+
+    fn request_as(&self, token: &str, method: Method, via: usize, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.access.api[via])).bearer_auth(token)
     }
 
     /// A client's command, which tries coordinator `first` before the others.
-    fn command(&self, first: usize, words: &str) -> Command {
+    fn command(&self, token: &str, first: usize, words: &str) -> Command {
         let mut api = self.access.api.clone();
         api.rotate_left(first);
         let mut command = assay(words);
-        command.env("ASSAY_API", api.join(",")).env("ASSAY_TOKEN", &self.access.token);
+        command.env("ASSAY_API", api.join(",")).env("ASSAY_TOKEN", token);
         command.envs(self.access.ca.iter().map(|ca| ("ASSAY_CA", ca)));
         command
     }
@@ -131,8 +145,15 @@ impl Grid {
     }
 
     /// The client is killed if it takes longer than `wait_max`.
-    pub async fn submit(&self, via: usize, key: &str, args: &[String], wait_max: Duration) -> Reply<String> {
-        let mut command = self.command(via, "job submit --json --key");
+    pub async fn submit(
+        &self,
+        token: &str,
+        via: usize,
+        key: &str,
+        args: &[String],
+        wait_max: Duration,
+    ) -> Reply<String> {
+        let mut command = self.command(token, via, "job submit --json --key");
         let call = field(command.arg(key).args(args), "id", wait_max);
         self.recorded(call, |reply| Event::Submit { key: key.into(), reply }).await
     }
@@ -142,11 +163,21 @@ impl Grid {
         self.recorded(call, |reply| Event::Status { via, job: job.into(), reply }).await
     }
 
-    pub async fn cancel(&self, via: usize, job: &str) {
+    pub async fn cancel(&self, token: &str, via: usize, job: &str) {
         // A cancel may work even if we never see it end, so the record learns of it beforehand too.
         self.record.note(Event::Cancel { via, job: job.into(), reply: Reply::Abandoned });
-        let call = send(self.request(Method::POST, via, &format!("/v1/jobs/{job}/cancel")));
+        let call = send(self.request_as(token, Method::POST, via, &format!("/v1/jobs/{job}/cancel")));
         self.recorded(call, |reply| Event::Cancel { via, job: job.into(), reply }).await;
+    }
+
+    /// Tries to cancel a job with a token that does not own it.
+    pub async fn sabotage(&self, token: &str, via: usize, job: &str) {
+        let start = self.record.now();
+        let request = self.request_as(token, Method::POST, via, &format!("/v1/jobs/{job}/cancel"));
+        if let Ok(response) = request.send().await {
+            self.record
+                .since(start, Event::Sabotage { via, job: job.into(), code: response.status().as_u16() });
+        }
     }
 
     pub async fn list(&self, via: usize) -> Reply<Vec<Status>> {
@@ -163,28 +194,28 @@ impl Grid {
     }
 
     pub async fn trespass(&self, via: usize) {
-        let request = self.http.get(format!("{}/v1/jobs", self.access.api[via])).bearer_auth("0".repeat(64));
+        let request = self.request_as(&"0".repeat(64), Method::GET, via, "/v1/jobs");
         if let Ok(response) = request.send().await {
             self.record.note(Event::Trespass { via, code: response.status().as_u16() });
         }
     }
 
-    /// Fetches a result, verifies it offline, and compares it with the files in `reference`.
-    pub async fn fetch(&self, via: usize, job: &str, reference: &Path) -> Reply<Fetched> {
+    /// Fetches a result, verifies it offline, and compares it with `files`.
+    pub async fn fetch(&self, via: usize, job: &str, files: &Files) -> Reply<Fetched> {
         let call = async {
             let folder = tempfile::tempdir_in(&self.scratch).expect("the scratch folder can be written");
             let dir = folder.path().join("result");
-            let mut fetch = self.command(via, "job fetch --json --out");
+            let mut fetch = self.command(self.token(), via, "job fetch --json --out");
             let fetched = field(fetch.arg(&dir).arg(job), "root", COMMAND_WAIT_MAX).await;
             let verified = field(assay("result verify --json").arg(&dir), "root", self.patience).await;
-            let same = |name| fs::read(dir.join(name)).ok() == fs::read(reference.join(name)).ok();
             let receipt =
                 fetched.and_then(|_| parse(&fs::read(dir.join("receipt.json")).unwrap_or_default()));
             receipt.and_then(|receipt: Value| {
                 Reply::Ok(Fetched {
                     verified_root: verified.ok().cloned(),
-                    same_files: same("spectrum.histo") && same("summary.json"),
+                    same_files: holds(&dir, files),
                     signature: receipt["signature"].to_string(),
+                    risk: receipt["risk"]["collusion"].as_f64(),
                 })
             })
         };
@@ -196,6 +227,20 @@ impl Grid {
         let body: Vec<_> = accounts.into_iter().map(|account| json!({"account": account})).collect();
         let issued = send::<Vec<Value>>(self.request(Method::POST, via, "/v1/invitations").json(&body)).await;
         issued.and_then(|issued| Reply::Ok(texts(&issued, "invitation")))
+    }
+
+    /// A token that may submit, and no more. Asks each coordinator in turn, until one answers.
+    pub async fn new_submitter(&self, name: &str) -> String {
+        let mut via = 0;
+        loop {
+            let request = self.request(Method::POST, via, "/v1/tokens");
+            let issued = send::<Value>(request.json(&json!({"name": name, "scope": "submit"}))).await;
+            if let Some(token) = issued.ok().and_then(|issued| issued["token"].as_str()) {
+                return token.to_owned();
+            }
+            via = (via + 1) % self.coordinators();
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     pub async fn is_ready(&self, via: usize) -> bool {
@@ -216,6 +261,11 @@ impl Grid {
         self.record.since(start, Event::Awaited { what, done });
         done
     }
+}
+
+/// Whether `dir` has each of `files`.
+pub fn holds(dir: &Path, files: &Files) -> bool {
+    files.iter().all(|(name, bytes)| fs::read(dir.join(name)).is_ok_and(|found| found == *bytes))
 }
 
 fn texts(objects: &[Value], name: &str) -> Vec<String> {

@@ -13,6 +13,7 @@ pub mod cli;
 mod clients;
 mod faults;
 mod grid;
+mod inputs;
 mod lab;
 mod network;
 mod options;

@@ -10,7 +10,7 @@ pub(crate) struct Load {
     /// Decides the jobs and the faults, though not their timing
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Each runs one job at a time
+    /// Each runs one k-mer job at a time. Two more, with tokens of their own, run pipelines
     #[arg(long, default_value_t = 8)]
     pub clients: usize,
     /// The size of the largest job

@@ -31,10 +31,12 @@ pub struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    /// A client means to run a job under `key`. One honest machine gets `root` for it.
+    /// A client means to run a job under `key`. One honest machine gets `root` for it, or none if a kernel traps.
     Intent {
         key: String,
-        root: String,
+        root: Option<String>,
+        /// For a pipeline, what the documented formula makes of the terms that it asks for.
+        risk: Option<f64>,
     },
     /// One try at submitting, and the job that was acknowledged.
     Submit {
@@ -68,6 +70,12 @@ pub enum Event {
         via: usize,
         code: u16,
     },
+    /// The HTTP status that a submitter got for cancelling somebody else's job.
+    Sabotage {
+        via: usize,
+        job: String,
+        code: u16,
+    },
     /// The jobs that the grid had before the record began.
     Began {
         coordinators: usize,
@@ -78,6 +86,11 @@ pub enum Event {
     Fault {
         kind: String,
         nodes: Vec<String>,
+    },
+    /// From now on this worker is a liar of this kind. No rule reads it, but it explains a slow job.
+    Recruited {
+        node: String,
+        liar: String,
     },
     /// Throughout this entry, no majority of the coordinators could talk to each other.
     NoMajority,
@@ -192,10 +205,12 @@ pub struct StageActivity {
 pub struct Fetched {
     /// The root that `result verify` vouched for, if it did.
     pub verified_root: Option<String>,
-    /// Whether the spectrum and the summary are the reference's, byte for byte.
+    /// Whether a k-mer job's spectrum and summary, or all of a pipeline's files, are right, byte for byte.
     pub same_files: bool,
     /// The signature on its receipt.
     pub signature: String,
+    /// The chance of collusion that its receipt states.
+    pub risk: Option<f64>,
 }
 
 /// Appends entries to a file, on a clock that never steps.

@@ -36,7 +36,8 @@ pub async fn torture(
     fs::create_dir(&scratch)?;
     let grid =
         &Grid::new(Access { api, token, ca: None }, Recorder::create(record)?, &scratch, load.patience())?;
-    let clients = &begin(grid, load, rng).await?;
+    let liars = nodes.iter().filter(|node| node.liar.is_some()).count();
+    let clients = &begin(grid, load, liars, rng).await?;
     let faults = Faults::new(clients, grid, nodes, network).await?;
 
     let mut left = Duration::from_secs(load.seconds);
@@ -58,9 +59,9 @@ pub async fn torture(
 }
 
 /// Loads a grid that somebody else harms. They must have healed it soon after the load's time is up.
-pub async fn observe(grid: &Grid, load: &Load) -> Result<()> {
+pub async fn observe(grid: &Grid, load: &Load, liars: usize) -> Result<()> {
     let rng = &mut StdRng::seed_from_u64(load.seed);
-    let clients = begin(grid, load, rng).await?;
+    let clients = begin(grid, load, liars, rng).await?;
     let end = Instant::now() + Duration::from_secs(load.seconds);
     let storm = async {
         sleep_until(end).await;
@@ -75,9 +76,9 @@ async fn all_ready(grid: &Grid) {
     join_all((0..grid.coordinators()).map(|via| until(move || grid.is_ready(via)))).await;
 }
 
-async fn begin<'a>(grid: &'a Grid, load: &Load, rng: &mut StdRng) -> Result<Clients<'a>> {
+async fn begin<'a>(grid: &'a Grid, load: &Load, liars: usize, rng: &mut StdRng) -> Result<Clients<'a>> {
     ensure!(timeout(grid.patience, all_ready(grid)).await.is_ok(), "not every coordinator is ready");
-    Clients::prepare(grid, load.bases, rng).await
+    Clients::prepare(grid, load, liars, rng).await
 }
 
 /// Clients start jobs until `end`, and must be done some time after the storm is. Returns whether all went well.
@@ -92,7 +93,7 @@ async fn round(
     let (done, drained) = tokio::sync::oneshot::channel();
     let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
     let work = async {
-        work.await;
+        tokio::join!(work, clients.run_pipelines(end));
         done.send(())
     };
     tokio::select! {

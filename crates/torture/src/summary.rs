@@ -18,6 +18,8 @@ pub struct Summary {
     faults: usize,
     pub violations: Vec<Violation>,
     finalized: usize,
+    pipelines: usize,
+    sabotage_refused: usize,
     calls: usize,
     lies: usize,
     convictions: usize,
@@ -48,6 +50,8 @@ impl Summary {
                 }
                 Event::Fault { kind, .. } => *summary.faults_by_kind.entry(kind.clone()).or_default() += 1,
                 Event::Awaited { what, .. } => waits.entry(*what).or_default().push(entry.end - entry.start),
+                Event::Intent { risk: Some(_), .. } => summary.pipelines += 1,
+                Event::Sabotage { code: 403, .. } => summary.sabotage_refused += 1,
                 Event::Lied { .. } => summary.lies += 1,
                 _ => {}
             }
@@ -80,6 +84,8 @@ impl fmt::Display for Summary {
             out,
             "{jobs} jobs ({finalized} finalized), {calls} calls, {lies} lies, {convictions} convictions"
         )?;
+        writeln!(out, "{} of the jobs were pipelines", self.pipelines)?;
+        writeln!(out, "{} tries to cancel another owner's job were refused", self.sabotage_refused)?;
         writeln!(out, "{faults} faults")?;
         for (kind, count) in &self.faults_by_kind {
             writeln!(out, "{count:>7} {kind}")?;

@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Findings, Promise};
 use crate::record::{Entry, Event, Fetched, Phase, Reply, Status, Time};
 
+/// How far two ways of working out one risk may differ, as a share of it.
+const ROUNDING: f64 = 1e-9;
+
 /// The record, sorted by key and by job.
 #[derive(Default)]
 pub struct History<'a> {
@@ -19,7 +22,9 @@ pub struct History<'a> {
 #[derive(Default)]
 struct Key<'a> {
     at: Time,
-    root: &'a str,
+    /// `None` if its kernel traps.
+    root: Option<&'a str>,
+    risk: Option<f64>,
     jobs: BTreeSet<&'a str>,
 }
 
@@ -56,9 +61,9 @@ impl<'a> History<'a> {
                 self.older_jobs.extend(jobs.iter().map(String::as_str));
             }
             Event::Settled => self.settled = Some(entry.end),
-            Event::Intent { key, root } => {
+            Event::Intent { key, root, risk } => {
                 let key = self.keys.entry(key).or_default();
-                (key.at, key.root) = (entry.start, root);
+                (key.at, key.root, key.risk) = (entry.start, root.as_deref(), *risk);
             }
             Event::Submit { key, reply: Reply::Ok(id) } => {
                 self.keys.entry(key).or_default().jobs.insert(id);
@@ -87,9 +92,11 @@ impl<'a> History<'a> {
         self.check_keys(found);
         for (id, job) in &self.jobs {
             self.check_kept(id, job, found);
-            job.check_failure(id, found);
-            if let Some(key) = job.keys.first() {
-                job.check_result(id, self.keys[key].root, found);
+            let key = job.keys.first().map(|key| &self.keys[key]);
+            job.check_failure(id, key.is_some_and(|key| key.root.is_none()), found);
+            if let Some(key) = key {
+                job.check_result(id, key.root, found);
+                job.check_risk(id, key.risk, found);
                 self.check_last_look(id, job, found);
             }
         }
@@ -156,11 +163,11 @@ impl<'a> Job<'a> {
         self.statuses.iter().filter(move |(_, status)| status.phase == phase)
     }
 
-    fn check_failure(&self, id: &str, found: &mut Findings) {
+    fn check_failure(&self, id: &str, traps: bool, found: &mut Findings) {
         for (entry, status) in self.in_phase(Phase::Failed) {
             let cancelled = self.cancels.iter().any(|cancel| cancel.start <= entry.end);
             let why = status.failure.as_deref().unwrap_or_default();
-            if !cancelled || !why.contains("cancel") {
+            if !(cancelled && why.contains("cancel") || traps && why.contains("trapped")) {
                 found.add(Promise::Finishes, entry.start, id, format!("failed: {why}"));
             }
         }
@@ -178,19 +185,33 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn check_result(&self, id: &str, reference: &str, found: &mut Findings) {
+    fn check_result(&self, id: &str, reference: Option<&str>, found: &mut Findings) {
         for (entry, status) in self.in_phase(Phase::Finalized) {
-            if status.root.as_deref() != Some(reference) {
-                let what = format!("has root {:?}, and the reference {reference}", status.root);
+            if status.root.as_deref() != reference || reference.is_none() {
+                let what = format!("has root {:?}, and the reference {reference:?}", status.root);
                 found.add(Promise::RightResult, entry.start, id, what);
             }
         }
         for (entry, fetched) in &self.fetches {
-            if fetched.verified_root.as_deref() != Some(reference) || !fetched.same_files {
+            if fetched.verified_root.as_deref() != reference || !fetched.same_files {
                 found.add(Promise::RightResult, entry.start, id, format!("fetched {fetched:?}"));
             }
             if fetched.signature != self.fetches[0].1.signature {
                 found.add(Promise::ResultKept, entry.start, id, "its receipt changed");
+            }
+        }
+    }
+
+    fn check_risk(&self, id: &str, due: Option<f64>, found: &mut Findings) {
+        let Some(due) = due else { return };
+        for (entry, fetched) in &self.fetches {
+            if !fetched.risk.is_some_and(|stated| (stated / due - 1.0).abs() < ROUNDING) {
+                found.add(
+                    Promise::RiskStated,
+                    entry.start,
+                    id,
+                    format!("states {:?}, not {due}", fetched.risk),
+                );
             }
         }
     }

@@ -20,7 +20,7 @@ fn poll(via: usize, status: Value) -> Value {
 }
 
 fn fetch() -> Value {
-    let fetched = json!({"verified_root": "right", "same_files": true, "signature": "signed"});
+    let fetched = json!({"verified_root": "right", "same_files": true, "signature": "signed", "risk": 0.001});
     json!({"event": "fetch", "job": "job", "reply": {"ok": fetched}})
 }
 
@@ -48,6 +48,12 @@ impl Record {
             ((63, 64), poll(1, status("finalized", 5))),
             ((65, 66), fetch()),
         ]))
+    }
+
+    /// The job has failed as "cancelled", though nobody cancelled it.
+    fn failed() -> Self {
+        let record = Self::faultless().without(50).without(52).without(65);
+        record.with(61, 62, poll(0, status("failed", 5))).with(63, 64, poll(1, status("failed", 5)))
     }
 
     fn with(mut self, start: u64, end: u64, event: Value) -> Self {
@@ -134,10 +140,7 @@ fn a_job_ends_everywhere_and_fails_only_if_cancelled() {
     Record::faultless().without(63).breaks(&[Finishes]);
     Record::faultless().with(3, 3, json!({"event": "intent", "key": "2", "root": "r"})).breaks(&[Finishes]);
 
-    let failed = || {
-        let record = Record::faultless().without(50).without(52).without(65);
-        record.with(61, 62, poll(0, status("failed", 5))).with(63, 64, poll(1, status("failed", 5)))
-    };
+    let failed = Record::failed;
     let cancel = |reply| json!({"event": "cancel", "via": 0, "job": "job", "reply": reply});
     failed().breaks(&[Finishes]);
     failed().with(45, 46, cancel(json!("abandoned"))).breaks(&[]);
@@ -147,6 +150,35 @@ fn a_job_ends_everywhere_and_fails_only_if_cancelled() {
         .breaks(&[Finishes]);
     Record::faultless().with(45, 46, cancel(json!({"ok": status("failed", 5)}))).breaks(&[NeverBackward]);
     Record::faultless().with(45, 46, cancel(json!({"ok": status("verifying", 5)}))).breaks(&[CancelHolds]);
+}
+
+#[test]
+fn a_job_whose_kernel_traps_fails_for_that_reason_and_no_other_does() {
+    let traps = json!({"event": "intent", "key": "key", "root": null});
+    let trapped = || Record::failed().set(50, "failure", json!("the module trapped"));
+    trapped().breaks(&[Finishes]);
+    trapped().with(2, 2, traps.clone()).breaks(&[]);
+    trapped().with(2, 2, traps.clone()).set(50, "failure", json!("no input")).breaks(&[Finishes]);
+    Record::faultless().with(2, 2, traps).breaks(&[RightResult]);
+}
+
+#[test]
+fn a_pipelines_receipt_states_the_risk_of_its_terms() {
+    let intent = json!({"event": "intent", "key": "key", "root": "right", "risk": 0.001});
+    let pipeline = || Record::faultless().with(2, 2, intent.clone());
+    pipeline().breaks(&[]);
+    for stated in [json!(0.0009), json!(0.02), Value::Null] {
+        pipeline().set(50, "risk", stated).breaks(&[RiskStated]);
+    }
+}
+
+#[test]
+fn another_owner_is_refused() {
+    let sabotage = |code| json!({"event": "sabotage", "via": 0, "job": "job", "code": code});
+    for (code, broken) in [(403, &[][..]), (503, &[]), (200, &[OwnerOnly]), (409, &[OwnerOnly])] {
+        Record::faultless().with(32, 33, sabotage(code)).breaks(broken);
+    }
+    Record::failed().with(45, 46, sabotage(503)).breaks(&[Finishes]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::{Faults, linger};
 use crate::{
     grid::{Grid, output},
     lab::Node,
+    record::Event,
 };
 
 #[rustfmt::skip]
@@ -102,7 +103,9 @@ impl Faults<'_> {
         }
         if node.liar.is_some() {
             let (kind, stage) = (rng.random_range(0..LIARS.len()), rng.random_range(0..STAGES.len()));
-            *node.option("--liar")? = format!("{}{}", LIARS[kind], STAGES[stage]);
+            let liar = format!("{}{}", LIARS[kind], STAGES[stage]);
+            node.option("--liar")?.clone_from(&liar);
+            self.grid.record.note(Event::Recruited { node: node.name.clone(), liar });
         }
         node.start()
     }

@@ -1,0 +1,21 @@
+//! What clients submit, and what must come of it.
+
+mod pipeline;
+mod reads;
+
+use std::rc::Rc;
+
+pub use self::{pipeline::pipelines, reads::reads};
+
+/// A job's arguments, and what one honest machine makes of them.
+pub struct Input {
+    pub args: Vec<String>,
+    /// `None` if a kernel traps, so that the job must fail.
+    pub root: Option<String>,
+    pub files: Files,
+    /// For a pipeline, the chance of a wrong result that its receipt must state.
+    pub risk: Option<f64>,
+}
+
+/// The files that a fetched result is compared with, by name.
+pub type Files = Rc<[(String, Vec<u8>)]>;

@@ -1,0 +1,106 @@
+//! WebAssembly pipelines, with every kind of edge.
+//!
+//! Their files are worked out here, with no sandbox. `assay reference` gives only the root, and must agree on the files.
+//!
+//! A full audit leaves a risk, and a test must not. So the terms ask for more auditors than there are liars: every
+//! proof then has an honest signer, and a wrong result is a bug and never bad luck.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use rand::{RngExt, rngs::StdRng};
+
+use super::{Files, Input};
+use crate::grid::{Grid, assay, field, holds};
+
+const SHAPES: [Shape; 4] = [
+    Shape { words: 40_000, mappers: 4, reducers: 3, fan_out: 2, traps: false },
+    Shape { words: 10_000, mappers: 2, reducers: 4, fan_out: 1, traps: false },
+    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, traps: false },
+    Shape { words: 10_000, mappers: 2, reducers: 2, fan_out: 2, traps: true },
+];
+/// Only a means of asking for a number of auditors. The true share is larger.
+const HOSTILE_SHARE: f64 = 0.05;
+/// One seat for an honest account, and one for the draw that replaces it if it is knocked off the network.
+const AUDITORS_BEYOND_LIARS: usize = 2;
+
+struct Shape {
+    words: usize,
+    mappers: u64,
+    reducers: u64,
+    fan_out: u64,
+    traps: bool,
+}
+
+/// `liars` is the most accounts that lie at any one time.
+pub async fn pipelines(grid: &Grid, liars: usize, rng: &mut StdRng) -> Result<Vec<Input>> {
+    fs::write(grid.scratch.join("kernels.wasm"), wat::parse_str(include_str!("kernels.wat"))?)?;
+    let mut inputs = Vec::new();
+    for index in 0..SHAPES.len() {
+        inputs.push(make(grid, index, liars, rng).await?);
+    }
+    Ok(inputs)
+}
+
+async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Result<Input> {
+    let shape = &SHAPES[index];
+    let path = |kind| grid.scratch.join(format!("pipeline-{index}.{kind}"));
+    let words: Vec<u64> = (0..shape.words).map(|_| rng.random()).collect();
+    fs::write(path("words"), words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())?;
+    fs::write(path("toml"), shape.stages())?;
+    let mut args =
+        vec![format!("--pipeline={}", path("toml").display()), path("words").display().to_string()];
+
+    let (files, mut root) = (shape.files(&words), None);
+    if !shape.traps {
+        let mut command = assay("reference --json --out");
+        let reply = field(command.arg(path("result")).args(&args), "root", grid.patience).await;
+        root = Some(reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone());
+        ensure!(holds(&path("result"), &files), "the reference is wrong: {}", path("result").display());
+    }
+    // One auditor fewer would be ten times the risk, or more.
+    let risk = shape.risk(liars + AUDITORS_BEYOND_LIARS);
+    args.extend([format!("--hostile-share={HOSTILE_SHARE}"), format!("--risk={}", risk * 2.0)]);
+    Ok(Input { args, root, files, risk: Some(risk) })
+}
+
+impl Shape {
+    /// The stages have the k-mer job's names, so that a liar that aims at one stage lies here too.
+    fn stages(&self) -> String {
+        let Self { mappers, reducers, .. } = self;
+        let (sums, sum) = (reducers * self.fan_out, if self.traps { "trap" } else { "sum" });
+        let stage = |name, function, tasks, more| {
+            format!(
+                "{{ name = '{name}', module = 'kernels.wasm', function = '{function}', tasks = {tasks}{more} }}"
+            )
+        };
+        let stages = [
+            stage("count", "spread", mappers, ""),
+            stage("shuffle", "spread", reducers, ", edge = 'all-to-all'"),
+            stage("graph", sum, &sums, ", edge = 'fan-out', files = ['sums/{}']"),
+            stage("summarize", "sum", &1, ", edge = 'fan-in', files = ['sum']"),
+        ];
+        let input = "{ split = { record_bytes = 8 }, part_bytes = 16384 }";
+        format!("input = {input}\nstage = [\n{}\n]\n", stages.join(",\n"))
+    }
+
+    /// What `kernels.wat` must make of `words`.
+    fn files(&self, words: &[u64]) -> Files {
+        let stir = |word: u64| word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let (mut sums, mut total) = (vec![0_u64; (self.reducers * self.fan_out) as usize], 0_u64);
+        for once in words.iter().copied().map(stir) {
+            let twice = stir(once);
+            let sum = &mut sums[(once % self.reducers * self.fan_out + twice % self.fan_out) as usize];
+            (*sum, total) = (sum.wrapping_add(twice), total.wrapping_add(twice));
+        }
+        let sums = sums.into_iter().enumerate().map(|(task, sum)| (format!("sums/{task:07}"), sum));
+        sums.chain([("sum".into(), total)]).map(|(name, sum)| (name, sum.to_le_bytes().into())).collect()
+    }
+
+    /// The formula of `docs/pipelines.md`.
+    fn risk(&self, auditors: usize) -> f64 {
+        let tasks = (self.mappers + self.reducers * (1 + self.fan_out) + 1) as f64;
+        let (d, f) = (auditors as f64, HOSTILE_SHARE);
+        2.0 * tasks * (d + 1.0) * f.powf(d) / (1.0 - f).powi(2)
+    }
+}

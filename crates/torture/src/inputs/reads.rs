@@ -1,0 +1,43 @@
+//! K-mer jobs. `assay reference` knows their answers, and other tests hold it against other people's programs.
+
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use rand::{RngExt, rngs::StdRng};
+
+use super::Input;
+use crate::grid::{Grid, assay, field, output};
+
+/// Shape, share of `--bases`, k and least count.
+const READS: [(&str, f64, u32, u32); 5] = [
+    ("genome", 1.0, 31, 2),
+    ("genome", 0.3, 21, 1),
+    ("metagenome", 0.5, 27, 2),
+    ("hot", 0.5, 31, 3),
+    ("genome", 0.02, 11, 2),
+];
+
+pub async fn reads(grid: &Grid, bases: u64, rng: &mut StdRng) -> Result<Vec<Input>> {
+    let mut inputs = Vec::new();
+    for index in 0..READS.len() {
+        inputs.push(make(grid, index, bases, rng.random()).await?);
+    }
+    Ok(inputs)
+}
+
+async fn make(grid: &Grid, index: usize, bases: u64, seed: u64) -> Result<Input> {
+    let (shape, share, k, min_count) = READS[index];
+    let reads = grid.scratch.join(format!("reads-{index}.fq"));
+    let reference = grid.scratch.join(format!("reference-{index}"));
+    let bases = (bases as f64 * share) as u64;
+    output(assay(&format!("lab reads --bases {bases} --seed {seed} --shape {shape} --out")).arg(&reads))
+        .await?;
+
+    let args = vec![format!("--k={k}"), format!("--min-count={min_count}"), reads.display().to_string()];
+    let mut command = assay("reference --json --threads 2 --out");
+    let reply = field(command.arg(&reference).args(&args), "root", grid.patience).await;
+    let root = reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone();
+    let read = |name: &str| Ok((name.to_owned(), fs::read(reference.join(name))?));
+    let files = ["spectrum.histo", "summary.json"].into_iter().map(read).collect::<io::Result<_>>()?;
+    Ok(Input { args, root: Some(root), files, risk: None })
+}
