@@ -289,6 +289,18 @@ fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
 }
 
 #[test]
+fn an_invitation_admits_ten_thousand_keys_and_no_more() {
+    let (mut grid, invitation) = (Grid::sealed(), Hash([20; 32]));
+    grid.invite(20, 20, None);
+    let mut enroll = |number: u32| {
+        let worker = NodeId::from_bytes(Hash::of(&number.to_le_bytes()).0);
+        grid.apply(Command::Enroll { worker, invitation, at: 0 })
+    };
+    assert!((0..10_000).all(|number| enroll(number) == Outcome::Done));
+    assert_eq!((enroll(10_000), enroll(0)), (Outcome::Refused(Refusal::InvitationSpent), Outcome::Done));
+}
+
+#[test]
 fn invitations_expire_for_newcomers_and_are_revoked_for_all() {
     let mut grid = Grid::sealed();
     grid.invite(20, 20, Some(100));

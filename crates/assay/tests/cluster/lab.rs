@@ -49,7 +49,7 @@ fn processes_in(dir: &Path) -> Vec<String> {
     lines.filter(|line| line.contains(dir.to_str().unwrap())).collect()
 }
 
-fn signal(name: &str, target: impl ToString) {
+pub fn signal(name: &str, target: impl ToString) {
     Command::new("sh").args(["-c", &format!("kill -{name} {}", target.to_string())]).succeed().unwrap();
 }
 

@@ -13,7 +13,7 @@ use std::{
 
 use assay_api::{Acknowledged, Progress};
 use assay_dataflow::JobId;
-use assay_lab::{Cluster, Role, waiting::until};
+use assay_lab::{Cluster, Metrics, Role, waiting::until};
 
 use crate::{Reads, cluster, fetch, files_in};
 
@@ -163,4 +163,18 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
     cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
     lose_each_disk(&mut cluster);
     fetch(&cluster, job);
+}
+
+#[test]
+fn every_metric_that_an_operator_is_told_to_watch_is_there_without_a_token() {
+    let (cluster, guide) = (cluster("--workers 1"), include_str!("../../../../docs/operating.md"));
+    let names: Vec<_> = guide.split('`').filter(|quoted| quoted.starts_with("assay_")).collect();
+    assert!(!names.is_empty());
+    for url in &cluster.manifest().api {
+        let metrics = Metrics::scrape(url).unwrap();
+        names.iter().for_each(|name| _ = metrics.get(name).unwrap());
+    }
+    for notary in &cluster.roster().notaries {
+        Metrics::scrape(&notary.url).unwrap().get("assay_notary_seals_held_total").unwrap();
+    }
 }

@@ -64,6 +64,35 @@ fn the_example_runs_as_its_script_says() {
 }
 
 #[test]
+fn the_guides_kernel_works_and_its_defaults_and_price_are_true() {
+    let (guide, dir) = (include_str!("../../../../docs/pipelines.md"), tempfile::tempdir().unwrap());
+    let block = |language: &str| guide.split("```").find_map(|block| block.strip_prefix(language)).unwrap();
+    let write = |name: &str, text: &str| {
+        fs::write(dir.path().join(name), text).unwrap();
+        dir.path().join(name)
+    };
+    Command::new(Path::new(EXAMPLE).join("build")).arg(write("bytes.c", block("c\n"))).succeed().unwrap();
+    let (stages, out) = (block("toml\n"), dir.path().join("result"));
+    let mut reference = assay().command(["reference", "--pipeline"]);
+    reference
+        .args([write("bytes.toml", stages), write("text", guide)])
+        .arg("--out")
+        .arg(&out)
+        .succeed()
+        .unwrap();
+    let count = |value| guide.bytes().filter(|&byte| byte == value).count() as u64;
+    let histogram: Vec<_> = (0..=255).map(count).flat_map(u64::to_le_bytes).collect();
+    assert_eq!(fs::read(out.join("histogram.bin")).unwrap(), histogram);
+
+    let read = |stages: &str| UserPipeline::read(&write("bytes.toml", stages), Default::default()).unwrap();
+    let defaults =
+        "from = 'tally'\nedge = 'fan-in'\nfuel = 20_000_000_000\nmemory_mib = 64\noutput_mib = 256";
+    assert_eq!(read(&format!("{stages}{defaults}")).draft, read(stages).draft);
+    assert_eq!(read(stages).part_bytes, 4 << 20);
+    assert_eq!(1 + read(&stages.replace("tasks = 8", "tasks = 999")).auditors, 7);
+}
+
+#[test]
 fn the_price_is_told_first_and_the_receipt_states_the_terms() {
     let (cluster, words) = (cluster("--workers 6"), Words::new());
     let terms = words.args("--risk 0.02 --hostile-share 0.1");

@@ -1,12 +1,17 @@
 //! What a volunteer is promised about their own PC.
 
-use std::{fs, path::PathBuf, process::Stdio, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Command, Stdio},
+    time::Duration,
+};
 
 use assay_api::Phase;
 use assay_lab::{Cluster, Process, Run, waiting::until};
 use serde_json::Value;
 
-use crate::{Reads, assay, cluster, files_in};
+use crate::{Reads, assay, cluster, files_in, lab::signal};
 
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -98,6 +103,34 @@ fn a_pause_outlasts_a_restart_and_leaving_deletes_the_job_data() {
     pc.tell("leave").unwrap();
     assert_eq!(job_data().pop(), None);
     assert!(pc.process.wait().success(), "{}", pc.log());
+}
+
+#[test]
+fn a_worker_computes_only_in_its_hours() {
+    let (cluster, reads) = (cluster("--workers 0"), Reads::new("200K", 6));
+    let hour: u8 = Command::new("date").arg("+%H").succeed().unwrap().trim().parse().unwrap();
+    let (soon, earlier) = ((hour + 6) % 24, (hour + 18) % 24);
+    let sleeper = Pc::join(&cluster, "ann", &format!("worker run --hours {soon}-{earlier}"));
+    sleeper.await_status(|status| status["offline"].is_null());
+    let job = reads.submit(&cluster, "--mappers 8 --reducers 8");
+    let _awake = Pc::join(&cluster, "bob", &format!("worker run --hours {earlier}-{soon}"));
+    reads.expect_result(&cluster, job);
+    let status = sleeper.await_status(|_| true);
+    assert_eq!(status["finished"], 0, "{status}");
+}
+
+#[test]
+fn one_ctrl_c_begins_the_hand_over_and_a_second_ends_it() {
+    let (cluster, reads) = (cluster("--workers 0"), Reads::new("8M", 7));
+    let mut pc = Pc::join(&cluster, "ann", "worker run --download 1 --hand-over 86400");
+    // It holds outputs, and there is nobody to take them.
+    let job = reads.submit(&cluster, "--mappers 100");
+    cluster.wait_until(job, |status| status.stages[0].committed >= 2).unwrap();
+    signal("INT", pc.process.pid());
+    pc.await_status(|status| status["state"] == "leaving");
+    signal("INT", pc.process.pid());
+    assert!(until("it to stop", PATIENCE, || Ok(pc.process.poll())).unwrap().success());
+    assert!(!pc.log().contains("nothing depends on this worker"), "{}", pc.log());
 }
 
 #[cfg(target_os = "linux")]
