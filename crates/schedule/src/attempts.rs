@@ -33,6 +33,8 @@ pub(crate) struct Attempt {
     /// Its outcome is on its way into the log.
     pub is_reported: bool,
     pub complaints: u8,
+    /// How many times a holder has been shunned on its word.
+    pub shunnings: u8,
 }
 
 pub(crate) fn pool_for(job: &Job, task: TaskId, duty: Duty) -> Pool {
@@ -84,6 +86,7 @@ impl Scheduler {
             is_overdue: false,
             is_reported: false,
             complaints: 0,
+            shunnings: 0,
         };
         self.attempts.insert(id, attempt);
         self.fleet.load(runner, pool, id);

@@ -9,12 +9,15 @@ use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job, Ledger};
 use assay_protocol::{AttemptId, COMPLAINT_HOLDERS_MAX, Duty};
 
-use crate::Scheduler;
+use crate::{Attempt, Scheduler};
 
 /// How long a complaint waits for a second, and the span over which an account's complaints are rationed.
 const MEMORY: Duration = Duration::from_secs(60);
 /// Caps the restorations that a false accuser and a friend can cause.
 const ACCUSATIONS_MAX: u32 = 16;
+/// A shunned holder stops its readers' clocks. So a worker's attempt that could have any number shunned would never be
+/// late, and nor would its friends'. An honest one that runs out is soon stuck, and its successor has its own.
+const SHUNNINGS_MAX: u8 = 8;
 /// An attempt that complains this often, and is not seconded, is taken to be the one at fault.
 const LONE_COMPLAINTS_MAX: u8 = 2;
 /// How long a holder is shunned. It doubles with each offence, up to about three hours.
@@ -35,19 +38,23 @@ impl Scheduler {
         holders: Vec<NodeId>,
     ) {
         let Some(attempt) = self.open_attempt(runner, id) else { return };
-        let (task, duty, account) = (attempt.task, attempt.duty, attempt.account);
+        let Attempt { task, duty, account, mut shunnings, .. } = *attempt;
         let Some(job) = ledger.running_job(attempt.job) else { return };
         for holder in holders.into_iter().take(COMPLAINT_HOLDERS_MAX) {
             // A notary is trusted. An auditor cannot be replaced without a new draw, so it is believed too.
             if self.holds_source_of(job, task, duty, holder)
-                && account.is_none_or(|account| self.accuse(account, holder, duty == Duty::Audit))
+                && account.is_none_or(|account| {
+                    self.accuse(account, holder, duty == Duty::Audit) && shunnings < SHUNNINGS_MAX
+                })
             {
                 self.shun(holder);
+                shunnings = shunnings.saturating_add(1);
             }
         }
         let can_fetch = self.can_fetch(job, task, duty);
-        let Some(attempt) = self.attempts.get_mut(&id).filter(|_| can_fetch) else { return };
-        attempt.complaints = attempt.complaints.saturating_add(1);
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        attempt.shunnings = shunnings;
+        attempt.complaints = attempt.complaints.saturating_add(can_fetch.into());
     }
 
     fn holds_source_of(&self, job: &Job, task: TaskId, duty: Duty, holder: NodeId) -> bool {
@@ -88,7 +95,7 @@ impl Scheduler {
     }
 }
 
-impl crate::Attempt {
+impl Attempt {
     pub(crate) fn is_stuck(&self) -> bool {
         self.complaints >= LONE_COMPLAINTS_MAX
     }

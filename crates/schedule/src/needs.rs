@@ -113,8 +113,10 @@ impl Scheduler {
             || match attempt.duty {
                 // A slow worker may still beat those who came after it, the notary included.
                 Duty::Produce => task.standing != Standing::Good,
+                // One that is late and only a relief is never raced, and would use up one of its stage's hedges for good.
                 Duty::Restore => {
-                    is_same_output && (needs.run.is_some() || self.needs_relief(job, attempt.task))
+                    let is_relief = !attempt.is_overdue && self.needs_relief(job, attempt.task);
+                    is_same_output && (needs.run.is_some() || is_relief)
                 }
                 Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
                 Duty::Judge => needs.run == Some(Duty::Judge),

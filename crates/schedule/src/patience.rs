@@ -9,7 +9,7 @@ use assay_dataflow::{Edge, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, Duty, ToRunner, spot_check_pieces};
 
-use crate::{Attempt, Scheduler, fleet::Pool};
+use crate::{Attempt, Scheduler, board::StageBoard, fleet::Pool};
 
 /// A patrol visits every attempt and runner, so a large grid patrols less often: 100,000 of them every 2 s.
 const PATROL_GAP_MIN: Duration = Duration::from_millis(100);
@@ -73,10 +73,9 @@ impl Scheduler {
     }
 
     fn is_late(&self, job: &Job, attempt: &Attempt) -> bool {
-        let Some(unblocked) = attempt.unblocked.filter(|_| !attempt.is_overdue && !attempt.is_reported)
-        else {
+        if attempt.is_overdue || attempt.is_reported {
             return false;
-        };
+        }
         let (stage, counts) =
             (self.boards[&job.id].stage(attempt.task.stage), job.counts(attempt.task.stage));
         let slot = &stage.slots[attempt.task.index as usize];
@@ -86,27 +85,26 @@ impl Scheduler {
             _ => slot.hedges,
         };
         let back_off = 1 << tries.min(6);
-        let mean = stage.time_taken.checked_div(stage.finished);
-        let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default();
-        let tasks = job.pipeline.stage(attempt.task.stage).tasks;
-        let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
-        let mut transfer =
-            Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
-        if matches!(attempt.duty, Duty::SpotCheck | Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
-            transfer = transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
-        }
-        let blind = (BLIND_PATIENCE + transfer).max(usual * STRAGGLER_FACTOR) * back_off;
-        let (age, waited) = (self.now - attempt.started, self.now - unblocked);
+        let blind = blind_patience(job, stage, attempt) * back_off;
+        let has_waited = |span| attempt.unblocked.is_some_and(|since| self.now - since > span);
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
-            return waited > blind * REPLACEMENT_FACTOR;
+            return has_waited(blind * REPLACEMENT_FACTOR);
         }
-        let is_in_the_tail = counts.standing * 4 >= tasks * 3;
-        let lags = mean.filter(|_| is_in_the_tail).is_some_and(|mean| {
-            age > STRAGGLER_PATIENCE_MIN.max(mean * STRAGGLER_FACTOR) * back_off
-                && waited > STRAGGLER_PATIENCE_MIN.max(mean / 2)
-        });
-        // Whoever kept a notary waiting still has the inputs, and would win a race to restore the output.
-        attempt.is_stuck() || (lags && slot.notary_failures == 0) || waited > blind
+        let mean = stage.time_taken.checked_div(stage.finished);
+        let patience = match mean {
+            // Whoever kept a notary waiting still has the inputs, and would win a race to restore the output.
+            Some(mean) if slot.notary_failures == 0 => STRAGGLER_PATIENCE_MIN.max(mean / 2),
+            _ => blind,
+        };
+        let is_in_the_tail = counts.standing * 4 >= job.pipeline.stage(attempt.task.stage).tasks * 3;
+        let age = self.now - attempt.started;
+        let is_straggler = is_in_the_tail
+            && age > STRAGGLER_PATIENCE_MIN.max(mean.unwrap_or_default() * STRAGGLER_FACTOR) * back_off;
+        // Of thousands of producers, one is always being restored. That is no excuse: its peers had to wait too.
+        let has_had_time = if attempt.pool == Pool::Gather { age > patience } else { has_waited(patience) };
+        (is_straggler && has_had_time)
+            || has_waited(blind)
+            || (attempt.is_stuck() && attempt.unblocked.is_some())
     }
 
     fn on_late(&mut self, ledger: &Ledger, id: AttemptId) {
@@ -126,7 +124,8 @@ impl Scheduler {
             || stage.slots[task.index as usize].hedges > 0
         {
             stage.hedged += 1;
-            stage.slots[task.index as usize].hedges += 1;
+            let slot = &mut stage.slots[task.index as usize];
+            slot.hedges = slot.hedges.saturating_add(1);
             self.count_failure(job.id, task, runner);
             self.attempts.entry(id).and_modify(|attempt| attempt.is_overdue = true);
             self.dirty.insert((job.id, task));
@@ -158,6 +157,18 @@ impl Scheduler {
             None => self.end(id),
         }
     }
+}
+
+/// How long a first try may take once it can fetch everything, if it is not a straggler among its peers.
+fn blind_patience(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
+    let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default();
+    let tasks = job.pipeline.stage(attempt.task.stage).tasks;
+    let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
+    let mut transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
+    if matches!(attempt.duty, Duty::SpotCheck | Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
+        transfer = transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
+    }
+    (BLIND_PATIENCE + transfer).max(usual * STRAGGLER_FACTOR)
 }
 
 /// About how much an attempt has to fetch, going by its stage's mean.

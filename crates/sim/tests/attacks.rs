@@ -1,10 +1,10 @@
 //! Attacks on a job's progress that tell no lie, or none that is caught. Each of them once worked.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_commit::{Hash, Root};
 use assay_dataflow::{Cover, JobId, TaskId};
-use assay_protocol::{Answer, AttemptId, Holding, Inventory, Report, Table};
+use assay_protocol::{Answer, AttemptId, Duty, Holding, Inventory, Report, Table};
 use assay_sim::{Conduct, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -229,4 +229,93 @@ fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
     assert!(before < grid.job(job).counts(0).committed as usize, "nothing was left to draw");
     assert_eq!(drawn(&grid), before);
     withstand(&mut grid, job, HOUR, |_| {});
+}
+
+/// The workers that have this duty at a task, with their attempts, the oldest first.
+fn runners_of(grid: &Sim, task: TaskId, duty: Duty) -> Vec<(AttemptId, NodeIndex)> {
+    let attempts = |who| {
+        let tickets = grid.inventory(who).running.into_iter().map(|ticket| ticket.body);
+        tickets.filter(|it| (it.task, it.duty) == (task, duty)).map(move |it| (it.attempt, who))
+    };
+    BTreeSet::from_iter(grid.workers().into_iter().flat_map(attempts)).into_iter().collect()
+}
+
+/// The first `count` workers to get the duty stall. Once a minute, the first `loud` complain of every runner.
+fn stall_and_complain(grid: &mut Sim, task: TaskId, duty: Duty, count: usize, loud: usize) {
+    let plotters = runners_of(grid, task, duty);
+    plotters.iter().take(count).for_each(|&(_, who)| grid.set_conduct(who, Conduct::Stalls));
+    if grid.now().as_millis().is_multiple_of(60_000) {
+        let holders: Vec<_> = (0..3).chain(grid.workers()).map(|node| grid.id_of(node)).collect();
+        for &(attempt, who) in plotters.iter().take(loud) {
+            grid.say(who, Report::Complaint { attempt, holders: holders.clone() });
+        }
+    }
+}
+
+/// An attempt's clock stops while it cannot fetch, and an auditor is believed when it says so.
+#[test]
+fn an_auditor_cannot_stop_its_own_clock_by_complaining() {
+    let (mut grid, _) = grid(5, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e7, 1, 1, 1).with_cover(Cover::FullAudit(1)));
+    withstand(&mut grid, job, 4 * HOUR, |grid| {
+        stall_and_complain(grid, TaskId::new(1, 0), Duty::Audit, 1, 1)
+    });
+}
+
+/// Two that have run late keep their attempts, and so their voices.
+#[test]
+fn friends_cannot_stop_a_stallers_clock_by_complaining() {
+    let (mut grid, _) = grid(7, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e7, 1, 1, 1));
+    withstand(&mut grid, job, 4 * HOUR, |grid| {
+        stall_and_complain(grid, TaskId::new(1, 0), Duty::Produce, 3, 2)
+    });
+}
+
+/// Only so many of a stage's attempts may be late at once. Nobody races a restoration whose holder has been forgiven,
+/// so four that stalled would stay late for good, and a fifth that matters would never be raced.
+#[test]
+fn stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges() {
+    let (mut grid, _) = grid(19, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e10, 5, 2, 2).with_audit_rate(0.0));
+    grid.step();
+    let mut mappers: Vec<_> = (0..5).map(|index| TaskId::new(0, index)).collect();
+    let holders: Vec<_> = mappers.iter().map(|&task| runners_of(&grid, task, Duty::Produce)[0].1).collect();
+    grid.set_conduct(holders[4], Conduct::Withholds);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    for reducer in 0..2 {
+        let (attempt, who) = runners_of(&grid, TaskId::new(1, reducer), Duty::Produce)[0];
+        let holders = holders[..4].iter().map(|&holder| grid.id_of(holder)).collect();
+        grid.say(who, Report::Complaint { attempt, holders });
+    }
+    withstand(&mut grid, job, 4 * HOUR, |grid| {
+        mappers.retain(|&task| {
+            let restorer = runners_of(grid, task, Duty::Restore).pop();
+            restorer.inspect(|&(_, who)| grid.set_conduct(who, Conduct::Stalls)).is_none()
+        });
+    });
+}
+
+/// Among thousands of mappers one is always being restored, so no reducer is ever able to fetch everything for long.
+#[test]
+fn churn_among_the_mappers_does_not_hide_a_stalling_reducer() {
+    let (mut grid, _) = grid(39, Conduct::Honest);
+    let (job, reducer) = (grid.submit(tidewater_job(1e10, 40, 8, 8)), TaskId::new(1, 0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 40);
+    grid.set_conduct(runners_of(&grid, reducer, Duty::Produce)[0].1, Conduct::Stalls);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).proven == 7);
+    withstand(&mut grid, job, HOUR, |grid| {
+        if grid.now().as_millis().is_multiple_of(20_000) {
+            let is_only_a_holder = |&who: &NodeIndex| {
+                let Inventory { running, holding, .. } = grid.inventory(who);
+                running.is_empty() && holding.iter().any(|held| held.task.stage == 0)
+            };
+            grid.workers()
+                .into_iter()
+                .find(is_only_a_holder)
+                .into_iter()
+                .for_each(|who| grid.kill(who, true));
+            grid.add_worker(Machine::HOME, Conduct::Honest);
+        }
+    });
 }
