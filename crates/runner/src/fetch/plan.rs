@@ -2,6 +2,8 @@
 //!
 //! Each attempt picks holders in its own random order, so 2,000 reducers do not all start at one mapper.
 
+mod tries;
+
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
@@ -12,6 +14,7 @@ use assay_commit::NodeId;
 use assay_protocol::{COMPLAINT_HOLDERS_MAX, DIAL_BYTES, Peer};
 use rand::seq::IteratorRandom;
 
+use self::tries::Tries;
 use super::sources::Lead;
 use crate::peer::{BATCH_MAX, Progress, Want};
 
@@ -59,6 +62,7 @@ struct Need {
     want: Want,
     lead: Lead,
     asked: Vec<NodeId>,
+    tries: Tries,
 }
 
 impl Need {
@@ -118,7 +122,8 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
                 self.failures.entry(holder.id).and_modify(|failure| failure.retry = failure.since);
             }
         }
-        self.needs[place] = Some(Need { want, lead, asked });
+        let tries = before.map(|before| before.tries).unwrap_or_default();
+        self.needs[place] = Some(Need { want, lead, asked, tries });
     }
 
     /// The place has its piece, or does not know which it needs.
@@ -222,11 +227,13 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
             }
             _ => self.failures.get(&holder).is_some_and(|failure| now >= failure.since + patience),
         };
-        let is_lost =
-            |(_, need): (usize, &Need)| need.lead.holders.iter().all(|holder| is_hopeless(holder.id));
-        let tried = self.transfers.keys().chain(self.failures.keys()).copied();
-        let mut stuck: Vec<_> =
-            tried.filter(|&holder| is_hopeless(holder) && self.listed_with(holder, 0).any(is_lost)).collect();
+        let is_lost = |need: &&Need| {
+            need.lead.holders.iter().all(|holder| is_hopeless(holder.id) || need.tries.are_in_vain(holder.id))
+        };
+        let tried = self.transfers.keys().chain(self.failures.keys());
+        let lost =
+            tried.flat_map(|&holder| self.listed_with(holder, 0)).map(|(_, need)| need).filter(is_lost);
+        let mut stuck: Vec<_> = lost.flat_map(|need| &need.lead.holders).map(|holder| holder.id).collect();
         stuck.sort();
         stuck.dedup();
         stuck.truncate(COMPLAINT_HOLDERS_MAX);
@@ -293,7 +300,9 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         };
         match self.failures.get(&holder.id) {
             Some(failure) if now < failure.retry => None,
-            failure => Some((failure.map_or(0, |failure| failure.count), rank)),
+            failure => {
+                Some((failure.map_or(0, |failure| failure.count).max(need.tries.count(holder.id)), rank))
+            }
         }
     }
 
@@ -316,6 +325,7 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         let ask = |&place: &usize| {
             let need = self.needs[place].as_mut()?;
             need.asked.push(holder.id);
+            need.tries.note(holder.id, now);
             Some(need.want)
         };
         let wants: Vec<_> = places.iter().filter_map(ask).collect();

@@ -147,3 +147,35 @@ fn a_holder_that_fails_is_complained_of_however_often_it_moves() {
     });
     assert_eq!(complaints.collect::<Vec<_>>(), [[id(1)]]);
 }
+
+/// The first complaint in an hour about a piece whose holders send a little and hang up, each once in `span` seconds
+/// and never together. `listed` says who they are at each second.
+fn complaint_of(span: u64, listed: impl Fn(u64) -> Vec<u8>) -> Option<Vec<NodeId>> {
+    let (mut plan, start) = (plan(10_000_000, &[&listed(0)]), Instant::now());
+    let mut transfers = HashMap::new();
+    (0..3600).find_map(|second| {
+        let now = start + Duration::from_secs(second);
+        list(&mut plan, 0, 10_000_000, &listed(second));
+        let hangs_up = (second % (span / 2) == 0).then(|| id((second / (span / 2) % 2) as u8));
+        plan.needless().into_iter().chain(hangs_up).for_each(|holder| plan.end(holder, now));
+        while let Some(order) = plan.order(now).or_else(|| plan.hedge(now)) {
+            transfers.insert(order.holder.id, order.progress);
+        }
+        transfers.values().for_each(|progress| progress.add(500, now));
+        plan.complaint(now, PATIENCE)
+    })
+}
+
+/// At every moment one of them is sending, and has not been at it for long enough to be crawling.
+#[test]
+fn holders_that_take_turns_to_fail_are_complained_of() {
+    assert!(complaint_of(100, |_| vec![0, 1]).is_some());
+}
+
+/// A holder that is listed anew starts afresh, and five can take turns at four places in the list.
+#[test]
+fn holders_that_take_turns_to_be_listed_are_complained_of() {
+    let all_but_one =
+        |second: u64| (2..7).filter(|&holder| u64::from(holder) != 2 + second / 20 % 5).collect();
+    assert!(complaint_of(100, all_but_one).is_some());
+}
