@@ -9,7 +9,7 @@ use assay_kernel::{Fault, Tally};
 use assay_protocol::{Assignment, Finding, spot_check_pieces};
 use assay_runner::{Attempt, Fetched, Inputs};
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{
     error::Error,
@@ -22,16 +22,16 @@ use crate::{
 /// A mapper has few parts, so several mappers' tallies are read at once.
 const MAPPERS_AT_ONCE: usize = 8;
 
-/// A piece of more than this many times the median is always read. Otherwise one false piece could be padded to
-/// gigabytes, and its reducer kept reading for weeks.
-const OUTLIER_MEDIANS: u64 = 4;
+/// The largest piece is read too, if it is over this many times the size of all that were drawn. Otherwise a false
+/// piece could be padded to gigabytes, and its reducer kept reading for weeks. Only a piece that is read can serve as
+/// the measure, since the liar chooses the size of every other.
+const OUTLIER_FACTOR: u64 = 4;
 
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
         let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
-        let fetching =
-            async { Ok(attempt.some_of_output(|table| draw(table, vault.lot(table.root()))).await?) };
+        let fetching = async { Ok(attempt.some_of_output(|table| draw(table, &vault)).await?) };
         let (Fetched { root, places: drawn, pieces, .. }, due) =
             tokio::try_join!(fetching, self.implied_by_mapper(&job, &vault, task.index))?;
         let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
@@ -73,14 +73,12 @@ impl Notary {
 }
 
 /// The pieces that a spot check reads.
-fn draw(PieceTable(pieces): &PieceTable, lot: [u8; 32]) -> Vec<u32> {
-    let mut by_size: Vec<_> = (0..pieces.len() as u32).collect();
-    let count = spot_check_pieces(by_size.len() as u32) as usize;
-    let mut drawn: Vec<_> = by_size.sample(&mut StdRng::from_seed(lot), count).copied().collect();
-    let bytes = |at: &u32| pieces[*at as usize].bytes;
-    by_size.sort_by_key(bytes);
-    let median = by_size.get(by_size.len().saturating_sub(1) / 2).map_or(0, bytes);
-    drawn.extend(by_size.last().filter(|&at| bytes(at) / OUTLIER_MEDIANS > median && !drawn.contains(at)));
+fn draw(table: &PieceTable, vault: &Vault) -> Vec<u32> {
+    let (places, dice) = (0..table.0.len() as u32, &mut StdRng::from_seed(vault.lot(table.root())));
+    let mut drawn = places.clone().sample(dice, spot_check_pieces(places.end) as usize);
+    let bytes = |at: &u32| table.0[*at as usize].bytes;
+    let measure = drawn.iter().map(bytes).max().unwrap_or(0);
+    drawn.extend(places.max_by_key(bytes).filter(|largest| bytes(largest) / OUTLIER_FACTOR > measure));
     drawn
 }
 
@@ -106,15 +104,42 @@ async fn tally_each(
 
 #[cfg(test)]
 mod tests {
-    use assay_commit::PieceRef;
+    use assay_commit::{Hash, PieceRef};
+    use assay_dataflow::JobId;
 
     use super::*;
+    use crate::TallySecret;
+
+    fn table(pieces: usize) -> PieceTable {
+        PieceTable(vec![PieceRef::of(&[0; 1000]); pieces])
+    }
+
+    /// What a notary with this tally secret reads.
+    fn drawn(table: &PieceTable, secret: u8) -> Vec<u32> {
+        draw(table, &Vault::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
+    }
+
+    #[test]
+    fn a_spot_checks_draw_is_secret_and_cannot_be_rolled_again() {
+        let (first, mut second) = (table(2000), table(2000));
+        assert_eq!(drawn(&first, 0), drawn(&first, 0), "stalling until another notary tries buys a new draw");
+        assert_ne!(drawn(&first, 0), drawn(&first, 1), "a mapper can work it out from what it knows");
+        second.0[0].hash = Hash([0; 32]);
+        assert_ne!(drawn(&first, 0), drawn(&second, 0), "one draw tells a mapper where its next lie is safe");
+    }
 
     #[test]
     fn a_padded_piece_is_always_read() {
-        let mut table = PieceTable(vec![PieceRef::of(&[0; 1000]); 2000]);
-        assert_eq!(draw(&table, [0; 32]).len(), 32);
+        let mut table = table(2000);
+        assert_eq!(drawn(&table, 0).len(), 32);
         table.0[7].bytes = 1 << 30;
-        assert!((0..10).all(|lot| draw(&table, [lot; 32]).contains(&7)));
+        assert!((0..10).all(|secret| drawn(&table, secret).contains(&7)));
+    }
+
+    #[test]
+    fn a_padded_piece_is_read_even_if_most_are_padded() {
+        let mut table = table(5);
+        table.0[2..].iter_mut().for_each(|piece| piece.bytes = 1 << 30);
+        assert!((0..50).all(|secret| drawn(&table, secret).iter().any(|&piece| piece >= 2)));
     }
 }
