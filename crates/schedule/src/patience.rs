@@ -76,35 +76,44 @@ impl Scheduler {
         if attempt.is_overdue || attempt.is_reported {
             return false;
         }
-        let (stage, counts) =
-            (self.boards[&job.id].stage(attempt.task.stage), job.counts(attempt.task.stage));
+        let (stage, task) = (self.boards[&job.id].stage(attempt.task.stage), job.task(attempt.task));
         let slot = &stage.slots[attempt.task.index as usize];
         let tries = match attempt.duty {
-            Duty::Audit => job.task(attempt.task).silences,
+            Duty::Audit => task.silences,
             _ if attempt.pool == Pool::Notary => slot.notary_failures,
             _ => slot.hedges,
         };
         let back_off = 1 << tries.min(6);
-        let blind = blind_patience(job, stage, attempt) * back_off;
+        let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default() * STRAGGLER_FACTOR;
+        let transfer = time_to_fetch(job, stage, attempt);
+        let blind = (BLIND_PATIENCE + transfer).max(usual) * back_off;
         let has_waited = |span| attempt.unblocked.is_some_and(|since| self.now - since > span);
+        // Most of its fellow auditors have answered, so the task is no surprise and there is no need to guess high.
+        if attempt.duty == Duty::Audit && task.vouchers() > task.auditors.len() + 1 {
+            return has_waited(BLIND_PATIENCE + transfer.max(usual) * REPLACEMENT_FACTOR);
+        }
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
             return has_waited(blind * REPLACEMENT_FACTOR);
         }
-        let mean = stage.time_taken.checked_div(stage.finished);
+        let is_stuck = attempt.is_stuck() && attempt.unblocked.is_some();
+        is_stuck || has_waited(blind) || self.is_straggling(job, attempt, blind, back_off)
+    }
+
+    /// Whether most of the attempt's stage is done, and took far less time.
+    fn is_straggling(&self, job: &Job, attempt: &Attempt, blind: Duration, back_off: u32) -> bool {
+        let (id, board) = (attempt.task, &self.boards[&job.id]);
+        let mean = board.stage(id.stage).time_taken.checked_div(board.stage(id.stage).finished);
         let patience = match mean {
             // Whoever kept a notary waiting still has the inputs, and would win a race to restore the output.
-            Some(mean) if slot.notary_failures == 0 => STRAGGLER_PATIENCE_MIN.max(mean / 2),
+            Some(mean) if board.slot(id).notary_failures == 0 => STRAGGLER_PATIENCE_MIN.max(mean / 2),
             _ => blind,
         };
-        let is_in_the_tail = counts.standing * 4 >= job.pipeline.stage(attempt.task.stage).tasks * 3;
-        let age = self.now - attempt.started;
-        let is_straggler = is_in_the_tail
-            && age > STRAGGLER_PATIENCE_MIN.max(mean.unwrap_or_default() * STRAGGLER_FACTOR) * back_off;
         // Of thousands of producers, one is always being restored. That is no excuse: its peers had to wait too.
-        let has_had_time = if attempt.pool == Pool::Gather { age > patience } else { has_waited(patience) };
-        (is_straggler && has_had_time)
-            || has_waited(blind)
-            || (attempt.is_stuck() && attempt.unblocked.is_some())
+        let able_since = if attempt.pool == Pool::Gather { Some(attempt.started) } else { attempt.unblocked };
+        let overlong = STRAGGLER_PATIENCE_MIN.max(mean.unwrap_or_default() * STRAGGLER_FACTOR) * back_off;
+        job.counts(id.stage).standing * 4 >= job.pipeline.stage(id.stage).tasks * 3
+            && self.now - attempt.started > overlong
+            && able_since.is_some_and(|since| self.now - since > patience)
     }
 
     fn on_late(&mut self, ledger: &Ledger, id: AttemptId) {
@@ -159,16 +168,15 @@ impl Scheduler {
     }
 }
 
-/// How long a first try may take once it can fetch everything, if it is not a straggler among its peers.
-fn blind_patience(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
-    let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default();
+/// How long an attempt's bytes may take: on a poor line, or for a notary, going by those that it has read already.
+fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
     let tasks = job.pipeline.stage(attempt.task.stage).tasks;
     let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
-    let mut transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
+    let transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
     if matches!(attempt.duty, Duty::SpotCheck | Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
-        transfer = transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
+        return transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
     }
-    (BLIND_PATIENCE + transfer).max(usual * STRAGGLER_FACTOR)
+    transfer
 }
 
 /// About how much an attempt has to fetch, going by its stage's mean.

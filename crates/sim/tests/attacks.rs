@@ -319,3 +319,13 @@ fn churn_among_the_mappers_does_not_hide_a_stalling_reducer() {
         }
     });
 }
+
+#[test]
+fn an_auditor_whose_peers_have_answered_is_not_waited_for_long() {
+    let (mut grid, _) = grid(9, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e5, 1, 1, 1).with_cover(Cover::FullAudit(5)));
+    let audits = |grid: &Sim| runners_of(grid, TaskId::new(0, 0), Duty::Audit);
+    grid.run_until(HOUR, |grid| !audits(grid).is_empty());
+    grid.set_conduct(audits(&grid)[0].1, Conduct::Stalls);
+    withstand(&mut grid, job, Duration::from_secs(30), |_| {});
+}
