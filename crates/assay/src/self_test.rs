@@ -13,7 +13,7 @@ use assay_tidewater::{
 use assay_worker::KnownAnswer;
 
 const TIDEWATER_V3: &str = "235ae5d016fb6761f05fd81981db04fb69e0cf3cd909eb389d755d08b7e7669e";
-const SANDBOX_V1: &str = "82fe46774982e5ea0bee59fa949369e96e0c01780fee208e3f715a51b5c29666";
+const SANDBOX_V2: &str = "58d7c2501335ddc670915410bc416134f5c4d33f54cf1e7c475acdcda1c710c1";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -54,7 +54,7 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: vec![module],
         parts: vec![part],
-        fingerprint: SANDBOX_V1.parse()?,
+        fingerprint: SANDBOX_V2.parse()?,
         // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
         is_optional: true,
     })

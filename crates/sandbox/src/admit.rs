@@ -8,18 +8,20 @@ use std::collections::BTreeSet;
 use assay_commit::Piece;
 use assay_kernel::Fault;
 use wasmparser::{
-    BinaryReaderError, FunctionBody, Operator, Parser, Payload, ValType, Validator, WasmFeatures,
+    BinaryReaderError, ElementItems, ElementSectionReader, FunctionBody, Operator, Parser, Payload, ValType,
+    Validator, WasmFeatures,
     types::{EntityType, TypesRef},
 };
 
 use crate::{abi, depth, fault::rejected, params::Kernel};
 
 /// What today's C and Rust compilers emit, less floats. Without reference types no table can grow, and without
-/// tail calls or exceptions every frame is left by way of its caller, which `depth` relies on.
+/// tail calls or exceptions every frame is left by way of its caller, which `depth` relies on. Arithmetic in
+/// constants is code that no function's limits would bound, and only shared libraries have any.
 pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
     .union(WasmFeatures::BULK_MEMORY)
     .union(WasmFeatures::SIMD)
-    .difference(WasmFeatures::FLOATS.union(WasmFeatures::GC_TYPES));
+    .difference(WasmFeatures::FLOATS.union(WasmFeatures::GC_TYPES).union(WasmFeatures::EXTENDED_CONST));
 
 // Compiling burns no fuel, so these bound what it can cost a volunteer.
 pub const MODULE_BYTES_MAX: u64 = 1 << 20;
@@ -32,6 +34,11 @@ const COMPLEXITY_MAX: u64 = 1 << 24;
 /// One short instruction can push a whole signature's worth of values.
 const SIGNATURE_VALUES_MAX: usize = 32;
 const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
+// Globals and segments are compiled too, all into one function that sets the module up. A linker emits a few.
+const GLOBALS_MAX: u32 = 1024;
+const SEGMENTS_MAX: u32 = 512;
+/// In all of a module's element segments: enough to name each function once.
+const ELEMENTS_MAX: u32 = FUNCTIONS_MAX;
 
 /// A module that is safe to compile, and gives the same outcome everywhere.
 pub struct Admitted<'a> {
@@ -103,6 +110,9 @@ fn check_shape(types: TypesRef) -> Result<(), String> {
     if types.function_count().max(types.core_type_count_in_module()) > FUNCTIONS_MAX {
         return Err(format!("has over {FUNCTIONS_MAX} functions or types"));
     }
+    if types.global_count() > GLOBALS_MAX {
+        return Err(format!("has over {GLOBALS_MAX} globals"));
+    }
     if (0..types.table_count()).any(|table| types.table_at(table).initial > TABLE_ELEMENTS_MAX) {
         return Err(format!("has a table of over {TABLE_ELEMENTS_MAX} functions"));
     }
@@ -123,6 +133,8 @@ fn check_code(wasm: &[u8]) -> Result<(), String> {
             Payload::StartSection { .. } => {
                 return Err("has a start function; call it from the kernel".into());
             }
+            Payload::DataSection(segments) => check_segments(segments.count())?,
+            Payload::ElementSection(segments) => check_elements(segments)?,
             Payload::CodeSectionEntry(body) => {
                 complexity += complexity_of(&body).map_err(describe)?;
                 if body.range().len() > FUNCTION_BYTES_MAX || complexity > COMPLEXITY_MAX {
@@ -136,6 +148,23 @@ fn check_code(wasm: &[u8]) -> Result<(), String> {
     Ok(())
 }
 
+fn check_segments(count: u32) -> Result<(), String> {
+    if count > SEGMENTS_MAX { Err(format!("has over {SEGMENTS_MAX} segments of one kind")) } else { Ok(()) }
+}
+
+fn check_elements(segments: ElementSectionReader) -> Result<(), String> {
+    check_segments(segments.count())?;
+    let length = |items| match items {
+        ElementItems::Functions(functions) => functions.count(),
+        ElementItems::Expressions(_, expressions) => expressions.count(),
+    };
+    let lengths = segments.into_iter().map(|segment| Ok(length(segment?.items)));
+    if lengths.sum::<wasmparser::Result<u32>>().map_err(describe)? > ELEMENTS_MAX {
+        return Err(format!("lists over {ELEMENTS_MAX} elements for its table"));
+    }
+    Ok(())
+}
+
 fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
     let mut blocks = 1;
     for operator in body.get_operators_reader()? {
@@ -145,7 +174,7 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
             Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
             Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } | Operator::MemoryInit { .. } => 1,
-            Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
+            Operator::MemoryGrow { .. } | Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
             _ => 0,
         };
     }

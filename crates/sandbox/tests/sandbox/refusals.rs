@@ -50,6 +50,23 @@ fn unfit_modules_are_refused() {
     }
 }
 
+/// Each kind took the compiler gigabytes or minutes when a module was filled with it, or made it panic.
+#[test]
+fn what_sets_a_module_up_is_bounded_like_its_code() {
+    let cases = [
+        (module("", &r#"(data (i32.const 0) "x")"#.repeat(2000)), "segments"),
+        (module("", &"(elem func $read)".repeat(2000)), "segments"),
+        (module("", &format!("(elem func {})", "$read ".repeat(5000)).repeat(2)), "elements"),
+        (module("", &"(global i32 (i32.const 0))".repeat(2000)), "globals"),
+        (module("", "(global i32 (i32.add (i32.const 1) (i32.const 1)))"), "non-constant"),
+        (module(&format!("i32.const 0 {} drop", "memory.grow ".repeat(5000)), ""), "too complex"),
+    ];
+    let is_admitted = |(wasm, cause): &&(Vec<u8>, &str)| {
+        read(ONE_STAGE, wasm).err().is_none_or(|refusal| !refusal.cause.contains(cause))
+    };
+    assert_eq!(cases.iter().filter(is_admitted).map(|case| case.1).collect::<Vec<_>>(), [""; 0]);
+}
+
 #[test]
 fn unfit_keys_are_refused() {
     let wasm = module("", "");
