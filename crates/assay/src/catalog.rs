@@ -25,8 +25,28 @@ impl Catalog for Programs {
 
     fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         match pipeline.program.name.as_str() {
+            assay_tidewater::NAME => assay_tidewater::vet(pipeline),
             assay_sandbox::NAME => self.sandbox.vet(pipeline, at_hand),
             _ => self.load(pipeline, &[]).map(drop),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_dataflow::{Cover, Risk};
+    use assay_tidewater::{Params, plan};
+
+    use super::*;
+
+    /// With a few colluding workers, its submitter could get the grid's signature on any k-mers at all.
+    #[test]
+    fn a_tidewater_job_cannot_trade_its_seals_for_audits() {
+        let mut job = plan::draft(Params::default(), 0, Default::default(), Default::default()).pipeline;
+        Programs::default().vet(&job, &[]).unwrap();
+        job.risk = Risk { accepted: 0.5, hostile_share: 1e-9 };
+        job.stages.iter_mut().for_each(|stage| stage.cover = Cover::FullAudit(1));
+        assert!(job.validate().is_ok() && job.collusion_risk() < job.risk.accepted);
+        assert!(Programs::default().vet(&job, &[]).is_err());
     }
 }

@@ -44,6 +44,16 @@ pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
     Ok(Arc::new(job::Job::new(pipeline)?))
 }
 
+/// Whether a grid may sign for this pipeline's result as a Tidewater result. The kernels would run under any covers,
+/// but only those that [`plan`] gives hold against every worker at once.
+pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
+    load(pipeline)?;
+    format::require(
+        plan::has_our_covers(pipeline),
+        "the stages are not proven as the Tidewater job's must be",
+    )
+}
+
 /// Why [`reference()`], [`root_of`] or [`export`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -116,13 +116,21 @@ pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pip
 
 /// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and covers.
 pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
+    is_like_ours(pipeline, |ours, theirs| {
+        (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)
+    })
+}
+
+pub(crate) fn has_our_covers(pipeline: &Pipeline) -> bool {
+    is_like_ours(pipeline, |ours, theirs| ours.cover == theirs.cover)
+}
+
+fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool) -> bool {
     let [count, shuffle, graph, .., _] = &pipeline.stages[..] else { return false };
     let ours =
         assemble(pipeline.program.clone(), pipeline.risk, [count.tasks, shuffle.tasks, graph.tasks], &[]);
-    let matches = |(ours, theirs): (&Stage, &Stage)| {
-        (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)
-    };
-    ours.stages.len() == pipeline.stages.len() && ours.stages.iter().zip(&pipeline.stages).all(matches)
+    ours.stages.len() == pipeline.stages.len()
+        && ours.stages.iter().zip(&pipeline.stages).all(|(ours, theirs)| are_alike(ours, theirs))
 }
 
 /// A whole number of graph tasks for each reducer.
