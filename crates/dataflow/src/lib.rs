@@ -6,6 +6,7 @@
 mod edges;
 mod ids;
 mod listing;
+mod paths;
 mod pipeline;
 mod risk;
 mod validate;

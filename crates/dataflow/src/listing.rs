@@ -3,6 +3,9 @@
 use assay_commit::{Hash, PieceRef};
 use serde::{Deserialize, Serialize};
 
+/// A task's index is padded to this many in a path. No job has tasks enough to need more.
+pub(crate) const INDEX_DIGITS: usize = 7;
+
 /// Every file of a result, sorted by path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing(Vec<ResultFile>);
@@ -16,7 +19,7 @@ pub struct ResultFile {
 impl ResultFile {
     /// The file that task `index` writes for an [`Extra::File`](crate::Extra::File).
     pub fn new(template: &str, index: u32, piece: PieceRef) -> Self {
-        Self { path: template.replace("{}", &format!("{index:07}")), piece }
+        Self { path: template.replace("{}", &format!("{index:0INDEX_DIGITS$}")), piece }
     }
 }
 

@@ -1,8 +1,6 @@
 //! What makes a pipeline fit to run. Nothing else in the grid has to doubt one that passed.
 
-use std::collections::BTreeSet;
-
-use crate::{Cover, Edge, Extra, Pipeline, ResultFile, Stage};
+use crate::{Cover, Edge, Extra, Pipeline, Stage, paths};
 
 pub const STAGES_MAX: usize = 32;
 /// Ten times the Tidewater job.
@@ -28,13 +26,15 @@ fn require(holds: bool, cause: impl Into<String>) -> Result<(), String> {
 
 impl Pipeline {
     pub fn validate(&self) -> Result<(), InvalidPipeline> {
-        self.check_whole().map_err(|cause| InvalidPipeline { place: "pipeline".into(), cause })?;
+        let as_a_whole = |cause| InvalidPipeline { place: "pipeline".into(), cause };
+        self.check_whole().map_err(as_a_whole)?;
         self.stages.iter().enumerate().try_for_each(|(at, stage)| {
             let checked = self.check_edge(at, stage).and_then(|()| self.check_cover(at, stage));
             checked
                 .and_then(|()| check_extras(stage))
                 .map_err(|cause| InvalidPipeline { place: format!("stage \"{}\"", stage.name), cause })
-        })
+        })?;
+        self.check_result().map_err(as_a_whole)
     }
 
     fn check_whole(&self) -> Result<(), String> {
@@ -50,17 +50,23 @@ impl Pipeline {
             is_fraction(self.risk.accepted) && is_fraction(self.risk.hostile_share),
             "the risk and the hostile share must lie between 0 and 1",
         )?;
-        require(self.stages.last().is_some_and(Stage::is_kept), "the last stage writes no result")?;
-        let kept =
-            self.stages.iter().flat_map(|stage| &stage.extras).filter(|extra| **extra != Extra::Witness);
-        let mut seen = BTreeSet::new();
-        kept.into_iter().try_for_each(|extra| {
-            let path = match extra {
-                Extra::File(template) => ResultFile::new(template, 0, assay_commit::PieceRef::of(&[])).path,
-                _ => String::new(),
-            };
-            require(seen.insert(path), format!("two stages write {extra:?}"))
-        })
+        // Other people's terminals show them.
+        let is_printable = |stage: &Stage| !stage.name.contains(char::is_control);
+        require(self.stages.iter().all(is_printable), "a stage's name has control characters")?;
+        require(self.stages.last().is_some_and(Stage::is_kept), "the last stage writes no result")
+    }
+
+    fn check_result(&self) -> Result<(), String> {
+        let extras = || self.stages.iter().flat_map(|stage| &stage.extras);
+        require(extras().filter(|extra| **extra == Extra::Root).count() <= 1, "writes two roots")?;
+        let files =
+            extras().filter_map(|extra| if let Extra::File(path) = extra { Some(&**path) } else { None });
+        match paths::clash(files) {
+            Some((one, other)) => {
+                Err(format!("\"{one}\" and \"{other}\" could take each other's place; rename one"))
+            }
+            None => Ok(()),
+        }
     }
 
     fn check_edge(&self, at: usize, stage: &Stage) -> Result<(), String> {
@@ -110,18 +116,11 @@ fn check_extras(stage: &Stage) -> Result<(), String> {
         Extra::Witness => Ok(()),
         Extra::Root => require(stage.tasks == 1, "only a stage of one task can write the root"),
         Extra::File(path) => {
-            require(is_safe(path), format!("\"{path}\" is not a plain relative path"))?;
+            require(paths::is_plain(path), format!("\"{path}\" is not a plain relative path"))?;
             require(
                 stage.tasks == 1 || path.contains("{}"),
                 format!("\"{path}\" needs {{}} for the task's index"),
             )
         }
     })
-}
-
-/// Whoever fetches the result writes to this path, so it must stay inside their folder.
-fn is_safe(path: &str) -> bool {
-    let plain = |c: char| c.is_ascii_alphanumeric() || "._-{}".contains(c);
-    let is_name = |name: &str| !name.is_empty() && !name.starts_with('.') && name.chars().all(plain);
-    path.len() <= NAME_BYTES_MAX && path != "receipt.json" && path.split('/').all(is_name)
 }

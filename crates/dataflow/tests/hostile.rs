@@ -42,6 +42,39 @@ fn pipeline() -> impl Strategy<Value = Pipeline> {
     })
 }
 
+/// A pipeline whose one stage has this name and writes these files.
+fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
+    let extras = paths.iter().map(|&path| Extra::File(path.into())).collect();
+    let (name, edge, cover) = (name.into(), Edge::FanIn, Cover::NotaryRun);
+    let program = ProgramRef { name: "any".into(), version: 1, params: String::new(), attachments: vec![] };
+    let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, cover }];
+    Pipeline { program, parts: 0, stages, risk: Risk::default() }
+}
+
+/// Such a job would be finalized, and then be fetched with a file missing, or not at all.
+#[test]
+fn no_file_of_a_result_can_take_anothers_place() {
+    let clashes: [(_, &[_]); 6] = [
+        (2, &["{}1", "0{}"]),
+        (2, &["{}/a", "{}/A"]),
+        (1, &["a", "a/b"]),
+        (1, &["a", "a."]),
+        (1, &["receipt.json/a"]),
+        (1, &["Receipt.json"]),
+    ];
+    let is_valid = |(tasks, paths): &&(u32, &[&str])| writing("stage", *tasks, paths).validate().is_ok();
+    assert_eq!(clashes.iter().filter(is_valid).collect::<Vec<_>>(), [&(0, &[""][..]); 0]);
+    assert!(is_valid(&&(2, &["a/{}", "a/{}.txt", "ab/{}", "a/b{}", "1-{}", "2-{}"])));
+    assert!(is_valid(&&(1, &["a", "ab", "a.b", "b/receipt.json"])));
+}
+
+/// Other people's terminals show it, in a job's status and in the verdict on its receipt.
+#[test]
+fn a_stages_name_is_printable() {
+    assert!(writing("z\u{e4}hlen 2", 1, &["a"]).validate().is_ok());
+    assert!(writing("graph\ta notary's seal\n\x1b[8m", 1, &["a"]).validate().is_err());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
 
