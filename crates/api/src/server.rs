@@ -32,7 +32,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use self::seats::Seats;
+pub use self::seats::Seats;
 
 /// A server with this many connections is crowded, and with half as many again it is full. That is below the usual
 /// limit of 1,024 open files, so that clients cannot keep a node from its own disk.

@@ -1,14 +1,15 @@
 //! Who may use the relay: trusted nodes, workers in good standing, and newcomers with a valid invitation.
 //!
-//! The coordinators decide, each time that a node connects. While none can answer, only trusted nodes get in;
-//! no work is handed out then either.
+//! The coordinators decide, each time that a node connects and now and then while it stays. While none can answer,
+//! only trusted nodes get in, and nobody is put out; no work is handed out then either.
 
-use std::fmt;
+use std::{collections::HashMap, fmt, sync::Mutex};
 
 use assay_commit::{Hash, NodeId};
 use assay_net::{Asker, Endpoint};
 use assay_protocol::{Ask, Reply, Roster};
-use iroh_relay::server::{Access, AccessControl, ClientRequest};
+use iroh::EndpointId;
+use iroh_relay::server::{Access, AccessControl, ClientRequest, ConnectionId, clients::Clients};
 use tokio::sync::Semaphore;
 
 /// Strangers cannot make more questions than this wait. Those turned away connect again.
@@ -18,38 +19,71 @@ pub(crate) struct Door {
     roster: Roster,
     coordinators: Asker,
     questions: Semaphore,
+    inside: Mutex<HashMap<ConnectionId, Papers>>,
+}
+
+#[derive(Clone, Copy)]
+struct Papers {
+    key: EndpointId,
+    invitation: Option<Hash>,
+}
+
+#[derive(Debug)]
+enum Denial {
+    Refused(String),
+    Undecided(String),
 }
 
 impl Door {
     pub fn new(endpoint: Endpoint, roster: Roster) -> Self {
         let coordinators = Asker::new(endpoint, roster.coordinators.iter().map(|member| member.peer.clone()));
-        Self { roster, coordinators, questions: Semaphore::new(QUESTIONS_MAX) }
+        Self { roster, coordinators, questions: Semaphore::new(QUESTIONS_MAX), inside: Mutex::default() }
     }
 
-    async fn admits(&self, node: NodeId, invitation: Option<Hash>) -> Result<(), String> {
+    /// Asks about one connection at a time, so that a whole fleet is no burden to the coordinators.
+    pub async fn put_out_the_lapsed(&self, clients: &Clients) {
+        let inside = self.inside.lock().unwrap().clone();
+        for (connection, papers) in inside {
+            if let Err(Denial::Refused(why)) = self.admits(papers).await {
+                tracing::debug!(node = %papers.key, why, "put out");
+                clients.disconnect(papers.key, Some(connection));
+            }
+        }
+    }
+
+    async fn admits(&self, Papers { key, invitation }: Papers) -> Result<(), Denial> {
+        let node = NodeId::from_bytes(*key.as_bytes());
         if self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
         }
-        let _turn = self.questions.try_acquire().map_err(|_| "the relay is busy")?;
+        let _turn =
+            self.questions.try_acquire().map_err(|_| Denial::Undecided("the relay is busy".into()))?;
         match self.coordinators.ask(&Ask::Admits { node, invitation }).await {
-            Ok(Reply::Admits(verdict)) => verdict,
-            Ok(_) => Err("a coordinator answered another question".to_owned()),
-            Err(error) => Err(error.to_string()),
+            Ok(Reply::Admits(verdict)) => verdict.map_err(Denial::Refused),
+            Ok(_) => Err(Denial::Undecided("a coordinator answered another question".into())),
+            Err(error) => Err(Denial::Undecided(error.to_string())),
         }
     }
 }
 
 impl AccessControl for Door {
     async fn on_connect(&self, request: &ClientRequest) -> Access {
-        let node = NodeId::from_bytes(*request.endpoint_id().as_bytes());
         let invitation = request.auth_token().and_then(|token| token.parse().ok());
-        match self.admits(node, invitation).await {
-            Ok(()) => Access::Allow,
-            Err(why) => {
-                tracing::debug!(%node, why, "turned away");
+        let papers = Papers { key: request.endpoint_id(), invitation };
+        match self.admits(papers).await {
+            Ok(()) => {
+                self.inside.lock().unwrap().insert(request.connection_id(), papers);
+                Access::Allow
+            }
+            Err(Denial::Refused(why) | Denial::Undecided(why)) => {
+                tracing::debug!(node = %papers.key, why, "turned away");
                 Access::Deny { reason: Some(why) }
             }
         }
+    }
+
+    fn on_disconnect(&self, _: EndpointId, connection: ConnectionId) {
+        self.inside.lock().unwrap().remove(&connection);
     }
 }
 

@@ -5,21 +5,25 @@
 
 pub mod cli;
 mod door;
+mod lobby;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use assay_commit::SecretKey;
 use assay_net::Endpoint;
 use assay_protocol::Roster;
-use iroh_relay::server::{CertConfig, QuicConfig, RelayConfig, Server, ServerConfig, TlsConfig};
+use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Deserialize, Serialize};
+use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::door::Door;
 
 /// Four times the fleet. The library's default reserves room for a million.
 const KEYS_CACHED_MAX: usize = 100_000;
+/// Between two rounds of asking who has been revoked or suspended. For 25,000 members, that is under 100 a second.
+const REVIEW_PAUSE: Duration = Duration::from_secs(300);
 /// What comes before an Ed25519 seed in PKCS #8 (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -33,7 +37,12 @@ pub struct Config {
 }
 
 /// A running relay. It stops when dropped.
-pub struct Relay(Server);
+pub struct Relay {
+    server: Server,
+    service: RelayService,
+    door: Arc<Door>,
+    lobby: JoinSet<()>,
+}
 
 impl Relay {
     pub async fn start(config: Config) -> anyhow::Result<Self> {
@@ -44,23 +53,43 @@ impl Relay {
 
         let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
         let endpoint = Endpoint::bind(&asking, &key).await?;
-        // The library insists on a plain HTTP port too. Nobody uses it.
+        let (door, tls) = (Arc::new(Door::new(endpoint, roster)), tls(&key)?);
+        // The library insists on a TCP port of its own. Nobody uses it.
         let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
-        relay.tls = Some(TlsConfig::new(bind, CertConfig::Manual { server_config: tls(&key)? }));
         relay.key_cache_capacity = Some(KEYS_CACHED_MAX);
-        relay.access = Arc::new(Door::new(endpoint, roster));
+        relay.access = door.clone();
+        let mut discovery = QuicConfig::new(bind);
+        discovery.server_config = Some(tls.clone());
         let mut server = ServerConfig::default();
-        server.relay = Some(relay);
-        server.quic = Some(QuicConfig::new(bind));
-        let server = Server::spawn(server).await;
-        Ok(Self(
-            server.with_context(|| format!("cannot relay on {bind}; is that port free for TCP and UDP?"))?,
-        ))
+        (server.relay, server.quic) = (Some(relay), Some(discovery));
+
+        let taken = || format!("cannot relay on {bind}; is that port free for TCP and UDP?");
+        let listener = TcpListener::bind(bind).await.with_context(taken)?;
+        let server = Server::spawn(server).await.with_context(taken)?;
+        let service = server.relay_service().expect("it was configured to relay").clone();
+        let mut lobby = JoinSet::new();
+        lobby.spawn(lobby::serve(listener, Arc::new(tls).into(), service.clone()));
+        Ok(Self { server, service, door, lobby })
     }
 
     /// Returns only if the relay fails.
     pub async fn run(mut self) -> anyhow::Result<()> {
-        Ok(self.0.join().await??)
+        let review = async {
+            loop {
+                tokio::time::sleep(REVIEW_PAUSE).await;
+                self.door.put_out_the_lapsed(self.service.clients()).await;
+            }
+        };
+        tokio::select! {
+            ended = self.server.join() => Ok(ended??),
+            Some(ended) = self.lobby.join_next() => Ok(ended?),
+            never = review => never,
+        }
+    }
+
+    /// Hangs up on those who would no longer be admitted, as [`Self::run`] does every few minutes.
+    pub async fn put_out_the_lapsed(&self) {
+        self.door.put_out_the_lapsed(self.service.clients()).await;
     }
 }
 

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 const TENURE: Duration = Duration::from_secs(30);
 
 /// The open connections. Dropping one ends it.
-pub(super) struct Seats {
+pub struct Seats {
     /// Oldest first.
     taken: Vec<Seat>,
     count: usize,

@@ -1,0 +1,78 @@
+//! Connections that the [`Door`](crate::door::Door) has yet to admit.
+//!
+//! Left to itself, the library takes any number, and once one has become a WebSocket it waits for its key for ever,
+//! with up to a frame of 1 MiB in memory. So we accept them, and hang up on those that linger or crowd others out.
+
+use std::{future::ready, io, net::Shutdown, sync::Arc, time::Duration};
+
+use assay_api::server::Seats;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::rt::TokioIo;
+use iroh_relay::server::{RelayService, http_server::RelayServiceWithNotify, streams::MaybeTlsStream};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+/// Strangers can pin about a gigabyte. With four round trips of 100 ms each, 2,500 members a second can still get in.
+const SEATS: usize = 1024;
+/// An endpoint itself gives up after this long.
+const STAY_MAX: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub(crate) async fn serve(listener: TcpListener, tls: TlsAcceptor, relay: RelayService) {
+    let mut seats = Seats::new(SEATS);
+    loop {
+        let Ok((socket, from)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let visit = timeout(STAY_MAX, greet(socket, tls.clone(), relay.clone()));
+        seats.offer(from.ip(), async { drop(visit.await) });
+    }
+}
+
+/// Returns once the connection is admitted or over. Dropped before that, it ends the connection.
+async fn greet(socket: TcpStream, tls: TlsAcceptor, relay: RelayService) -> anyhow::Result<()> {
+    let (socket, leash) = Leash::put_on(socket)?;
+    let stream = TokioIo::new(MaybeTlsStream::Tls(tls.accept(socket).await?));
+    let relay = RelayServiceWithNotify::new(relay, Arc::default());
+    // The library hands the request to a task of its own, which drops it when the door has decided.
+    let (undecided, mut decided) = mpsc::channel::<()>(1);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(undecided.clone());
+        ready(relay.call(request).into_inner().map_err(io::Error::other))
+    });
+    http1::Builder::new().serve_connection(stream, service).with_upgrades().await?;
+    decided.recv().await;
+    leash.take_off();
+    Ok(())
+}
+
+/// A second handle on a socket. Dropping it ends the connection, whichever task has the first.
+struct Leash(Option<std::net::TcpStream>);
+
+impl Leash {
+    fn put_on(socket: TcpStream) -> io::Result<(TcpStream, Self)> {
+        let socket = socket.into_std()?;
+        let leash = Self(Some(socket.try_clone()?));
+        Ok((TcpStream::from_std(socket)?, leash))
+    }
+
+    fn take_off(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Leash {
+    fn drop(&mut self) {
+        let _or_it_has_ended = self.0.as_ref().map(|socket| socket.shutdown(Shutdown::Both));
+    }
+}
