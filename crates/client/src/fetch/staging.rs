@@ -1,9 +1,11 @@
 //! The hidden folder in which a result is gathered.
 //!
 //! Its files are moved into place at the end, the receipt last: a folder with a receipt holds a whole result.
+//! It is locked, since a second fetch would take what the first has gathered for a killed one's leavings.
 
 use std::{
-    fs, io,
+    fs::{self, File, TryLockError},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -17,11 +19,13 @@ pub(super) struct Staging {
     pub dir: PathBuf,
     out: PathBuf,
     made_out: bool,
+    _lock: File,
 }
 
 impl Staging {
     pub fn create(out: &Path, listing: &Listing) -> io::Result<Self> {
-        let staging = Self { dir: out.join(STAGING), out: out.into(), made_out: !out.exists() };
+        let (made_out, hidden) = (!out.exists(), out.join(STAGING));
+        let staging = Self { _lock: lock(&hidden)?, dir: hidden.join("files"), out: out.into(), made_out };
         let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
         fs::create_dir_all(&staging.dir)?;
         let mut folders: Vec<_> =
@@ -42,10 +46,20 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.dir);
+        let _ = fs::remove_dir_all(self.out.join(STAGING));
         if self.made_out {
             let _fails_unless_empty = fs::remove_dir(&self.out);
         }
+    }
+}
+
+fn lock(hidden: &Path) -> io::Result<File> {
+    fs::create_dir_all(hidden)?;
+    let file = File::create(hidden.join("lock"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another fetch is writing there")),
+        // Some clusters' file systems have no locks, and results are fetched to them all the same.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(file),
     }
 }
 

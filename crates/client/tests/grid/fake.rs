@@ -41,6 +41,8 @@ pub enum Notary {
     Full,
     /// Serves result files with one bit flipped.
     Rotten,
+    /// Serves the listing, and never the files.
+    Stuck,
 }
 
 #[derive(Default)]
@@ -147,6 +149,9 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         record.lock().unwrap().store[&hash].clone()
     };
     let files = move |State(record): State<Shared>, Json(names): Json<Vec<PieceRef>>| async move {
+        if kind == Notary::Stuck {
+            std::future::pending::<()>().await;
+        }
         let record = record.lock().unwrap();
         let mut bytes: Vec<u8> = names.iter().flat_map(|name| record.store[&name.hash].clone()).collect();
         *bytes.last_mut().unwrap() ^= u8::from(kind == Notary::Rotten);

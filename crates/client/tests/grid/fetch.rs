@@ -2,6 +2,7 @@ use std::{fs, path::Path};
 
 use assay_client::{ProgressBar, verify};
 use assay_commit::{NodeId, SecretKey};
+use walkdir::WalkDir;
 
 use crate::fake::{Grid, JOB, Notary::*, grid_key, result_files};
 
@@ -48,4 +49,23 @@ async fn a_fetch_can_be_repeated_but_overwrites_nothing() {
     fs::write(dir.path().join("empty"), "my notes").unwrap();
     assert!(fetch(&grid, dir.path(), None).await.unwrap_err().contains("is not empty"));
     assert_eq!(fs::read(dir.path().join("empty")).unwrap(), b"my notes");
+}
+
+/// The second would clear away what the first had gathered, and the first would then publish the rest as the whole.
+#[tokio::test]
+async fn two_fetches_cannot_share_a_folder() {
+    let (slow, fast, dir) =
+        (Grid::with(&[Stuck]).await, Grid::with(&[Good]).await, tempfile::tempdir().unwrap());
+    let second = async {
+        while WalkDir::new(&dir).into_iter().flatten().all(|entry| entry.file_name() != "out") {
+            tokio::task::yield_now().await;
+        }
+        fetch(&fast, dir.path(), None).await
+    };
+    tokio::select! {
+        first = fetch(&slow, dir.path(), None) => panic!("{first:?}"),
+        second = second => assert!(second.unwrap_err().contains("another fetch")),
+    }
+    fetch(&fast, dir.path(), None).await.unwrap();
+    verify(dir.path(), None).unwrap();
 }
