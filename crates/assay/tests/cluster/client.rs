@@ -3,6 +3,7 @@
 use std::{fs, process::Command, thread};
 
 use assay_api::{JobStatus, SignedReceipt};
+use assay_commit::SecretKey;
 use assay_lab::{Cluster, Role, Run, waiting::block_on};
 
 use crate::{Reads, assay, cluster, fetch};
@@ -69,6 +70,14 @@ fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
     assert!(refusal(&mut verify(liar.to_string())).contains("not by the pinned key"));
     let unpinned = assay().command(["result", "verify"]).arg(&out).output().unwrap();
     assert!(unpinned.stderr.starts_with(b"warning: no grid key is pinned"));
+    // A forger's words must not be able to wipe that warning off the screen.
+    let mut genuine = SignedReceipt::decode(&receipt, None).unwrap();
+    genuine.receipt.stages[0].name = "\x1b[2J".into();
+    let forged = SignedReceipt::sign(genuine.receipt, &SecretKey::from_bytes([9; 32]));
+    fs::write(out.join("receipt.json"), SignedReceipt { files: genuine.files, ..forged }.encode()).unwrap();
+    let unpinned = assay().command(["result", "verify"]).arg(&out).output().unwrap();
+    assert!(unpinned.status.success() && !unpinned.stdout.contains(&0x1b), "{unpinned:?}");
+    fs::write(out.join("receipt.json"), &receipt).unwrap();
     fs::write(out.join("spectrum.histo"), "1 1\n").unwrap();
     assert!(refusal(&mut verify(grid_key.to_string())).ends_with("spectrum.histo was changed\n"));
     assert!(refusal(&mut assay_at(&cluster, &format!("job cancel {job}"))).contains("already finalized"));

@@ -104,7 +104,12 @@ fn the_price_is_told_first_and_the_receipt_states_the_terms() {
 
     let out = words.path("result");
     cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
-    assay().command(["result", "verify"]).arg(&out).succeed().unwrap();
+    // A module can write files that look like any program's, so the verdict must say whose they are.
+    let verdict = assay().command(["result", "verify"]).arg(&out).output().unwrap();
+    let words_of_it =
+        String::from_utf8_lossy(&verdict.stdout).split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(verdict.status.success() && words_of_it.contains("program wasm "), "{verdict:?}");
+    assert!(words_of_it.contains("risk of collusion 1.6e-2"), "{words_of_it}");
     let risk = block_on(cluster.client().receipt(job)).unwrap().receipt.risk;
     assert!((risk.collusion - 13.0 * 5.0 * 1e-4 * 2.0 / 0.81).abs() < 1e-12, "{risk:?}");
     assert!(risk.assumptions.concat().contains("10.0%"), "{risk:?}");

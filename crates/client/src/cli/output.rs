@@ -23,8 +23,10 @@ impl Output {
         if self.json {
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?);
         }
+        // Some of it is a stranger's, as in a receipt that no pinned key vouches for.
+        let steers_terminals = |letter: char| letter.is_control() && !"\t\n".contains(letter);
         let mut aligned = TabWriter::new(io::stdout());
-        writeln!(aligned, "{}", text.as_ref().trim_end())?;
+        writeln!(aligned, "{}", text.as_ref().trim_end().replace(steers_terminals, " "))?;
         Ok(aligned.flush()?)
     }
 }

@@ -73,7 +73,10 @@ fn check(dir: PathBuf, pin: &Pin, output: Output) -> anyhow::Result<()> {
         );
     }
     let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.grid_key);
-    let verdict = json!({ "id": id, "root": root, "grid_key": grid_key, "pinned": pinned.is_some() });
+    let verdict = json!({
+        "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.risk,
+        "grid_key": grid_key, "pinned": pinned.is_some(),
+    });
     output.print(&verdict, show::receipt(&signed))
 }
 

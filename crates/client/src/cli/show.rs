@@ -79,16 +79,24 @@ pub fn explanation(explanation: &Explanation) -> String {
     [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
 }
 
+/// It names the program and the risk, since a pipeline of one's own can write files that look like any other's.
 pub fn receipt(SignedReceipt { receipt, grid_key, files, .. }: &SignedReceipt) -> String {
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
+    let (program, risk) = (&receipt.program, &receipt.risk);
+    let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root\t{}\ngrid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}",
+         root\t{}\nprogram\t{} {}\ngrid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}\
+         risk of collusion\t{}\nassuming that\n{}",
         count(files.len() as u64, "file"),
         receipt.job,
         receipt.root,
+        program.name,
+        program.version,
         receipt.convictions.len(),
         stages.collect::<String>(),
+        if risk.collusion > 0.0 { format!("{:.1e}", risk.collusion) } else { "none".into() },
+        assumptions.collect::<String>(),
     )
 }
 
