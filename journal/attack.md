@@ -150,4 +150,37 @@ jobs, which had been stuck after 420 s, finalized in 4 s and 1 s.
 
 Still open, and owned up to in the threat model: a few dozen keys with tickets can fill a worker's buffers until it restarts
 itself; and a ticket that has expired is honoured by a holder that has just restarted, and renewed by a new leader if its work is
-still needed. Not reviewed by either round: the relay, S3, most of the client, and the insides of wasmtime and iroh.
+still needed. Neither round reviewed the relay, S3 or most of the client.
+
+## Getting in, the sandbox and the client
+
+Another reviewer read the relay, the bucket import, the client, the setup, the dashboard, the tunnels and the sandbox, and those
+parts of wasmtime and iroh-relay that they lean on. No way was found to get in without papers, to leave the sandbox, to have a
+module frame a worker, or to lose a job. Each fix below has a test that failed before it.
+
+| Found | Shown | Closed by |
+|---|---|---|
+| A Tidewater job's covers were its submitter's to choose. With one audit in place of the seals, a few colluders could have had any k-mers signed for. | The catalog accepted it. The collusion was not staged. | Vetting demands the planner's covers. |
+| wasmtime compiles a module's segments and globals into one more function, which admission never saw. Nor did it count `memory.grow`. | See below. | Limits on each, and no arithmetic in constants. The sandbox is now version 2. |
+| The relay's library waits for ever for a stranger's key, once the WebSocket is open. | 3,000 strangers with an unfinished frame each: 3.3 GB in the process that held both ends, and all still there 40 s later. | We accept its connections ourselves, into the HTTP servers' seats. The same crowd: 1.2 GB, and hung up on. A member from another address still got in. |
+| The relay asked about a member only when it connected. | A revoked one went on using it. | It asks again, with five minutes between rounds. |
+| `result verify` named neither the program nor the risk, so a pipeline that writes Tidewater's files could pass for it. Stages' names could steer a terminal. | The verdicts. No such module was written. | It names both. Names are printable, and so is the verdict. |
+| Files could clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. A fetch would write one over the other, or always fail. | They were valid. | [`paths.rs`](../crates/dataflow/src/paths.rs) |
+| A second fetch into a folder deleted what the first had gathered, and the first could go on to report success. | The second was let in. | A lock. |
+
+Compiling, on a busy machine with dependencies at `opt-level = 2`. Every notary that judged such a task would have paid too:
+
+| Module | CPU, and memory | Largest now admitted |
+|---|---|---|
+| 20,000 data segments; 100,000 | 20 s, 700 MB; stopped at 191 s, 1.7 GB | 0.2 s, 34 MB |
+| A passive segment of a million functions | 11 s, 2.3 GB | 0.1 s, 35 MB |
+| 100,000 globals, each a sum | the compiler panics | refused |
+| `memory.grow` 32,000 times: one function, of the 16 that fit | 33 s, 770 MB | 4.1 s, 55 MB |
+
+We then filled a function with each of 265 plain instructions in turn. The dearest, a rotation, took 1.5 s, so a whole module should take some
+20 s. Calls that each return 32 vectors took 7 s and 280 MB. Both are still admitted.
+
+What failed: no SIMD float instruction gets past admission (every opcode without immediates was tried). By reading only: the depth counter cannot be
+named or made to wrap; an import's URL chooses neither host nor credentials, and `..` is refused; tallies in a bucket that is also open to
+imports are still encrypted; a listing cannot lead out of its folder; the dashboard makes only text nodes; secrets are written for their owner alone;
+and both ends of a tunnel, and the relay, must sign with a pinned key. What a submitter and a member of the relay can still do is in the threat model, and was not mounted.

@@ -30,6 +30,7 @@ to 1 MiB, functions to 128 KiB, and locals × blocks to 2²⁰, we wrote modules
 The cost grows faster than a function's blocks do, and calls and bulk operations make blocks too. Admission now
 bounds the number of functions, and the sum of blocks × (blocks + 8 × locals). This is a bound on the attacks we
 thought of. Compiling in a child process with limits of its own would be a bound on all of them.
+[A later attack](attack.md#getting-in-the-sandbox-and-the-client) did find more.
 
 **What it costs.** `examples/pipeline/overhead` counts the words of 256 MB with the same C kernel. Medians of 9 runs,
 in wall time on a busy machine: 1.104 s with `clang -O2 -march=native`, and 1.131 s in the sandbox, compilation
