@@ -145,7 +145,7 @@ wrong result, an honest worker's conviction, a job lost within the fault model, 
 | Just after a failover, full audits were drawn from whoever was back first. | no | They wait for the rest. |
 | One IPv6 /48 counted as 65,536 parties at an HTTP server. | no | It counts as one. |
 
-Each fix but the last and the spot check's draw has a test. The two stalls on real processes were mounted again, and their
+Each fix but the last has a test. The two stalls on real processes were mounted again, and their
 jobs, which had been stuck after 420 s, finalized in 4 s and 1 s.
 
 Still open, and owned up to in the threat model: a few dozen keys with tickets can fill a worker's buffers until it restarts
@@ -184,3 +184,31 @@ What failed: no SIMD float instruction gets past admission (every opcode without
 named or made to wrap; an import's URL chooses neither host nor credentials, and `..` is refused; tallies in a bucket that is also open to
 imports are still encrypted; a listing cannot lead out of its folder; the dashboard makes only text nodes; secrets are written for their owner alone;
 and both ends of a tunnel, and the relay, must sign with a pinned key. What a submitter and a member of the relay can still do is in the threat model, and was not mounted.
+
+## The ledger, the scheduler and the seals, once more
+
+A further reviewer read all of `ledger` and `schedule`, the notary's office, the fetching of pieces, and the seals with their
+formats. It found no way to a wrong result, an honest worker's conviction or a lost job. Progress broke again, mostly at one spot:
+**an attempt's clock starts afresh whenever one of its inputs is out of reach.** Each fix has a test that failed before it.
+
+| Found | Shown | Closed by |
+|---|---|---|
+| Among thousands of mappers one is always being restored, so a reducer that merely stalls is hardly ever late. No trick is needed, only churn. The large simulated fleets had had liars, but no stallers. | Simulated, a fifth of full size, 2% stalling: 1,089, 1,212 and 178 minutes. | Once most of its stage is done, a reducer goes by its age. 183, 190 and 162 minutes; 70 to 75 with liars instead. |
+| An auditor complains of its holders once a minute, and is believed. One account holds a full audit **for ever**. Two friends do as much for any staller. | Simulated. | An attempt can have 8 holders shunned. |
+| Four stalled restorations whose holders have been forgiven are late but never raced. They use up the stage's hedges, and a fifth staller is never late. | Simulated. | Such a restoration ends when it is late. |
+| Two holders take turns to send a little and hang up, or five to be listed. One always looks hopeful, so no reader complains, and across a shuffle nothing else helps. By reading, one account with two keys can be both. | In the reader's plan; not on real processes. | Tries are counted for each piece ([`tries.rs`](../crates/runner/src/fetch/plan/tries.rs)). |
+| Pad most of a mapper's pieces, and the median is padded too. With few reducers, a spot check often reads none of them. | In the draw. | The measure is the pieces that were drawn. |
+| The torture's slowest recoveries: one silent auditor cost a task of milliseconds 40 s, and a second 80. | Simulated. | Once most have answered, the rest get 10 s and four times the expected time. |
+
+Then up to 13 colluders were each given a random set of *steady* habits, since random misuse had never kept anything up for long enough.
+The old scheduler stalled on 321 seeds before we stopped it. With the fixes all 40,000 finalized, the slowest in 5.7 simulated hours. That
+took a change to the simulated reader, which forgets failures at every bulletin as the real one no longer does. Neither it nor the
+fuzzer was kept. Drippers were left out: simulated notaries never complain of them, and 14 of 3,000 seeds stalled with them in, before that change.
+**Across a shuffle a notary's complaint is still the only cure,** as its lateness names no holder.
+
+The seals' form checks held. By reading, every field has one spelling. Then 39 million tables and shards had up to three
+nearby bits flipped, at five values of k, each table growing from the last that passed. The 10.5 million that passed were each just what the
+writer makes of their contents. These had no bucket of several blocks.
+
+Left as it is: when a coordinator that is not the leader dies, colluders can be back before its honest workers, and for
+those seconds have a larger share of a full audit's draws. It was not mounted.

@@ -33,12 +33,12 @@ So **every mapper is audited once a hundredth of the job's workers have gone**, 
 newcomers now skips both sides of a shuffle: in a first job everybody is new, so it would add a quarter to the traffic.
 
 ## What an independent attack did to it
-Every reducer waits for a spot check, which made it a new place to stall. The first two now have tests.
+Every reducer waits for a spot check, which made it a new place to stall. Each now has a test.
 
 - **Drip the spot check.** 2 Gbases took 16,855 simulated seconds instead of 83. Seals had a rule for this, and spot checks
   had been left out of it. Our own tests of dripping all fixed the audit rate, which turns spot checks off.
-- **Pad one piece to gigabytes, and drip that to its reducer.** A piece over four times the median is now always read. That
+- **Pad one piece to gigabytes, and drip that to its reducer.** A piece over four times the size of those drawn is now always read. That
   alone was not enough, since slack at the end of a frame tallied. It is refused now. What is left is a wasteful but true
   encoding, by arithmetic some 30 times as long: 40 minutes at full size, at the slowest rate that draws no complaint.
-- **See the draw, stall, and claim the output again.** The draw now comes from the tally secret and the root. (This one
-  has no test of its own.)
+- **See the draw, stall, and claim the output again.** The draw now comes from the tally secret and the root. Its test
+  fails with fresh dice, with the root alone, and with the secret alone.
