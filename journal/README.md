@@ -14,6 +14,7 @@ Entries record what was true when they were written. Start with the first three.
 | | |
 |---|---|
 | [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
+| [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |

@@ -143,14 +143,18 @@ wrong result, an honest worker's conviction, a job lost within the fault model, 
 | Restoring every coordinator from backups of different ages forked the ledger. | with whole members | [rejoin.md](rejoin.md) |
 | One bad sector in a pack hid whole files, and ended every round of repair. After a passing fault, pruning dropped what had not been read. | the first | It costs only the objects in it, and such a pack is not rewritten. |
 | Just after a failover, full audits were drawn from whoever was back first. | no | They wait for the rest. |
-| One IPv6 /48 counted as 65,536 parties at an HTTP server. | no | It counts as one. |
+| One IPv6 /48 counted as 65,536 parties at an HTTP server. | against its seats | It counts as one. |
+| Six keys with tickets, which never read, took 885 MB of a holder's memory. | on a real process | [buffers.md](buffers.md) |
+| A holder that had just restarted took any ticket, as its clock began at 0. | on real runners | Callers wait for its first welcome, for up to 15 s. A volunteer's own clock is never asked. |
+| A new leader adopted an expired ticket, and renewed it. | simulated | It ends the attempt. Tickets are renewed with ten minutes left, so running tasks survive a shorter outage. |
 
-Each fix but the last has a test. The two stalls on real processes were mounted again, and their
+Each fix has a test. The two stalls on real processes were mounted again, and their
 jobs, which had been stuck after 420 s, finalized in 4 s and 1 s.
 
-Still open, and owned up to in the threat model: a few dozen keys with tickets can fill a worker's buffers until it restarts
-itself; and a ticket that has expired is honoured by a holder that has just restarted, and renewed by a new leader if its work is
-still needed. Neither round reviewed the relay, S3 or most of the client.
+The simulator had issued every ticket at time 0, and begun each leader's clock there too, so none ever expired. Now it keeps the
+date, and delivers renewals.
+
+Neither round reviewed the relay, S3 or most of the client.
 
 ## Getting in, the sandbox and the client
 

@@ -66,7 +66,7 @@ Of 5.3 s, the new leader spent 2.5 listening for inventories, and then looked at
 listens for 1.5 s, looks at 25,000 tasks a step, and hands out at most 2,000 a second until the dead leader's own runners have had
 time to return. That time had been too short, as it went by the beat of the two thirds that were left. Those runners also spread
 their return over a whole beat, and wait longer for a handshake. A gateway that finds many of its departed runners alive counts
-the next as away rather than gone. We did not time these apart, and only the last has a test of its own.
+the next as away rather than gone. We did not time these apart. The 2,000 a second, the beat and the last have tests of their own.
 
 ## Finalizing
 That entry visited every task twice, to check it and to credit its signers, and then freed it. With the freeing moved to another

@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use crate::{CHUNK_BYTES, Extent, PieceRef, tree::Tree};
 
 /// How much of a file one reader holds. A merge of 2,000 pieces holds 128 MB.
-const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
+pub(crate) const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// Bytes that match their name. Cheap to clone. A piece may be larger than memory, so it is read as a stream.
 #[derive(Clone)]
@@ -125,7 +125,7 @@ impl Piece {
     }
 
     /// Verified bytes from `offset` on. From disk, whole chunks are read, up to `bytes_max`.
-    fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
+    pub(crate) fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
         let at = match &self.body {
             Body::Memory(bytes) => return Ok(bytes.slice(offset as usize..)),
             Body::Disk(at) => at,

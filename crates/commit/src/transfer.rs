@@ -3,11 +3,13 @@
 //! A hostile sender is found out at its first wrong chunk, and so wastes at most 16 KiB of the receiver's link.
 //! A piece of one chunk travels as its bare bytes. Neither end here touches the network.
 
-use std::io::{self, BufRead};
+use std::io;
+
+use bytes::{Buf, Bytes};
 
 use crate::{
-    CHUNK_BYTES, Extent, Mismatch, Piece, PieceReader, PieceRef,
-    piece::Body,
+    CHUNK_BYTES, Extent, Mismatch, Piece, PieceRef,
+    piece::{Body, WINDOW_BYTES},
     tree::{Descent, Node, PARENT_BYTES, walk},
 };
 
@@ -16,21 +18,22 @@ const FLUSH_BYTES: usize = 8 * CHUNK_BYTES;
 
 type Walk = Box<dyn Iterator<Item = Node> + Send + Sync>;
 
-/// Turns a piece into bytes to send.
+/// Turns a piece into bytes to send. It holds none of them between calls, however long a reader dawdles.
 pub struct Encoder {
     piece: Piece,
-    reader: PieceReader,
+    offset: u64,
     walk: Walk,
     parents_sent: usize,
 }
 
 impl Encoder {
     pub fn new(piece: Piece) -> Self {
-        Self { reader: piece.reader(), walk: Box::new(walk(piece.name().bytes)), parents_sent: 0, piece }
+        Self { offset: 0, walk: Box::new(walk(piece.name().bytes)), parents_sent: 0, piece }
     }
 
     /// Appends to `out` until it holds at least `bytes`. Returns whether the piece has ended.
     pub fn fill(&mut self, out: &mut Vec<u8>, bytes: usize) -> io::Result<bool> {
+        let mut window = Bytes::new();
         while out.len() < bytes {
             match self.walk.next() {
                 None => return Ok(true),
@@ -38,10 +41,14 @@ impl Encoder {
                     out.extend_from_slice(self.piece.tree().parents[self.parents_sent].as_flattened());
                     self.parents_sent += 1;
                 }
-                Some(Node::Chunk { bytes }) => {
-                    // A reader's window is a whole number of chunks.
-                    out.extend_from_slice(&self.reader.fill_buf()?[..bytes]);
-                    self.reader.consume(bytes);
+                Some(Node::Chunk { bytes: chunk_bytes }) => {
+                    if window.len() < chunk_bytes {
+                        let wanted = (bytes - out.len()).min(WINDOW_BYTES).next_multiple_of(CHUNK_BYTES);
+                        window = self.piece.window(self.offset, wanted)?;
+                    }
+                    out.extend_from_slice(&window[..chunk_bytes]);
+                    window.advance(chunk_bytes);
+                    self.offset += chunk_bytes as u64;
                 }
             }
         }

@@ -11,3 +11,19 @@ pub(crate) fn beat_for(runners: u64) -> Duration {
     // Whole thousands, so that one worker's coming or going is no news for the rest.
     (Duration::from_secs(runners.next_multiple_of(1000)) / BEATS_PER_SECOND).clamp(BEAT_MIN, BEAT_MAX)
 }
+
+/// The runners of a lost gateway still keep the beat of the whole fleet, and take that long to miss it.
+pub(crate) fn beat_of_whole_fleet(runners: u64, linked_gateways: usize, all_gateways: usize) -> Duration {
+    beat_for(runners * all_gateways as u64 / linked_gateways.max(1) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_waits_by_the_beat_of_the_fleet_that_there_was() {
+        assert!(beat_for(12_000) < beat_for(18_000));
+        assert_eq!(beat_of_whole_fleet(12_000, 2, 3), beat_for(18_000));
+    }
+}

@@ -1,6 +1,6 @@
 //! One connection, and the streams on it.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use assay_commit::NodeId;
 use iroh::{
@@ -9,7 +9,7 @@ use iroh::{
 };
 use tokio::sync::watch;
 
-use crate::Error;
+use crate::{Error, unasked::Accounted};
 
 /// All that a peer can make us buffer on one connection, or that we buffer for it.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -21,13 +21,14 @@ const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug)]
 pub struct Connection {
     pub(crate) quic: iroh::endpoint::Connection,
+    pub(crate) accounted: Arc<Accounted>,
     /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
     pub(crate) _loan: Option<watch::Receiver<()>>,
 }
 
 impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection) -> Self {
-        Self { quic, _loan: None }
+        Self { quic, accounted: Arc::default(), _loan: None }
     }
 
     pub fn remote(&self) -> NodeId {

@@ -18,6 +18,7 @@ mod relay;
 mod request;
 mod tunnel;
 mod two_way;
+mod unasked;
 mod wire;
 
 pub use ask::Asker;
@@ -34,4 +35,5 @@ pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};
 pub use tunnel::{KNOCK, Tunnel, Tunnels};
 pub use two_way::TwoWay;
+pub use unasked::Awaited;
 pub use wire::Wire;

@@ -25,7 +25,7 @@ impl TwoWay {
     }
 
     pub(crate) fn lend(&self) -> Connection {
-        Connection { quic: self.connection.quic.clone(), _loan: Some(self.borrowers.subscribe()) }
+        Connection { _loan: Some(self.borrowers.subscribe()), ..self.connection.clone() }
     }
 
     /// Waits until no pool keeps the connection, and no request of ours is using it.

@@ -22,25 +22,20 @@ pub struct Contact {
     pub released: bool,
     pub refusal: Option<Refusal>,
     /// The grid's time at the last welcome, and when that was.
-    pub clock: (u64, Instant),
+    pub clock: Option<(u64, Instant)>,
 }
 
 impl Contact {
-    /// What tickets expire by.
-    pub fn time(&self) -> u64 {
-        self.clock.0.saturating_add(self.clock.1.elapsed().as_secs())
+    /// What tickets expire by. The machine's own clock is no stand-in before the first welcome: days slow, it would
+    /// honour old tickets, and days fast, refuse all.
+    pub fn time(&self) -> Option<u64> {
+        self.clock.map(|(time, heard)| time.saturating_add(heard.elapsed().as_secs()))
     }
 }
 
 impl Default for Contact {
     fn default() -> Self {
         let offline = Some("still dialling".to_owned());
-        Self {
-            offline,
-            beat: Duration::from_secs(1),
-            released: false,
-            refusal: None,
-            clock: (0, Instant::now()),
-        }
+        Self { offline, beat: Duration::from_secs(1), released: false, refusal: None, clock: None }
     }
 }

@@ -128,7 +128,7 @@ fn accept(node: &Node, Welcome { roster, beat, time }: Welcome) -> Result<(), Br
     }
     *node.roster.write().unwrap() = Arc::new(roster);
     node.contact.send_modify(|contact| {
-        (contact.offline, contact.beat, contact.clock) = (None, beat, (time, Instant::now()))
+        (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())))
     });
     Ok(())
 }

@@ -99,6 +99,8 @@ pub struct Limits {
     pub transfers: usize,
     /// How many peers may be connected to fetch from us.
     pub connections: usize,
+    /// What all peers together can make us buffer, beyond a little for each connection.
+    pub buffer_bytes: u64,
     /// How long an unused connection is kept, in case another task wants the same holder.
     pub linger: Duration,
 }
@@ -111,8 +113,9 @@ impl Limits {
             disk_bytes: 20_000_000_000,
             // A home downlink is five uplinks wide, and each of those is shared by many.
             transfers: 64,
-            // All 2,000 reducers may come for a new mapper's pieces together. That is 200 MB for a while.
+            // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
+            buffer_bytes: 64 << 20,
             // Keeping a connection for this long costs a fifth as much as making it again.
             linger: Duration::from_secs(25),
         }
@@ -125,6 +128,8 @@ impl Limits {
             // It takes 500 home uplinks of 20 Mbit/s to fill 10 Gbit/s.
             transfers: 512,
             connections: 32_768,
+            // A quarter is lent for the asking, which is a part's buffer for each of 2,000 mappers.
+            buffer_bytes: 4 << 30,
             ..Self::worker()
         }
     }

@@ -141,8 +141,10 @@ impl Scheduler {
                 // A ticket is good for one try. If we issued it or have adopted it, that try is over.
                 let is_spent =
                     attempt >= self.takeover.first_attempt || !self.takeover.adopted.insert(attempt);
-                if is_spent || self.fleet.get(runner).is_some_and(|runner| self.has_failed(job, task, runner))
-                {
+                // No leader has counted on this one for minutes, and to adopt it would be to renew it.
+                let has_expired = expires < self.date();
+                let has_failed = |runner| self.has_failed(job, task, runner);
+                if is_spent || has_expired || self.fleet.get(runner).is_some_and(has_failed) {
                     self.send(vec![runner], ToRunner::End(attempt));
                     continue;
                 }

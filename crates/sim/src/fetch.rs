@@ -52,7 +52,9 @@ impl Sim {
             is_computing: false,
         };
         let sources = assignment.sources.clone();
-        self.nodes[who].attempts.insert(attempt, Attempt { assignment, fetch, report: None });
+        self.nodes[who]
+            .attempts
+            .insert(attempt, Attempt { assignment, issued: self.now, fetch, report: None });
         self.learn(who, attempt, &sources);
     }
 

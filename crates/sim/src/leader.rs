@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Report, ToRunner, Welcome};
+use assay_protocol::{Report, Ticket, ToRunner, Welcome};
 use assay_schedule::{Activity, Effect, Event, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
@@ -25,7 +25,7 @@ impl Leader {
     pub fn new(dice: &mut StdRng, beat: Duration) -> Self {
         let ledger = Ledger::default();
         Self {
-            scheduler: scheduler(1, dice, &ledger),
+            scheduler: scheduler(1, Duration::ZERO, dice, &ledger),
             ledger,
             term: 1,
             elected: Duration::ZERO,
@@ -51,8 +51,8 @@ impl Leader {
     }
 }
 
-fn scheduler(term: u64, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
-    Scheduler::new(Start { term, seed: dice.random(), unix_time: 0 }, ledger)
+fn scheduler(term: u64, now: Duration, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
+    Scheduler::new(Start { term, seed: dice.random(), unix_time: now.as_secs() }, ledger)
 }
 
 impl Sim {
@@ -65,7 +65,7 @@ impl Sim {
         let leader = &mut self.leader;
         leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
         (leader.term, leader.elected) = (leader.term + 1, self.now);
-        leader.scheduler = scheduler(leader.term, &mut self.dice, &leader.ledger);
+        leader.scheduler = scheduler(leader.term, self.now, &mut self.dice, &leader.ledger);
         leader.inbox = vec![Event::Beat(self.timing.beat)];
         for who in 0..self.nodes.len() {
             if std::mem::take(&mut self.nodes[who].is_connected) {
@@ -124,11 +124,19 @@ impl Sim {
                         self.begin(index_of(to), assignment);
                     }
                 }
-                Effect::Renew(_) => self.totals.messages_to_runners += 1,
+                Effect::Renew(ticket) => self.renew(&ticket),
                 Effect::Send { to, message } => {
                     to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
                 }
             }
+        }
+    }
+
+    fn renew(&mut self, ticket: &Ticket) {
+        self.totals.messages_to_runners += 1;
+        let node = &mut self.nodes[index_of(ticket.bearer)];
+        if let Some(attempt) = node.attempts.get_mut(&ticket.attempt).filter(|_| node.is_connected) {
+            attempt.issued = self.now;
         }
     }
 

@@ -33,6 +33,8 @@ pub(crate) struct Node {
 
 pub(crate) struct Attempt {
     pub assignment: Assignment,
+    /// When its latest ticket was issued.
+    pub issued: Duration,
     pub fetch: Fetch,
     pub report: Option<Report>,
 }
@@ -89,7 +91,7 @@ impl Node {
             running: self
                 .attempts
                 .values()
-                .map(|attempt| self.sign(attempt.assignment.ticket(self.id, 0)))
+                .map(|attempt| self.sign(attempt.assignment.ticket(self.id, attempt.issued.as_secs())))
                 .collect(),
             holding: self.shelf.iter().map(|(&(job, task), &root)| Holding { job, task, root }).collect(),
         }

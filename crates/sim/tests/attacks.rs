@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commit::{Hash, Root};
 use assay_dataflow::{Cover, JobId, TaskId};
-use assay_protocol::{Answer, AttemptId, Duty, Holding, Inventory, Report, Table};
+use assay_protocol::{Answer, AttemptId, Duty, Holding, Inventory, Report, Table, Ticket};
 use assay_sim::{Conduct, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -328,4 +328,19 @@ fn an_auditor_whose_peers_have_answered_is_not_waited_for_long() {
     grid.run_until(HOUR, |grid| !audits(grid).is_empty());
     grid.set_conduct(audits(&grid)[0].1, Conduct::Stalls);
     withstand(&mut grid, job, Duration::from_secs(30), |_| {});
+}
+
+#[test]
+fn a_new_leader_does_not_revive_an_expired_ticket() {
+    let (mut grid, attacker) = grid(0, Conduct::Stalls);
+    let job = grid.submit(tidewater_job(1e9, 1, 1, 1));
+    grid.run_until(HOUR, |grid| !grid.inventory(attacker).running.is_empty());
+    let hoarded = grid.inventory(attacker);
+    grid.kill(attacker, true);
+    grid.run_for(Duration::from_secs(Ticket::LIFETIME_SECONDS + 2));
+    grid.fail_over();
+    // With no cores, it is given nothing new.
+    grid.show(attacker, Inventory { cores: 0, ..hoarded });
+    grid.run_for(Duration::from_secs(5));
+    assert_eq!(grid.activity().jobs[&job].stages[0].running, 0);
 }

@@ -7,9 +7,11 @@ use std::{
 
 use assay_dataflow::{Cover, JobId, TaskId};
 use assay_ledger::{CaughtBy, Ending};
+use assay_protocol::{AttemptId, Ticket};
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
+const TICKET_LIFETIME: Duration = Duration::from_secs(Ticket::LIFETIME_SECONDS);
 
 fn grid(seed: u64, honest: usize) -> Sim {
     let mut grid = Sim::new(seed, Timing::default());
@@ -189,6 +191,62 @@ fn running_tasks_survive_a_failover() {
     grid.fail_over();
     finish(&mut grid, job);
     assert_eq!((grid.totals().produced[&1], grid.job(job).progress.regenerated), (20, 0));
+}
+
+/// A job whose four mappers take hours, well after their first tickets have run out.
+fn long_mappers_under_way() -> (Sim, JobId) {
+    let mut grid = grid(6, 4);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e12, 4, 4, 4).with_audit_rate(0.0));
+    grid.run_for(2 * TICKET_LIFETIME);
+    assert_eq!(grid.activity().jobs[&job].stages[0].running, 4);
+    (grid, job)
+}
+
+fn attempts(grid: &Sim) -> BTreeSet<AttemptId> {
+    let tickets = grid.workers().into_iter().flat_map(|who| grid.inventory(who).running);
+    tickets.map(|ticket| ticket.body.attempt).collect()
+}
+
+/// No worker hears from any coordinator for this long, and then there is a new leader.
+fn outage(grid: &mut Sim, span: Duration) {
+    grid.workers().into_iter().for_each(|who| grid.cut_off(who, span));
+    grid.run_for(span - Duration::from_secs(1));
+    grid.fail_over();
+    grid.run_for(Duration::from_secs(30));
+}
+
+#[test]
+fn a_task_older_than_its_first_ticket_survives_nine_minutes_without_coordinators() {
+    let (mut grid, _) = long_mappers_under_way();
+    let before = attempts(&grid);
+    outage(&mut grid, Duration::from_secs(9 * 60));
+    assert_eq!(attempts(&grid), before);
+}
+
+#[test]
+fn a_job_goes_on_after_an_outage_that_outlasts_every_ticket() {
+    let (mut grid, job) = long_mappers_under_way();
+    let before = attempts(&grid);
+    outage(&mut grid, 2 * TICKET_LIFETIME);
+    assert!(attempts(&grid).is_disjoint(&before));
+    grid.run_until(100 * LONG_ENOUGH, |grid| grid.job(job).ending.is_some());
+    assert!(grid.is_right(job));
+}
+
+/// A task that seems to need a worker may be running on one that has yet to find the new leader.
+#[test]
+fn a_new_leader_hands_out_work_at_a_measured_pace_until_all_have_had_time_to_return() {
+    let mut grid = grid(6, 0);
+    (0..200).for_each(|_| _ = grid.add_worker(Machine { cores: 64, ..Machine::HOME }, Conduct::Honest));
+    grid.step();
+    let job = grid.submit(tidewater_job(1e13, 6000, 1, 1).with_audit_rate(0.0));
+    grid.fail_over();
+    let running = |grid: &Sim| grid.activity().jobs[&job].stages[0].running;
+    grid.run_for(Duration::from_millis(1600));
+    assert!((3000..=3201).contains(&running(&grid)), "{}", running(&grid));
+    grid.run_for(Duration::from_millis(1200));
+    assert_eq!(running(&grid), 6000);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use std::{
 use assay_runner::Limits;
 use bytesize::ByteSize;
 
-/// Beyond the tasks' budgets: the program, and 2,048 connections with a buffer each, at 230 kB.
+/// Beyond the tasks' budgets: the program, and all that peers can take up.
 const PROGRAM_BYTES: u64 = 500_000_000;
 /// Faster than one core can touch new pages. The watcher sleeps for as long as that would take to fill the room left.
 const GROWTH_BYTES_PER_SECOND: f64 = 4e9;
@@ -90,5 +90,16 @@ fn give_way_to(successor: &mut Command) -> io::Error {
     match successor.spawn() {
         Ok(_) => process::exit(0),
         Err(error) => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_alone_cannot_bring_a_worker_to_its_ceiling() {
+        let idle_bytes = 40_000_000;
+        assert!(idle_bytes + Limits::worker().peers_bytes_max() < PROGRAM_BYTES);
     }
 }

@@ -100,6 +100,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn all_the_subnets_of_one_ipv6_subscriber_are_one_party() {
+        let mut seats = Seats::new(8);
+        // Its neighbour's /48 differs only in the last bit.
+        let neighbour = sit(&mut seats, "2001:db8:1::1");
+        let _flood: Vec<_> =
+            (0..=0xff).map(|subnet| sit(&mut seats, &format!("2001:db8:0:{subnet:x}00::1"))).collect();
+        let late = sit(&mut seats, "2001:db8:1::2");
+        assert_eq!(are_seated([&neighbour, &late]).await, [true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn behind_one_address_a_connection_keeps_its_seat_for_a_while_and_not_for_ever() {
         let mut seats = Seats::new(1);
         let (slow, early) = (sit(&mut seats, "192.0.2.1"), sit(&mut seats, "192.0.2.1"));

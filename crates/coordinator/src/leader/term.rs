@@ -25,7 +25,7 @@ use super::{
     routes::{News, Routes},
 };
 use crate::{
-    beat::beat_for,
+    beat::beat_of_whole_fleet,
     shared::{Replicated, Shared, View, unix_time},
 };
 
@@ -106,10 +106,9 @@ impl Term {
         Ok(())
     }
 
-    /// The runners of a lost gateway still keep the beat of the whole fleet, and take that long to miss it.
     fn beat(&self) -> Duration {
         let (all, linked) = (self.shared.config.roster.coordinators.len(), self.routes.gateways().count());
-        beat_for(self.routes.runners() * all as u64 / linked.max(1) as u64)
+        beat_of_whole_fleet(self.routes.runners(), linked, all)
     }
 
     fn perform(&mut self, effect: Effect) {

@@ -14,6 +14,8 @@ use tokio::{
 
 /// Fits in one packet on any path.
 const TURN_BYTES_MIN: u64 = 1150;
+/// QUIC copies a write up to this length, and then nothing tells when it has arrived.
+pub const COPIED_BYTES_MAX: usize = 1452;
 /// Readers give up after ten seconds of silence, and a request may come between any two pieces' turns.
 const ROUND_SECONDS_MAX: u64 = 3;
 
@@ -43,7 +45,10 @@ impl Lane {
     pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
         let _writing = self.writers.clone();
         while !bytes.is_empty() {
-            let turn = bytes.split_off(..self.turn_bytes().min(bytes.len())).expect("it is within the slice");
+            // The last turn takes in a short remainder, which would not buy a round of its reader's patience.
+            let usual = self.turn_bytes();
+            let length = if bytes.len() > usual + COPIED_BYTES_MAX { usual } else { bytes.len() };
+            let turn = bytes.split_off(..length).expect("it is within the slice");
             self.pass(turn.len()).await;
             to.write_all(turn).await?;
         }
@@ -65,7 +70,7 @@ impl Lane {
     }
 
     /// Each writer's bytes a second.
-    fn share(&self) -> u64 {
+    pub fn share(&self) -> u64 {
         self.limiter.bytes_per_second().unwrap_or(u64::MAX) / Arc::strong_count(&self.writers) as u64
     }
 
@@ -91,6 +96,20 @@ mod tests {
             _ = join_all((0..100).map(serve)) => panic!("the pieces went first"),
             () = lane.limiter.take(20_000) => assert!(lane.limiter.bytes() < 50_000),
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn even_in_a_crowd_a_write_ends_with_a_turn_that_quic_does_not_copy() {
+        let lane = Lane::from(Limiter::new(Some(TURN_BYTES_MIN / 2)));
+        let (mut to, mut from) = tokio::io::duplex(1 << 20);
+        let turns = async {
+            let (mut turns, mut buffer) = (Vec::new(), [0; 4600]);
+            while turns.iter().sum::<usize>() < buffer.len() {
+                turns.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
+            }
+            turns
+        };
+        assert_eq!(tokio::join!(lane.write_pieces(&mut to, &[0; 4600]), turns).1, [1150, 1150, 2300]);
     }
 
     #[tokio::test(start_paused = true)]

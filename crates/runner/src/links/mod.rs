@@ -12,7 +12,7 @@ use std::{
 use assay_commit::NodeId;
 use assay_net::{Limiter, Pool};
 
-pub use self::lane::Lane;
+pub use self::lane::{COPIED_BYTES_MAX, Lane};
 
 /// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
 const DOUBT: Duration = Duration::from_secs(30);

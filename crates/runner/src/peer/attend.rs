@@ -2,24 +2,23 @@
 //!
 //! Nothing is read past the ticket until it is found to be the grid's, the caller's own, and still good.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use assay_commit::{NodeId, Signed};
-use assay_net::{Connection, Error, Listener, TwoWay};
+use assay_net::{Error, Listener, RecvStream, TwoWay, decode, read_frame_bytes};
 use assay_protocol::Ticket;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 use super::{
+    budget::{Account, Budget},
+    callers::{Callers, SWEEP_EVERY},
+    outflow::Outflow,
     refusal,
-    serve::{Request, read},
+    serve::Request,
 };
 use crate::node::Node;
 
@@ -29,18 +28,20 @@ const TICKETS_REMEMBERED: usize = 4;
 /// Keys cost nothing, so a caller that shows no ticket is soon shown out.
 const STRANGER_STAY: Duration = Duration::from_secs(15);
 const IDLE_STAY: Duration = Duration::from_secs(60);
-/// A caller has one connection, or two if we dialled each other at once. It may also have older ones that are
-/// still finishing, or that it lost in a crash.
-const CONNECTIONS_PER_CALLER_MAX: usize = 5;
-/// Each has a buffer of 128 KiB, so one connection takes at most 16 MB.
+/// As many as QUIC allows, but a caller can reset a stream and leave its answer being worked on.
 const REQUESTS_PER_CONNECTION_MAX: usize = 128;
+/// The state of the task that answers one.
+const REQUEST_BYTES: usize = 3 << 10;
 /// Only deposits are long, so they wait their turn.
 const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
 
 pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
-    let (callers, mut attending) = (Arc::new(Callers::default()), JoinSet::new());
-    let mut sweeps = interval(node.limits.linger);
-    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (callers, mut attending) = (Arc::new(Callers::new(&node.limits)), JoinSet::new());
+    let [mut lingers, mut sweeps] = [node.limits.linger, SWEEP_EVERY].map(|period| {
+        let mut ticks = interval(period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        ticks
+    });
     loop {
         let line = tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -49,7 +50,12 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
             },
             Some(line) = dialled.recv() => line,
             Some(_) = attending.join_next() => continue,
-            _ = sweeps.tick() => {
+            _ = sweeps.tick(), if !attending.is_empty() => {
+                let roster = node.roster();
+                callers.sweep(|caller| roster.is_notary(caller));
+                continue;
+            }
+            _ = lingers.tick() => {
                 node.peers.pool.forget_idle(node.limits.linger);
                 continue;
             }
@@ -62,42 +68,30 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
     }
 }
 
-/// The open connections of each caller, oldest first.
-#[derive(Default)]
-struct Callers(Mutex<HashMap<NodeId, Vec<Connection>>>);
-
-impl Callers {
-    fn arrive(&self, connection: &Connection) {
-        let mut callers = self.0.lock().unwrap();
-        let open = callers.entry(connection.remote()).or_default();
-        open.push(connection.clone());
-        if open.len() > CONNECTIONS_PER_CALLER_MAX {
-            open.remove(0).close("you have newer connections");
-        }
-    }
-
-    fn depart(&self, connection: &Connection) {
-        let (caller, mut callers) = (connection.remote(), self.0.lock().unwrap());
-        let open = callers.entry(caller).or_default();
-        open.retain(|other| other != connection);
-        if open.is_empty() {
-            callers.remove(&caller);
-        }
-    }
-}
-
 async fn attend(node: Arc<Node>, callers: Arc<Callers>, line: TwoWay) {
     let connection = &line.connection;
-    callers.arrive(connection);
-    if let Err(why) = take_requests(node, &line).await {
+    let account = callers.arrive(&line);
+    let ended = tokio::select! {
+        ended = take_requests(node, &line, account) => ended,
+        () = connection.closed() => Ok(()),
+    };
+    if let Err(why) = ended {
         tracing::debug!(caller = ?connection.remote(), %why, "a connection ended");
         connection.close(&why.to_string());
     }
     callers.depart(connection);
 }
 
-async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
+async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) -> Result<(), Error> {
     let (connection, caller) = (&line.connection, line.connection.remote());
+    // The first welcome says who the notaries are, and what time it is.
+    if !node.roster().is_notary(caller) {
+        let mut contact = node.contact.subscribe();
+        let welcomed = timeout(STRANGER_STAY, contact.wait_for(|contact| contact.time().is_some())).await;
+        welcomed.map(drop).map_err(|_| refusal("this node has not reached a coordinator yet"))?;
+    }
+    // Notaries are trusted, and their seals must not wait for room that workers have taken.
+    let account = if node.roster().is_notary(caller) { Budget::new(u64::MAX).account() } else { account };
     let deposits = Arc::new(Semaphore::new(DEPOSITS_PER_CONNECTION_MAX));
     let (mut requests, mut tickets) = (JoinSet::new(), GoodTickets::default());
     let mut is_stranger = !line.was_dialled;
@@ -115,10 +109,8 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
             Some(_) = requests.join_next() => continue,
             stream = connection.accept(), if requests.len() < REQUESTS_PER_CONNECTION_MAX => stream?,
             () = idle, if requests.is_empty() => return Ok(()),
-            () = connection.closed() => return Ok(()),
         };
-        let ticket: Signed<Ticket> = match read(&node, caller, &mut receive, TICKET_BYTES_MAX, patience).await
-        {
+        let ticket = match read_ticket(&node, line, &mut receive, patience).await {
             // The caller changed its mind, which is no reason to break its other requests.
             Err(Error::Ended | Error::Broken(_)) if !is_stranger => continue,
             ticket => ticket?,
@@ -128,7 +120,7 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
         if !is_notary && !tickets.check(&ticket, roster.grid_key, caller) {
             return Err(refusal("that is not your ticket from this grid").into());
         }
-        if !is_notary && ticket.body.expires < node.contact.borrow().time() {
+        if !is_notary && node.contact.borrow().time().is_none_or(|time| ticket.body.expires < time) {
             return Err(refusal("your ticket has expired").into());
         }
         is_stranger = false;
@@ -136,9 +128,25 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay) -> Result<(), Error> {
         if !is_notary && node.office().is_none() {
             node.peers.pool.adopt(line);
         }
-        let request = Request { node: node.clone(), caller, is_notary, ticket: ticket.body, send, receive };
-        requests.spawn(request.answer(deposits.clone()));
+        let (node, connection, account) = (node.clone(), connection.clone(), account.clone());
+        let (room, send) = (account.reserve(REQUEST_BYTES).await, Outflow::new(send));
+        let request = Request { node, connection, account, is_notary, ticket: ticket.body, send, receive };
+        let answer = request.answer(deposits.clone(), room);
+        debug_assert!(size_of_val(&answer) <= REQUEST_BYTES, "a request takes {}", size_of_val(&answer));
+        requests.spawn(answer);
     }
+}
+
+async fn read_ticket(
+    node: &Node,
+    line: &TwoWay,
+    from: &mut RecvStream,
+    patience: Duration,
+) -> Result<Signed<Ticket>, Error> {
+    let frame = timeout(patience, read_frame_bytes(from, TICKET_BYTES_MAX)).await;
+    let frame = frame.map_err(|_| Error::Timeout(patience))??;
+    node.pay_for_reading(&line.connection, frame.len()).await;
+    decode(&frame)
 }
 
 /// The last few that one connection's caller has shown.

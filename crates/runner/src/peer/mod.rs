@@ -6,10 +6,11 @@
 //! as one frame.
 
 mod attend;
-
+mod budget;
+mod callers;
 mod notaries;
+mod outflow;
 mod pull;
-
 mod serve;
 
 use std::io;

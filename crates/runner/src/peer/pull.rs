@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commit::Mismatch;
-use assay_net::{Error, RecvStream, encode_frame};
+use assay_net::{Connection, Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
 use tokio::time::{timeout, timeout_at};
 
@@ -74,7 +74,9 @@ impl Errand<'_> {
             let stream = request.await.map_err(|_| Error::Timeout(10 * SILENCE_MAX))??;
             let expected =
                 wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
-            let mut inflow = Inflow::new(stream, &self.node.link_with(holder.id).down, progress, expected);
+            let _awaited = connection.await_reply(expected);
+            let mut inflow =
+                Inflow::new(&connection, stream, &self.node.link_with(holder.id).down, progress, expected);
             self.receive(holder, wants, &mut inflow, stash).await
         };
         // A holder that has restarted ignores its old connections.
@@ -136,6 +138,7 @@ impl Errand<'_> {
 
 /// A stream that must keep coming. Time spent waiting for our own rate limit is not held against it.
 struct Inflow<'a> {
+    connection: &'a Connection,
     stream: RecvStream,
     lane: &'a Lane,
     progress: &'a Progress,
@@ -146,9 +149,15 @@ struct Inflow<'a> {
 }
 
 impl<'a> Inflow<'a> {
-    fn new(stream: RecvStream, lane: &'a Lane, progress: &'a Progress, expected: u64) -> Self {
+    fn new(
+        connection: &'a Connection,
+        stream: RecvStream,
+        lane: &'a Lane,
+        progress: &'a Progress,
+        expected: u64,
+    ) -> Self {
         let buffer = vec![0; expected.min(READ_BYTES_MAX.min(lane.limiter.quantum()) as u64) as usize];
-        Self { stream, lane, progress, buffer, start: 0, end: 0, patience: SILENCE_MAX }
+        Self { connection, stream, lane, progress, buffer, start: 0, end: 0, patience: SILENCE_MAX }
     }
 
     async fn byte(&mut self) -> Result<u8, Error> {
@@ -166,6 +175,7 @@ impl<'a> Inflow<'a> {
         let (bytes, now) = (read.ok_or(Error::Ended)?, Instant::now());
         self.patience =
             SILENCE_MAX.min(deadline.saturating_duration_since(now) + TIME_PER_BYTE * bytes as u32);
+        self.connection.count_read(bytes);
         self.progress.add(bytes as u64, now);
         (self.start, self.end) = (0, bytes);
         self.lane.pass(bytes).await;

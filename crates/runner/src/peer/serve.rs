@@ -6,15 +6,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use assay_commit::{Encoder, NodeId, Piece, PieceRef, PieceTable, Root, Signed};
+use assay_commit::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame_bytes};
+use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
 use assay_protocol::{Deposit, Duty, Grant, Ticket};
+use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use super::{
-    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want, notaries,
+    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want,
+    budget::{Account, Loan, WRITE_BYTES_MIN},
+    notaries,
+    outflow::{Draft, Outflow},
     refusal,
 };
 use crate::{Input, Office, Output, gate::Turn, node::Node};
@@ -25,47 +29,31 @@ const WRITE_BYTES: usize = 128 << 10;
 /// Each write from disk costs a trip to another thread. Parts are the bulk of what a notary sends, and this is a
 /// quarter of what QUIC buffers for each reader anyway.
 const PART_WRITE_BYTES: usize = 512 << 10;
-
-pub(super) async fn read<T: DeserializeOwned>(
-    node: &Node,
-    caller: NodeId,
-    from: &mut RecvStream,
-    bytes_max: usize,
-    limit: Duration,
-) -> Result<T, Error> {
-    let frame =
-        timeout(limit, read_frame_bytes(from, bytes_max)).await.map_err(|_| Error::Timeout(limit))??;
-    node.link_with(caller).down.limiter.take(frame.len()).await;
-    Ok(postcard::from_bytes(&frame)?)
-}
+/// A frame in a vector that may be half empty, its decoded form, and a copy for QUIC or the store.
+const ROOM_PER_FRAME_BYTE: usize = 4;
 
 pub(super) struct Request {
     pub node: Arc<Node>,
-    pub caller: NodeId,
+    pub connection: Connection,
+    pub account: Arc<Account>,
     pub is_notary: bool,
     pub ticket: Ticket,
-    pub send: SendStream,
+    pub send: Outflow,
     pub receive: RecvStream,
 }
 
 impl Request {
-    /// Ends once the caller has the answer, since the connection may be closed then.
-    pub async fn answer(mut self, deposits: Arc<Semaphore>) -> Result<(), Error> {
-        self.write_answer(&deposits).await?;
-        if self.send.finish().is_ok() {
-            let _ = self.send.stopped().await;
-        }
-        Ok(())
-    }
-
-    async fn write_answer(&mut self, deposits: &Semaphore) -> Result<(), Error> {
-        match read(&self.node, self.caller, &mut self.receive, QUERY_BYTES_MAX, REQUEST_TIMEOUT).await? {
+    pub async fn answer(mut self, deposits: Arc<Semaphore>, _room: Loan) -> Result<(), Error> {
+        let (query, _room) = self.read(QUERY_BYTES_MAX).await?;
+        match query {
             Query::Pieces(wants) => {
-                let hung_up = self.send.stopped();
+                let hung_up = self.send.stream.stopped();
                 tokio::select! {
-                    sent = self.send_pieces(&wants[..wants.len().min(BATCH_MAX)]) => Ok(sent?),
-                    _ = hung_up => Ok(()),
+                    sent = self.send_pieces(&wants[..wants.len().min(BATCH_MAX)]) => sent?,
+                    _ = hung_up => return Ok(()),
                 }
+                self.deliver().await;
+                Ok(())
             }
             Query::Column { piece, roots } => self.reply(self.column(piece, roots).await).await,
             Query::Table(root) => self.reply(self.table(root).await).await,
@@ -77,19 +65,46 @@ impl Request {
         }
     }
 
-    async fn write_in(&mut self, turn: Option<Turn>, bytes: &[u8]) -> io::Result<()> {
-        let up = &self.node.link_with(self.caller).up;
+    /// The next frame, and the room that it takes up.
+    async fn read<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<(T, Loan), Error> {
+        let arrive = async {
+            let bytes = read_length(&mut self.receive, bytes_max).await?;
+            let room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
+            Ok::<_, Error>((read_content(&mut self.receive, bytes).await?, room))
+        };
+        let arrived = timeout(REQUEST_TIMEOUT, arrive).await;
+        let (frame, room) = arrived.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))??;
+        self.node.pay_for_reading(&self.connection, frame.len()).await;
+        Ok((decode(&frame)?, room))
+    }
+
+    async fn write_in(&mut self, turn: Option<Turn>, draft: Draft) -> io::Result<()> {
+        let (up, bytes) = (&self.node.link_with(self.connection.remote()).up, self.send.load(draft));
         match turn {
             Some(turn) => {
-                self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, bytes).await
+                self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, &bytes).await?
             }
-            None => up.write_pieces(&mut self.send, bytes).await,
+            None => up.write_pieces(&mut self.send, &bytes).await?,
         }
+        self.send.settle(&self.account).await;
+        Ok(())
     }
 
     async fn reply(&mut self, answer: io::Result<impl Serialize>) -> Result<(), Error> {
-        let frame = encode_frame(&answer.map_err(|error| error.to_string()));
-        Ok(self.node.link_with(self.caller).up.limiter.write_all(&mut self.send, &frame).await?)
+        let answer = answer.map_err(|error| error.to_string());
+        let bytes = postcard::serialize_with_flavor(&answer, Size::default())?;
+        let _room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
+        let up = &self.node.link_with(self.connection.remote()).up;
+        up.limiter.write_all(&mut self.send.stream, &encode_frame(&answer)).await?;
+        self.deliver().await;
+        Ok(())
+    }
+
+    /// Ends once the caller has the answer. Until then it takes up room, and the connection must stay open.
+    async fn deliver(&mut self) {
+        if self.send.stream.finish().is_ok() {
+            let _ = self.send.stream.stopped().await;
+        }
     }
 
     fn allows(&self, place: Place) -> bool {
@@ -118,37 +133,53 @@ impl Request {
     }
 
     async fn send_pieces(&mut self, wants: &[Want]) -> io::Result<()> {
-        let (mut buffer, mut turn) = (Vec::new(), None);
-        for &want in wants {
+        let (mut draft, mut turn) = (self.draft(wants).await, None);
+        for (at, &want) in wants.iter().enumerate() {
             let found = self.find(want).await;
             #[cfg(feature = "lab")]
             let found = self.let_meddle(want, found).await;
+            if draft.is_full() {
+                self.write_in(turn, draft).await?;
+                draft = self.draft(&wants[at..]).await;
+            }
             let Some((output, piece)) = found else {
-                buffer.push(PIECE_MISSING);
+                draft.bytes.push(PIECE_MISSING);
                 continue;
             };
-            buffer.push(PIECE_FOLLOWS);
+            draft.bytes.push(PIECE_FOLLOWS);
             let is_part = want.place == Place::Input(Input::Part);
             turn = is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
-            let bytes = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
-                let fill = move |mut buffer| (encoder.fill(&mut buffer, bytes), encoder, buffer);
+                let fill = move |mut draft: Draft| (draft.fill_from(&mut encoder), encoder, draft);
                 let ended;
-                (ended, encoder, buffer) =
-                    if blocks { spawn_blocking(move || fill(buffer)).await? } else { fill(buffer) };
+                (ended, encoder, draft) =
+                    if blocks { spawn_blocking(move || fill(draft)).await? } else { fill(draft) };
                 if let (Err(error), Some(output)) = (&ended, &output) {
                     self.node.note_unreadable(output, error);
                 }
                 if matches!(ended, Ok(true)) {
                     break;
                 }
-                self.write_in(turn, &buffer).await.and(ended)?;
-                buffer.clear();
+                self.write_in(turn, draft).await.and(ended)?;
+                draft = self.draft(&wants[at..]).await;
             }
         }
         // This may be all of a small part, so it queues too.
-        self.write_in(turn, &buffer).await
+        self.write_in(turn, draft).await
+    }
+
+    /// Room for the next write of these pieces.
+    async fn draft(&self, wants: &[Want]) -> Draft {
+        let most = match wants.first() {
+            Some(want) if want.place == Place::Input(Input::Part) => PART_WRITE_BYTES,
+            // In a crowd, one chunk takes minutes to leave.
+            _ => self.node.link_with(self.connection.remote()).up.share().min(WRITE_BYTES as u64) as usize,
+        };
+        let needed =
+            wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
+        let room = self.account.reserve_write((needed.min(most as u64) as usize).max(WRITE_BYTES_MIN)).await;
+        Draft::new(room)
     }
 
     fn office(&self) -> io::Result<&dyn Office> {
@@ -176,8 +207,8 @@ impl Request {
         if !matches!(self.ticket.duty, Duty::Produce | Duty::Judge) {
             return Err(refusal("the ticket is not a producer's"));
         }
-        let table = read(&self.node, self.caller, &mut self.receive, TABLE_BYTES_MAX, REQUEST_TIMEOUT).await;
-        self.office()?.deposit(&self.ticket, table.map_err(io::Error::other)?, replaces).await
+        let (table, _room) = self.read(TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
+        self.office()?.deposit(&self.ticket, table, replaces).await
     }
 
     #[cfg(feature = "lab")]
@@ -198,12 +229,18 @@ impl Request {
                 piece = Piece::from_bytes(bytes);
             }
         }
-        mischief.moved(&self.ticket, self.caller, Direction::Served, want.name.bytes);
+        mischief.moved(&self.ticket, self.connection.remote(), Direction::Served, want.name.bytes);
         Some((output, piece))
     }
 }
 
 impl Node {
+    /// Counts a frame that a caller has sent, and waits until our download limit allows for it.
+    pub(super) async fn pay_for_reading(&self, connection: &Connection, bytes: usize) {
+        connection.count_read(bytes);
+        self.link_with(connection.remote()).down.limiter.take(bytes).await;
+    }
+
     /// A piece of one of our outputs, if it has this name.
     pub(super) async fn shelved(
         &self,

@@ -1,6 +1,8 @@
 //! The four rules of commitment, each under attack.
 
-use assay_commit::{Encoder, Piece, PieceRef, PieceTable, SecretKey, Signed};
+use std::{sync::Arc, time::Duration};
+
+use assay_commit::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_net::{Error, encode_frame, read_frame};
 use assay_protocol::{Commitment, Duty, Peer, Report, Table, Ticket, manifest};
 use tokio_util::task::AbortOnDropHandle;
@@ -10,7 +12,7 @@ use super::{
     *,
 };
 use crate::{
-    Input,
+    Input, Role, Runner, Setup,
     peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, Place, Query, Want},
 };
 
@@ -117,14 +119,14 @@ async fn an_output_that_rots_is_dropped_and_not_served() {
 }
 
 /// Everything that a holder sends back for one query.
-async fn query(
+pub async fn query(
     from: &SecretKey,
-    holder: &Node,
+    holder: &Peer,
     ticket: &Signed<Ticket>,
     query: &Query,
 ) -> Result<Vec<u8>, Error> {
     let endpoint = bind(from).await;
-    let (mut send, mut receive) = endpoint.connect(&holder.peer(), ALPN).await?.open().await?;
+    let (mut send, mut receive) = endpoint.connect(holder, ALPN).await?.open().await?;
     let request = [encode_frame(ticket), encode_frame(query), encode_frame(&PieceTable::default())].concat();
     send.write_all(&request).await.map_err(std::io::Error::from)?;
     Ok(receive.read_to_end(usize::MAX).await.map_err(std::io::Error::other)?)
@@ -138,7 +140,7 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
     let name = table_of(&part(0)).0[REDUCER.index as usize];
     let piece =
         Query::Pieces(vec![Want { place: Place::Output { task: MAPPER, piece: REDUCER.index }, name }]);
-    let ask = async |ticket: Signed<Ticket>| query(&me, &mapper, &ticket, &piece).await;
+    let ask = async |ticket: Signed<Ticket>| query(&me, &mapper.peer(), &ticket, &piece).await;
 
     let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
     assert!(ask(genuine.clone()).await.unwrap().len() as u64 > name.bytes);
@@ -158,6 +160,26 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
     for ticket in [other_reducer, its_auditor, other_copier, other_job] {
         assert_eq!(ask(ticket).await.unwrap(), [PIECE_MISSING]);
     }
+}
+
+#[tokio::test]
+async fn a_holder_that_has_just_started_judges_no_ticket_until_it_has_heard_the_time() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (key, me, dir) = (new_key(), new_key(), tempfile::TempDir::new().unwrap());
+    let (endpoint, role) = (bind(&key).await, Role::Worker(grid.roster.invitation(Hash([0; 32]))));
+    let (holder, toy) = (endpoint.peer(), Arc::new(toy::Toy::default()));
+    let _runner = Runner::start(Setup::new(key, endpoint, dir.path().into(), toy, role)).await.unwrap();
+
+    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
+    let expired = grid.key.sign(Ticket { expires: TIME - 1, ..genuine.body.clone() });
+    let is_served = async |ticket| query(&me, &holder, ticket, &Query::Pieces(vec![])).await.is_ok();
+    let late_welcome = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        grid.admit().await
+    };
+    let (with_expired, with_genuine, _session) =
+        tokio::join!(is_served(&expired), is_served(&genuine), late_welcome);
+    assert_eq!((with_expired, with_genuine), (false, true));
 }
 
 #[tokio::test]
@@ -195,7 +217,7 @@ async fn a_notary_answers_only_what_the_ticket_allows() {
     let (mut mapper, me) = (grid.worker().await, new_key());
     let root = grid.map(&mut mapper, 0, &part(0)).await.root;
     let ask = async |task, duty, asked: &Query| {
-        query(&me, &notary, &grid.ticket(&me, task, duty), asked).await.unwrap()
+        query(&me, &notary.peer(), &grid.ticket(&me, task, duty), asked).await.unwrap()
     };
     let is_granted =
         |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();

@@ -29,7 +29,7 @@ pub const JOB: JobId = JobId(7);
 pub const TIME: u64 = 1_000_000;
 const BEAT: Duration = Duration::from_millis(500);
 /// Only turns a hang into a failure.
-const HANG: Duration = Duration::from_secs(120);
+pub const HANG: Duration = Duration::from_secs(120);
 
 pub struct Grid {
     pub key: SecretKey,
@@ -50,7 +50,7 @@ pub struct Node {
     session: Session,
 }
 
-struct Session {
+pub struct Session {
     connection: Connection,
     down: mpsc::UnboundedSender<ToRunner>,
     up: mpsc::UnboundedReceiver<ToCoordinator>,
@@ -144,7 +144,8 @@ impl Grid {
         (node.coordinator, node.session, node.inventory) = self.admit().await;
     }
 
-    async fn admit(&mut self) -> (usize, Session, Inventory) {
+    /// Welcomes the next runner that dials.
+    pub async fn admit(&mut self) -> (usize, Session, Inventory) {
         loop {
             let [(_, first), (_, second)] = &mut self.coordinators;
             let (coordinator, connection) = tokio::select! {

@@ -2,6 +2,7 @@
 
 mod churn;
 mod commit_rules;
+mod floods;
 mod grid;
 mod limits;
 mod toy;
