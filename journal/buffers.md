@@ -46,6 +46,15 @@ A holder in a process of its own, on loopback and a busy machine, once each. The
 `lab bench local`, three runs each in turn on that machine: notaries took 5.1, 4.9 and 5.0 CPU seconds before, and 5.4, 5.1 and 4.6
 after; workers 9.4, 9.2 and 9.6 before, and 10.5, 9.2 and 8.1 after. No difference shows through that noise.
 
+The sealed leg of `home`, in CPU seconds, before and after. The first two pairs ran in turn under a changing load, which the
+coordinators show, since their code is the same. The third ran side by side, at half the size. Every result was right.
+
+| Workers | Notaries | Coordinators | Seconds |
+|---|---|---|---|
+| 476, 528 | 47, 55 | 29, 31 | 66, 54 |
+| 496, 570 | 50, 67 | 28, 34 | 54, 48 |
+| 137, 130 | 19, 18 | 15, 13 | 55, 48 |
+
 Both attacks were seen to work on the old code. With nobody cut off, the honest long query waits for ever; with no loans for
 copies, a frozen reader is sent 2 MiB. Each fails its test.
 
