@@ -7,11 +7,13 @@
 //! - `session`: one runner's stream, from `Join` to silence.
 //! - `vetting`: what a runner may say.
 //! - `allowance`: how much it may say.
+//! - `strain`: a longer beat, while a crowd waits at the door.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
 mod allowance;
 mod session;
+mod strain;
 mod uplink;
 mod vetting;
 
@@ -31,9 +33,10 @@ pub(crate) use self::admission::would_admit;
 use self::{
     allowance::Allowances,
     session::{Ending, Session},
+    strain::Strain,
 };
 use crate::{
-    beat::beat_for,
+    beat::{BEAT_MAX, beat_for},
     leader::Lobby,
     link::{SessionId, Up},
     shared::Shared,
@@ -52,6 +55,7 @@ pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
     allowances: Allowances,
+    strain: Strain,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: Limiter,
     long_frames: Semaphore,
@@ -72,6 +76,7 @@ impl Gateway {
             shared,
             sessions: Mutex::default(),
             allowances: Allowances::default(),
+            strain: Strain::default(),
             uplink: watch::Sender::new(None),
             inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
             long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
@@ -84,6 +89,7 @@ impl Gateway {
         tokio::select! {
             () = listener.serve(|connection| session::serve(self.clone(), connection)) => {}
             () = self.review_admissions() => {}
+            () = self.watch_door(&porch) => {}
         }
     }
 
@@ -118,11 +124,20 @@ impl Gateway {
         self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
     }
 
-    /// The beat for a fleet that has as many sessions at every gateway as it has here.
+    /// The beat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
     fn beat(&self) -> Duration {
-        beat_for(
-            self.shared.metrics.sessions.get() as u64 * self.shared.config.roster.coordinators.len() as u64,
-        )
+        let gateways = self.shared.config.roster.coordinators.len() as u64;
+        BEAT_MAX.min(beat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
+    }
+
+    async fn watch_door(&self, porch: &Endpoint) {
+        let counted = &self.shared.metrics.dials_put_off;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let put_off = porch.dials_put_off() - counted.get();
+            counted.inc_by(put_off);
+            self.strain.note_second(put_off > 0);
+        }
     }
 
     /// Ends the sessions of workers that the ledger no longer admits.

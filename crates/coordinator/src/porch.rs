@@ -10,6 +10,10 @@ use assay_commit::SecretKey;
 use assay_net::Endpoint;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+/// On a sixth of a core these are done within about a second, which is what a runner first allows for a dial. At a
+/// round trip of 100 ms they still let in 1,300 a second, which is all that a whole core can do.
+const HANDSHAKES_MAX: usize = 128;
+
 pub(crate) struct Porch {
     pub endpoint: Endpoint,
     threads: Threads,
@@ -20,6 +24,7 @@ struct Threads(Option<Runtime>);
 
 impl Porch {
     pub async fn open(config: assay_net::Config, key: SecretKey) -> anyhow::Result<Self> {
+        let config = assay_net::Config { handshakes_max: HANDSHAKES_MAX, ..config };
         let threads = Threads::start()?;
         // An endpoint's tasks run on the runtime that bound it.
         let endpoint = threads.handle().spawn(async move { Endpoint::bind(&config, &key).await }).await??;

@@ -4,11 +4,11 @@ mod harness;
 
 use assay_commit::Hash;
 use assay_ledger::{Admin, Command};
-use assay_net::Asker;
-use assay_protocol::{Ask, Inventory, JobState, Join, Reply, Ticket, ToCoordinator, ToRunner, VERSION};
-use harness::{Grid, JOB, answer, fresh_key, until};
+use assay_net::{Asker, loiter};
+use assay_protocol::{Ask, Inventory, JobState, Join, Reply, Ticket, ToCoordinator, ToRunner, VERSION, alpn};
+use harness::{Grid, JOB, PATIENCE, answer, fresh_key, until};
 
-use crate::shared::unix_time;
+use crate::{beat::beat_for, shared::unix_time};
 
 async fn refusal(grid: &Grid, version: u32, invitation: Option<Hash>) -> String {
     match grid.dial(grid.follower(), fresh_key(), Join { version, invitation }).await.hear().await {
@@ -83,6 +83,25 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
     grid.crash(leader);
     until(|| grid.node(follower).replica.leader().borrow().is_some_and(|now| now.seat != leader)).await;
     until(|| grid.node(follower).view().gateways.len() == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_at_the_door_stretches_the_beat_and_keeps_no_other_address_out() {
+    let grid = Grid::start().await;
+    let (seat, invitation) = (grid.follower(), Some(grid.invite(None).await));
+    tokio::spawn(loiter(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
+    until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
+    let welcomed_with_a_long_beat = async {
+        loop {
+            let mut worker = grid.dial(seat, fresh_key(), Join { version: VERSION, invitation }).await;
+            let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
+            if welcome.beat > beat_for(1) {
+                return;
+            }
+            tokio::time::sleep(welcome.beat).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, welcomed_with_a_long_beat).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Connection, Error, Listener, Relay, Wire, congestion,
     connection::CONNECTION_WINDOW_BYTES,
+    door::Door,
     error::with_causes,
     listen::{self, Routes},
     moved::OpenConnections,
@@ -41,6 +42,8 @@ const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
 /// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
+const HANDSHAKES_MAX: usize = 2048;
 /// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -63,11 +66,21 @@ pub struct Config {
     /// What the limiters of [`Endpoint::wire`] keep to, in bytes a second.
     pub upload: Option<u64>,
     pub download: Option<u64>,
+    /// How many callers' handshakes may be under way at once. Further dials are put off.
+    pub handshakes_max: usize,
 }
 
 impl Config {
     pub fn at(bind: SocketAddr) -> Self {
-        Self { bind, relay: None, relay_only: false, invitation: None, upload: None, download: None }
+        Self {
+            bind,
+            relay: None,
+            relay_only: false,
+            invitation: None,
+            upload: None,
+            download: None,
+            handshakes_max: HANDSHAKES_MAX,
+        }
     }
 
     pub fn loopback() -> Self {
@@ -116,7 +129,8 @@ impl Endpoint {
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
         let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
-        let accepting = tokio::spawn(listen::accept(iroh.clone(), routes.clone(), open.clone()));
+        let door = Door::new(config.handshakes_max);
+        let accepting = tokio::spawn(listen::accept(iroh.clone(), door, routes.clone(), open.clone()));
         let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
         Ok(Self(Arc::new(Inner { iroh, relay, routes, open, rates, _accepting })))
     }
@@ -180,6 +194,11 @@ impl Endpoint {
         admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
     ) -> Listener {
         self.0.routes.add(&self.0.iroh, alpn, connections_max, Some(Box::new(admits)))
+    }
+
+    /// How often a caller has found no room for its handshake, and was left to try again.
+    pub fn dials_put_off(&self) -> u64 {
+        self.0.routes.dials_put_off.load(Relaxed)
     }
 
     /// Closes every connection, and tells the peers so.

@@ -8,11 +8,14 @@
 mod ask;
 mod congestion;
 mod connection;
+mod door;
 mod endpoint;
 mod error;
 mod frame;
 mod limiter;
 mod listen;
+#[cfg(feature = "testing")]
+mod loiter;
 mod moved;
 mod relay;
 mod request;
@@ -31,6 +34,8 @@ pub use frame::{
 pub use iroh::endpoint::{RecvStream, SendStream};
 pub use limiter::{Direction, Limiter, Meter};
 pub use listen::Listener;
+#[cfg(feature = "testing")]
+pub use loiter::loiter;
 pub use relay::{Relay, relay_url};
 pub use request::{Pool, serve_requests};
 pub use tunnel::{KNOCK, Tunnel, Tunnels};

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -13,10 +16,13 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{Connection, connection::CONNECTION_WINDOW_BYTES, moved::OpenConnections};
+use crate::{
+    Connection,
+    connection::CONNECTION_WINDOW_BYTES,
+    door::{Door, Verdict},
+    moved::OpenConnections,
+};
 
-/// At about 1,300 handshakes a CPU-second, this is under two seconds of work. More are refused, and dial again.
-const HANDSHAKES_MAX: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The connections that arrive for one protocol.
@@ -49,7 +55,10 @@ impl Listener {
 type Admits = Box<dyn Fn(NodeId) -> bool + Send + Sync>;
 
 #[derive(Default)]
-pub(crate) struct Routes(Mutex<BTreeMap<Vec<u8>, Arc<Route>>>);
+pub(crate) struct Routes {
+    by_alpn: Mutex<BTreeMap<Vec<u8>, Arc<Route>>>,
+    pub dials_put_off: AtomicU64,
+}
 
 struct Route {
     admits: Option<Admits>,
@@ -67,7 +76,7 @@ impl Routes {
     ) -> Listener {
         let (listener, connections) = mpsc::channel(connections_max);
         let places = Arc::new(Semaphore::new(connections_max));
-        let mut routes = self.0.lock().unwrap();
+        let mut routes = self.by_alpn.lock().unwrap();
         routes.insert(alpn.to_vec(), Arc::new(Route { admits, places, listener }));
         iroh.set_alpns(routes.keys().cloned().collect());
         Listener(connections)
@@ -75,7 +84,7 @@ impl Routes {
 
     /// Hands a connection to its listener, and returns the place that it takes up there.
     fn deliver(&self, connection: Connection) -> Option<OwnedSemaphorePermit> {
-        let route = self.0.lock().unwrap().get(connection.quic.alpn())?.clone();
+        let route = self.by_alpn.lock().unwrap().get(connection.quic.alpn())?.clone();
         if let Some(admits) = &route.admits {
             if !admits(connection.remote()) {
                 connection.close("this node does not know your key");
@@ -91,33 +100,32 @@ impl Routes {
     }
 }
 
-pub(crate) async fn accept(iroh: iroh::Endpoint, routes: Arc<Routes>, open: Arc<OpenConnections>) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-    while let Some(incoming) = iroh.accept().await {
-        // Under pressure, packets with forged source addresses must not hold the remaining places.
-        if handshakes.available_permits() < HANDSHAKES_MAX / 2 && !incoming.remote_addr_validated() {
-            let _ = incoming.retry();
-            continue;
-        }
-        match handshakes.clone().try_acquire_owned() {
-            Ok(turn) => drop(tokio::spawn(admit(incoming, turn, routes.clone(), open.clone()))),
-            Err(_) => incoming.refuse(),
-        }
-    }
-    routes.0.lock().unwrap().clear();
-}
-
-async fn admit(
-    incoming: Incoming,
-    turn: OwnedSemaphorePermit,
+pub(crate) async fn accept(
+    iroh: iroh::Endpoint,
+    mut door: Door,
     routes: Arc<Routes>,
     open: Arc<OpenConnections>,
 ) {
-    let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming));
-    let Ok(Ok(connection)) = handshake.await else { return };
+    while let Some(incoming) = iroh.accept().await {
+        match door.judge(incoming.remote_addr().into(), incoming.remote_addr_validated()) {
+            Verdict::Admit(origin) => door.begin(origin, admit(incoming, routes.clone(), open.clone())),
+            Verdict::Challenge => drop(incoming.retry()),
+            Verdict::PutOff => {
+                routes.dials_put_off.fetch_add(1, Relaxed);
+                incoming.ignore();
+            }
+        }
+    }
+    routes.by_alpn.lock().unwrap().clear();
+}
+
+async fn admit(incoming: Incoming, routes: Arc<Routes>, open: Arc<OpenConnections>) {
+    let Ok(Ok(connection)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming).await else { return };
     let connection = Connection::new(connection);
     let closed = open.track(&connection);
-    let _place = routes.deliver(connection);
-    drop((turn, routes));
-    closed.await;
+    let place = routes.deliver(connection);
+    tokio::spawn(async move {
+        closed.await;
+        drop(place);
+    });
 }

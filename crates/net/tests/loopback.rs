@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use assay_commit::SecretKey;
-use assay_net::{Asker, Config, Endpoint, Pool, TwoWay, serve_requests};
+use assay_net::{Asker, Config, Endpoint, Pool, TwoWay, loiter, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -38,6 +38,37 @@ async fn a_listener_turns_away_strangers_and_connections_beyond_its_bound() {
     drop(first);
     let place_is_freed = async { while !is_answered(&second, &server).await {} };
     tokio::time::timeout(PATIENCE, place_is_freed).await.unwrap();
+}
+
+async fn narrow_door(handshakes_max: usize) -> Endpoint {
+    let config = Config { handshakes_max, ..Config::loopback() };
+    let server = Endpoint::bind(&config, &SecretKey::from_bytes([1; 32])).await.unwrap();
+    echo(server.listen(ECHO, 64));
+    server
+}
+
+#[tokio::test]
+async fn a_host_that_never_finishes_its_handshakes_keeps_no_other_out() {
+    let (server, caller) = (narrow_door(4).await, endpoint(2).await);
+    tokio::spawn(loiter(server.peer(), ECHO, 64));
+    let is_full = async {
+        while server.dials_put_off() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, is_full).await.unwrap();
+    for _ in 0..10 {
+        assert!(is_answered(&Pool::new(caller.clone(), ECHO), &server).await);
+    }
+}
+
+#[tokio::test]
+async fn dials_that_are_put_off_get_in_later_without_an_error() {
+    let (server, caller) = (narrow_door(4).await, endpoint(2).await);
+    let pools = [(); 8].map(|()| Pool::new(caller.clone(), ECHO));
+    let answered = futures::future::join_all(pools.iter().map(|pool| is_answered(pool, &server))).await;
+    assert_eq!(answered, [true; 8]);
+    assert!(server.dials_put_off() > 0);
 }
 
 #[tokio::test]

@@ -1,6 +1,10 @@
 //! Who the trusted nodes are, and how a volunteer first finds them.
 
-use std::{fmt, net::SocketAddr, str::FromStr};
+use std::{
+    fmt,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    str::FromStr,
+};
 
 use assay_commit::{Hash, NodeId};
 use data_encoding::BASE64URL_NOPAD;
@@ -14,6 +18,14 @@ pub const DIAL_BYTES: u64 = 10 << 10;
 pub struct Peer {
     pub id: NodeId,
     pub addresses: Vec<SocketAddr>,
+}
+
+/// What counts as one caller when room is shared out. One IPv6 subscriber may have a whole /48.
+pub fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
+        address => address,
+    }
 }
 
 /// The public part of a grid's configuration, the same on every trusted node.

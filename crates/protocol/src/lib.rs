@@ -12,7 +12,7 @@ mod session;
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
 pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved};
 pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
-pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster};
+pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use session::{
     COMPLAINT_HOLDERS_MAX, Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome,
 };

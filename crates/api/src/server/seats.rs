@@ -3,13 +3,9 @@
 //! No address has a quota, since a whole institute, or a proxy, may be behind one. But the address that holds the
 //! most always yields to one that holds fewer, so a stranger can only ever take the room that nobody else wants.
 
-use std::{
-    cmp::Reverse,
-    collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::HashMap, net::IpAddr, time::Duration};
 
+use assay_protocol::network_of;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,14 +53,6 @@ impl Seats {
         let (at, greediest) =
             self.taken.iter().enumerate().min_by_key(|(_, seat)| Reverse(held[&seat.network]))?;
         (held[&greediest.network] > held[&newcomer] || greediest.since.elapsed() >= TENURE).then_some(at)
-    }
-}
-
-/// One IPv6 subscriber may have a whole /48.
-fn network_of(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
-        address => address,
     }
 }
 

@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{Config, Coordinator, shared::Shared};
 
 pub const JOB: JobId = JobId(1);
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 const BEAT: Duration = Duration::from_millis(100);
 
 pub fn fresh_key() -> SecretKey {

@@ -1,0 +1,45 @@
+//! Making room for a crowd at the door, by asking less of those who are in.
+//!
+//! Beats take the same CPU however many runners are connected, since fewer runners beat faster. A gateway that fell
+//! behind therefore stayed behind: it lost sessions, and had no more time for their handshakes than before. So while
+//! dials are being put off, the beat is stretched. The price is that a dead worker is noticed later.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// A burst of one second stretches nothing. Two seconds double the beat, and six make it four times as long.
+const RISE_PER_SECOND: u32 = 5;
+/// It falls by one in each calm second, so the beat is back to normal after half a minute at most.
+const LEVELS_PER_STRETCH: u32 = 10;
+const STRETCH_MAX: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Strain(AtomicU32);
+
+impl Strain {
+    pub fn note_second(&self, was_crowded: bool) {
+        let level = self.0.load(Relaxed);
+        let level = if was_crowded { level + RISE_PER_SECOND } else { level.saturating_sub(1) };
+        self.0.store(level.min(STRETCH_MAX * LEVELS_PER_STRETCH - 1), Relaxed);
+    }
+
+    /// How many times the usual beat.
+    pub fn stretch(&self) -> u32 {
+        1 + self.0.load(Relaxed) / LEVELS_PER_STRETCH
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_crowd_stretches_the_beat_and_not_for_long_after_it() {
+        let strain = Strain::default();
+        let after = |seconds, was_crowded| {
+            (0..seconds).for_each(|_| strain.note_second(was_crowded));
+            strain.stretch()
+        };
+        assert_eq!([after(1, true), after(1, true), after(3600, true)], [1, 2, 4]);
+        assert_eq!([after(9, false), after(21, false)], [4, 1]);
+    }
+}
