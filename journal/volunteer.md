@@ -61,7 +61,9 @@ That estimate was wrong: we charged an acknowledgement for every second segment,
 92% of a download was counted, and the test's bound of 92% had been swapped for one by time. Charging for each gives 98%, direct
 and by relay, and 101-102% of uploads; the test now has both bounds. Its job does not always fill the download limit (670 and 936 in that run).
 A limit of 400 kbit/s is filled, and passed: the fastest 10 s were 507 and 506 before, and 426 and 468 after. The likely cause is that
-each stream's window is at least 32 KiB. Not mended.
+each stream's window is at least 32 KiB, and that a request does not wait for the downloads before it to be paid for. A worker now refuses
+a download limit under 1 Mbit/s. We did not try fewer transfers at once, which would slow every fetch from slow holders. By the same
+arithmetic, 64 large downloads from fast holders can run 13 s ahead at any limit, and further at 1 Mbit/s; we have not measured that.
 
 Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
 29.8 and 38.1 s after; that last run made 102 outputs again for no fault, with the load near 400. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.

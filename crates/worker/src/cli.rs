@@ -68,8 +68,8 @@ pub struct Run {
     /// Upload rate in Mbit/s, or "unlimited"
     #[arg(long, help_heading = "Limits", value_name = "MBIT", default_value = "10")]
     pub upload: Rate,
-    /// Download rate in Mbit/s, or "unlimited"
-    #[arg(long, help_heading = "Limits", value_name = "MBIT", default_value = "50")]
+    /// Download rate in Mbit/s, 1 or more, or "unlimited"
+    #[arg(long, help_heading = "Limits", value_name = "MBIT", default_value = "50", value_parser = Rate::of_download)]
     pub download: Rate,
     /// Compute only at these local times, as in 22:00-07:00
     #[arg(long, help_heading = "Limits")]

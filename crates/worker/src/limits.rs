@@ -12,6 +12,20 @@ impl Rate {
     pub const UNLIMITED: Self = Self(None);
     /// Slower than this, a holder's peers take it for stalled.
     const MBIT_MIN: f64 = 0.1;
+    /// Each download may run 32 KiB ahead. Below this, a few of them are more than a tenth of ten seconds' worth.
+    const DOWNLOAD_MBIT_MIN: f64 = 1.0;
+
+    pub(crate) fn of_download(text: &str) -> Result<Self, String> {
+        Self::at_least(Self::DOWNLOAD_MBIT_MIN, text)
+    }
+
+    fn at_least(mbit_min: f64, text: &str) -> Result<Self, String> {
+        match text.parse::<f64>() {
+            _ if text == "unlimited" => Ok(Self::UNLIMITED),
+            Ok(mbit) if mbit.is_finite() && mbit >= mbit_min => Ok(Self(Some(mbit))),
+            _ => Err(format!("give Mbit/s, {mbit_min} or more, or \"unlimited\"")),
+        }
+    }
 
     pub fn bytes_per_second(self) -> Option<u64> {
         self.0.map(|mbit| (mbit * 1e6 / 8.0) as u64)
@@ -22,11 +36,7 @@ impl FromStr for Rate {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match text.parse::<f64>() {
-            _ if text == "unlimited" => Ok(Self::UNLIMITED),
-            Ok(mbit) if mbit.is_finite() && mbit >= Self::MBIT_MIN => Ok(Self(Some(mbit))),
-            _ => Err(format!("give Mbit/s, {} or more, or \"unlimited\"", Self::MBIT_MIN)),
-        }
+        Self::at_least(Self::MBIT_MIN, text)
     }
 }
 

@@ -68,6 +68,12 @@ fn a_task_that_outgrows_every_pc_restarts_them_and_is_done_elsewhere() {
 }
 
 #[test]
+fn a_download_limit_that_could_not_be_kept_is_refused() {
+    let refusal = assay().command(["worker", "run", "--download", "0.4"]).succeed().unwrap_err();
+    assert!(format!("{refusal:#}").contains("give Mbit/s, 1 or more"), "{refusal:#}");
+}
+
+#[test]
 fn only_finalized_work_earns_credit() {
     let (cluster, reads) = (cluster("--workers 0 --audit-rate 0"), Reads::new("8M", 2));
     let pc = Pc::join(&cluster, "ann", "worker run --download 1");
