@@ -43,6 +43,7 @@ Entries record what was true when they were written. Start with the first three.
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [crew](crew.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
+| [door](door.md) | Why a coordinator that fell behind stayed behind, and who gets a handshake. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 

@@ -103,7 +103,7 @@ None of these was mounted. The [threat model](../docs/threat-model.md) owns up t
   with inputs from workers is replaced by a notary, so by arithmetic 2% of accounts can put 11% of tasks there at `d = 6`.
 - **Once every account is busy, free identities still attract more work.** They look just like a room full of PCs.
 - **An auditor can learn the root** if its machine also reads that output for another task. A lazy one counts as hostile.
-- **Floods.** Each key has its own allowance, at each coordinator. QUIC handshakes are not limited by address. Complaints
+- **Floods.** Each key has its own allowance, at each coordinator. QUIC handshakes were not [shared by address](door.md) until later. Complaints
   by two accounts cause 16 restorations a minute.
 - **A notary with the wrong tally secret** refuses to start only if the fingerprint beside it in its configuration
   differs. One that does start cannot pass a lie or convict anybody, since its

@@ -42,7 +42,7 @@ started within five seconds against coordinators with one core each. Up to 70,00
 all were in after 56 s. No later run lost a leader that was not killed. Its test blocks all of the porch's threads and expects an
 election; with the second socket on those threads, it fails.
 
-**Still weak:** nothing sheds handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the
+That left a weakness, which has [its own entry](door.md): nothing shed handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the
 peak left as few as 2,300 workers connected, and it took four minutes to get them back. With six cores all were back in 30 s.
 
 ## Four million dials

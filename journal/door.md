@@ -1,0 +1,48 @@
+# The door: who gets a handshake
+
+With three cores for all coordinators, a leader's death [cost 25,000 workers four minutes](swarm.md). And one host could take all
+2,048 places for handshakes, by never finishing any.
+
+## A smaller collapse
+6,000 idle workers, with the beat of 24,000. The coordinators share one core, of which calm takes half. When the leader is killed,
+two busy loops take two thirds of that core, as a job would. In the *freeze* the survivors are also stopped for 12 s, which ends
+nearly every session. The machine was very busy (load 50 to 175 on 32 cores), so like runs differ by a factor of two. Each cell
+lists all its runs. The workers of the dead leader notice only after 10 s.
+
+| Seconds until 95% are back | Kill | Freeze |
+|---|---|---|
+| Before | never: 1,316 left at 60 s; 676 at 90 s | 2,635 back at 110 s |
+| Only 128 handshakes at once | never: 3,204 left at 60 s | |
+| Only 32 | never: 3,978 left at 70 s | |
+| 128, and four times the beat once a dial is put off | 31, 31 | 85 |
+| The same with 300 | 64 | 5,367 back at 90 s |
+| 128, refusing instead of ignoring, and four times the workers' pauses | | 4,428 back at 100 s |
+| 128, ignoring, and four times the workers' pauses | | 89 |
+| **As built:** 128, and the beat stretched by degrees | 68, 33 | 105 |
+| The same with 64 | 43 | |
+| The same with 128, but challenging from 16 on | 34 | |
+
+The trials before the last three rows challenged earlier, and some freed a place after a second. The last few workers take 6 to over 25 s more.
+
+**We blamed the handshakes, and were half right.** Limiting them only slowed the collapse. The beat is set to keep the grid at
+10,000 beats a second, so a gateway that loses sessions makes the rest beat faster, and gains nothing. Now the beat is stretched,
+up to four times and to 10 s, while dials are being put off (`strain.rs`). A burst of a second changes nothing. The price: for up
+to half a minute after a crowd, a dead worker or coordinator is noticed that much later. The leader does not know of the stretch,
+so if a strained coordinator dies, some of its workers' tasks are run again.
+
+**Workers already backed off well enough.** A dial that is ignored is repeated by QUIC at doubling intervals, no caller sees an
+error, and the packet that does get a place is fresh. Refusals and longer pauses gained nothing, so the session's code is unchanged.
+
+## Shares
+Our first rule let an address take a place only while more were free than it held. But eight addresses, arriving in turn, would
+halve 192 places down to none. Now the address that holds the most loses its oldest handshake to one that holds at least two
+fewer, much as at the HTTP servers. With a difference of one, an honest crowd would push each other out. One address, such as a
+campus or the lab, has every place while nobody else wants any. Beyond half of the places, a caller must first answer a Retry.
+Those who have not count as one address, so forging another's takes nothing from it.
+
+Only coordinators' public sockets have 128 places. All others keep 2,048 and challenge from 1,024 on, as before, so a
+shuffle's readers are not put off unless there are over 2,048.
+
+## Do the tests guard it?
+Each of these was broken, and a test failed: yielding, the difference of two, the challenge, ignoring rather than refusing, and
+the stretch. The tests' hostile host makes real dials from 127.0.0.2, through a filter that lets it hear nothing but Retries.
