@@ -26,8 +26,8 @@ pub enum Promise {
     OneJobPerKey,
     /// A finalized job has the reference's root, and files to match.
     RightResult,
-    /// A pipeline's receipt states the risk that follows from its terms.
-    RiskStated,
+    /// A pipeline is audited as often as its terms demand, and its receipt states the risk that follows from them.
+    TermsKept,
     /// A result can always be fetched, under the same receipt.
     ResultKept,
     /// A finalized job has every task proven, and no audit or dispute open.

@@ -101,7 +101,11 @@ impl<'a> Clients<'a> {
         let input = inputs.choose(rng).expect("there are inputs");
         // The time keeps a second run with the same seed from resuming the first one's jobs.
         let key = format!("{:08x}-{}", rng.random::<u32>(), self.grid.record.now());
-        self.grid.record.note(Event::Intent { key: key.clone(), root: input.root.clone(), risk: input.risk });
+        self.grid.record.note(Event::Intent {
+            key: key.clone(),
+            root: input.root.clone(),
+            terms: input.terms,
+        });
         Order { token: token.into(), key, args: input.args.clone(), files: input.files.clone() }
     }
 

@@ -6,6 +6,7 @@ mod reads;
 use std::rc::Rc;
 
 pub use self::{pipeline::pipelines, reads::reads};
+use crate::record::Terms;
 
 /// A job's arguments, and what one honest machine makes of them.
 pub struct Input {
@@ -13,8 +14,8 @@ pub struct Input {
     /// `None` if a kernel traps, so that the job must fail.
     pub root: Option<String>,
     pub files: Files,
-    /// For a pipeline, the chance of a wrong result that its receipt must state.
-    pub risk: Option<f64>,
+    /// Only a pipeline has any.
+    pub terms: Option<Terms>,
 }
 
 /// The files that a fetched result is compared with, by name.

@@ -35,8 +35,7 @@ pub enum Event {
     Intent {
         key: String,
         root: Option<String>,
-        /// For a pipeline, what the documented formula makes of the terms that it asks for.
-        risk: Option<f64>,
+        terms: Option<Terms>,
     },
     /// One try at submitting, and the job that was acknowledged.
     Submit {
@@ -107,6 +106,13 @@ pub enum Event {
     Lied {
         worker: String,
     },
+}
+
+/// What the documented formula makes of the flags that a pipeline is submitted with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub auditors: u64,
+    pub risk: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ impl Summary {
                 }
                 Event::Fault { kind, .. } => *summary.faults_by_kind.entry(kind.clone()).or_default() += 1,
                 Event::Awaited { what, .. } => waits.entry(*what).or_default().push(entry.end - entry.start),
-                Event::Intent { risk: Some(_), .. } => summary.pipelines += 1,
+                Event::Intent { terms: Some(_), .. } => summary.pipelines += 1,
                 Event::Sabotage { code: 403, .. } => summary.sabotage_refused += 1,
                 Event::Lied { .. } => summary.lies += 1,
                 _ => {}

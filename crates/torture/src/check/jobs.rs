@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Findings, Promise};
-use crate::record::{Entry, Event, Fetched, Phase, Reply, Status, Time};
+use crate::record::{Entry, Event, Fetched, Phase, Reply, Status, Terms, Time};
 
 /// How far two ways of working out one risk may differ, as a share of it.
 const ROUNDING: f64 = 1e-9;
@@ -24,7 +24,7 @@ struct Key<'a> {
     at: Time,
     /// `None` if its kernel traps.
     root: Option<&'a str>,
-    risk: Option<f64>,
+    terms: Option<Terms>,
     jobs: BTreeSet<&'a str>,
 }
 
@@ -61,9 +61,9 @@ impl<'a> History<'a> {
                 self.older_jobs.extend(jobs.iter().map(String::as_str));
             }
             Event::Settled => self.settled = Some(entry.end),
-            Event::Intent { key, root, risk } => {
+            Event::Intent { key, root, terms } => {
                 let key = self.keys.entry(key).or_default();
-                (key.at, key.root, key.risk) = (entry.start, root.as_deref(), *risk);
+                (key.at, key.root, key.terms) = (entry.start, root.as_deref(), *terms);
             }
             Event::Submit { key, reply: Reply::Ok(id) } => {
                 self.keys.entry(key).or_default().jobs.insert(id);
@@ -96,7 +96,7 @@ impl<'a> History<'a> {
             job.check_failure(id, key.is_some_and(|key| key.root.is_none()), found);
             if let Some(key) = key {
                 job.check_result(id, key.root, found);
-                job.check_risk(id, key.risk, found);
+                job.check_terms(id, key.terms, found);
                 self.check_last_look(id, job, found);
             }
         }
@@ -202,12 +202,21 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn check_risk(&self, id: &str, due: Option<f64>, found: &mut Findings) {
-        let Some(due) = due else { return };
+    fn check_terms(&self, id: &str, terms: Option<Terms>, found: &mut Findings) {
+        let Some(Terms { auditors, risk: due }) = terms else { return };
+        for (entry, status) in self.in_phase(Phase::Finalized) {
+            let count = |name| status.progress.get(name).copied().unwrap_or(0);
+            let tasks: u64 = status.stages.iter().map(|stage| stage.tasks).sum();
+            // A task that a notary ran needs no auditor.
+            if count("audits") < auditors * tasks.saturating_sub(count("notary_runs")) {
+                let what = format!("is owed {auditors} audits a task, but had {:?}", status.progress);
+                found.add(Promise::TermsKept, entry.start, id, what);
+            }
+        }
         for (entry, fetched) in &self.fetches {
             if !fetched.risk.is_some_and(|stated| (stated / due - 1.0).abs() < ROUNDING) {
                 found.add(
-                    Promise::RiskStated,
+                    Promise::TermsKept,
                     entry.start,
                     id,
                     format!("states {:?}, not {due}", fetched.risk),

@@ -163,12 +163,18 @@ fn a_job_whose_kernel_traps_fails_for_that_reason_and_no_other_does() {
 }
 
 #[test]
-fn a_pipelines_receipt_states_the_risk_of_its_terms() {
-    let intent = json!({"event": "intent", "key": "key", "root": "right", "risk": 0.001});
-    let pipeline = || Record::faultless().with(2, 2, intent.clone());
-    pipeline().breaks(&[]);
+fn a_pipeline_is_audited_on_its_terms_and_its_receipt_states_their_risk() {
+    let terms = json!({"auditors": 3, "risk": 0.001});
+    let intent = json!({"event": "intent", "key": "key", "root": "right", "terms": terms});
+    let pipeline = |audits, notary_runs| {
+        let progress = json!({"runs": 5, "audits": audits, "notary_runs": notary_runs});
+        Record::faultless().with(2, 2, intent.clone()).set(50, "progress", progress)
+    };
+    pipeline(3, 0).breaks(&[]);
+    pipeline(0, 1).breaks(&[]);
+    pipeline(2, 0).breaks(&[TermsKept]);
     for stated in [json!(0.0009), json!(0.02), Value::Null] {
-        pipeline().set(50, "risk", stated).breaks(&[RiskStated]);
+        pipeline(3, 0).set(50, "risk", stated).breaks(&[TermsKept]);
     }
 }
 

@@ -11,7 +11,10 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::StdRng};
 
 use super::{Files, Input};
-use crate::grid::{Grid, assay, field, holds};
+use crate::{
+    grid::{Grid, assay, field, holds},
+    record::Terms,
+};
 
 const SHAPES: [Shape; 4] = [
     Shape { words: 40_000, mappers: 4, reducers: 3, fan_out: 2, traps: false },
@@ -59,9 +62,9 @@ async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Resu
         ensure!(holds(&path("result"), &files), "the reference is wrong: {}", path("result").display());
     }
     // One auditor fewer would be ten times the risk, or more.
-    let risk = shape.risk(liars + AUDITORS_BEYOND_LIARS);
-    args.extend([format!("--hostile-share={HOSTILE_SHARE}"), format!("--risk={}", risk * 2.0)]);
-    Ok(Input { args, root, files, risk: Some(risk) })
+    let terms = shape.terms((liars + AUDITORS_BEYOND_LIARS) as u64);
+    args.extend([format!("--hostile-share={HOSTILE_SHARE}"), format!("--risk={}", terms.risk * 2.0)]);
+    Ok(Input { args, root, files, terms: Some(terms) })
 }
 
 impl Shape {
@@ -98,9 +101,9 @@ impl Shape {
     }
 
     /// The formula of `docs/pipelines.md`.
-    fn risk(&self, auditors: usize) -> f64 {
+    fn terms(&self, auditors: u64) -> Terms {
         let tasks = (self.mappers + self.reducers * (1 + self.fan_out) + 1) as f64;
         let (d, f) = (auditors as f64, HOSTILE_SHARE);
-        2.0 * tasks * (d + 1.0) * f.powf(d) / (1.0 - f).powi(2)
+        Terms { auditors, risk: 2.0 * tasks * (d + 1.0) * f.powf(d) / (1.0 - f).powi(2) }
     }
 }

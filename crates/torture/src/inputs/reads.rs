@@ -39,5 +39,5 @@ async fn make(grid: &Grid, index: usize, bases: u64, seed: u64) -> Result<Input>
     let root = reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone();
     let read = |name: &str| Ok((name.to_owned(), fs::read(reference.join(name))?));
     let files = ["spectrum.histo", "summary.json"].into_iter().map(read).collect::<io::Result<_>>()?;
-    Ok(Input { args, root: Some(root), files, risk: None })
+    Ok(Input { args, root: Some(root), files, terms: None })
 }
