@@ -40,6 +40,10 @@ fewer, much as at the HTTP servers. With a difference of one, an honest crowd wo
 campus or the lab, has every place while nobody else wants any. Beyond half of the places, a caller must first answer a Retry.
 Those who have not count as one address, so forging another's takes nothing from it.
 
+**A challenge must go out on one path only.** A real worker's dial comes directly and through the relay, and each copy got a Retry. The
+caller keeps the first token, moves to the path of the second, and is refused there: 60 of 60 such dials failed on loopback, and 39 in another run.
+The runs above had no relay. Now a dial waits 50 ms for its copies before it is challenged, and none of 240 failed. Paths that differ by more were not tried.
+
 Only coordinators' public sockets have 128 places. All others keep 2,048 and challenge from 1,024 on, as before, so a
 shuffle's readers are not put off unless there are over 2,048.
 

@@ -24,6 +24,9 @@ use crate::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A dial comes by all of its paths at once. Challenged on two, its caller answers the first challenge on the second
+/// path, where the answer is void and ends the dial. So the first copy waits this long, while QUIC adds the rest to it.
+const COPIES_WAIT: Duration = Duration::from_millis(50);
 
 /// The connections that arrive for one protocol.
 pub struct Listener(mpsc::Receiver<Connection>);
@@ -109,7 +112,7 @@ pub(crate) async fn accept(
     while let Some(incoming) = iroh.accept().await {
         match door.judge(incoming.remote_addr().into(), incoming.remote_addr_validated()) {
             Verdict::Admit(origin) => door.begin(origin, admit(incoming, routes.clone(), open.clone())),
-            Verdict::Challenge => drop(incoming.retry()),
+            Verdict::Challenge => drop(tokio::spawn(challenge(incoming))),
             Verdict::PutOff => {
                 routes.dials_put_off.fetch_add(1, Relaxed);
                 incoming.ignore();
@@ -117,6 +120,11 @@ pub(crate) async fn accept(
         }
     }
     routes.by_alpn.lock().unwrap().clear();
+}
+
+async fn challenge(incoming: Incoming) {
+    tokio::time::sleep(COPIES_WAIT).await;
+    let _ = incoming.retry();
 }
 
 async fn admit(incoming: Incoming, routes: Arc<Routes>, open: Arc<OpenConnections>) {

@@ -111,6 +111,25 @@ async fn a_member_that_never_hangs_up_is_put_out_once_its_invitation_is_revoked(
     assert_eq!(both().await, (true, false));
 }
 
+#[tokio::test]
+async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_challenge() {
+    let Grid { url, holder, .. } = &Grid::start().await;
+    let on_both_paths = async |seed| {
+        let (relay, invitation) = (Some(url.clone()), Some(INVITATION));
+        // With only one place, a door challenges every dial.
+        let config =
+            assay_net::Config { relay, invitation, handshakes_max: 1, ..assay_net::Config::loopback() };
+        let endpoint = Endpoint::bind(&config, &key(seed)).await.unwrap();
+        assert!(reaches(endpoint.clone(), holder).await);
+        endpoint
+    };
+    let server = on_both_paths(4).await;
+    let _listener = server.listen(ECHO, 8);
+    for seed in 10..18 {
+        on_both_paths(seed).await.connect(&server.peer(), ECHO).await.unwrap();
+    }
+}
+
 /// Gets as far as being asked for its key.
 async fn knock(relay: SocketAddr) -> TlsStream<TcpStream> {
     let pkcs8 = [b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20", &[2; 32][..]].concat();
