@@ -33,6 +33,11 @@ so if a strained coordinator dies, some of its workers' tasks are run again.
 **Workers already backed off well enough.** A dial that is ignored is repeated by QUIC at doubling intervals, no caller sees an
 error, and the packet that does get a place is fresh. Refusals and longer pauses gained nothing, so the session's code is unchanged.
 
+## With enough cores
+On three cores and with no busy loops, all 6,000 were back after 12.2 s, before and after. In five rough legs of a swarm of 2,000,
+scheduling resumed after 2.4 to 3.0 s before, and 2.4 to 3.7 s after; the jobs took 14 to 19 s, and 13 to 34 s. In the three later
+runs in which we watched, the one of 3.7 s among them, no dial was put off. The builds also differed in other ways. None of this was run at 25,000.
+
 ## Shares
 Our first rule let an address take a place only while more were free than it held. But eight addresses, arriving in turn, would
 halve 192 places down to none. Now the address that holds the most loses its oldest handshake to one that holds at least two
