@@ -206,13 +206,36 @@ formats. It found no way to a wrong result, an honest worker's conviction or a l
 
 Then up to 13 colluders were each given a random set of *steady* habits, since random misuse had never kept anything up for long enough.
 The old scheduler stalled on 321 seeds before we stopped it. With the fixes all 40,000 finalized, the slowest in 5.7 simulated hours. That
-took a change to the simulated reader, which forgets failures at every bulletin as the real one no longer does. Neither it nor the
-fuzzer was kept. Drippers were left out: simulated notaries never complain of them, and 14 of 3,000 seeds stalled with them in, before that change.
-**Across a shuffle a notary's complaint is still the only cure,** as its lateness names no holder.
+fuzzer left drippers out, as 14 of 3,000 seeds stalled with them in. The next section takes it up again.
 
 The seals' form checks held. By reading, every field has one spelling. Then 39 million tables and shards had up to three
 nearby bits flipped, at five values of k, each table growing from the last that passed. The 10.5 million that passed were each just what the
 writer makes of their contents. These had no bucket of several blocks.
 
-Left as it is: when a coordinator that is not the leader dies, colluders can be back before its honest workers, and for
-those seconds have a larger share of a full audit's draws. It was not mounted.
+## Drippers, lost inputs and a follower's death
+
+That review left three things open. All figures here are simulated.
+
+**Can a real dripper hold a job for ever?** Not through the reader. Under 128 B/s a transfer fails, under 20 kB/s it is complained of
+after two minutes, and above that it ends. A property test gives the real plan up to four holders, each with its own rate and its own moment to hang
+up. In 20,000 cases the piece came, or a complaint went, within three tries a holder. The simulated reader was the weaker one. Now it keeps failures across
+bulletins, counts a holder that keeps leaving the list, and as a notary complains of pieces that crawl.
+
+The scheduler was another matter. The fuzzer of steady habits is now a test ([`habits.rs`](../crates/sim/tests/habits.rs)), with holders that trickle at
+130 B/s, 19 kB/s and 21 kB/s. It found the first four of these. Each row has a test that failed without its fix.
+
+| Found | Effect | Closed by |
+|---|---|---|
+| Answer a restoration, which calls off all others, and hang up before the answer is logged. | No failure was counted, and it was first in line for the retry. **One worker held a job for ever.** | Whoever goes has failed at all its open attempts, answered or not. |
+| A notary's remaking of an output ended whenever the slow holder was forgiven, after three hours at most. | A run that drippers stretch beyond that **never ended**. | It goes on as a relief, as a worker's did, and its own inputs stay wanted. |
+| A holder that was struck off for dripping claimed the output again. | The whole wait, three more times. | No new claim is believed once a notary has failed at the task. |
+| A notary's wait for the bytes doubled with each dripper. | Seven waits for three drippers. | Only the guess from its peers' times doubles. A poorer line would be complained of. |
+| Each lost input started a staller's wait afresh, until three quarters of its stage were done. | Five losses for each mapper. | Four waits in all, from when every producer first had an output. |
+| When a follower died, its workers left the hat, and colluders were back first. | With half the accounts away, they had 0 of 36 seats. | They stay in the hat, and one that is drawn is waited for once, as before. No draw waits, so flapping holds none up. |
+
+Of 60,000 seeds, all finalize. Half take under 4 minutes, and 1 in 100 over 6 hours. **33 take longer than the day that the test allows,** the
+first being seed 2384 and the slowest 50 hours; for this count alone it was given ten days. All 33 are jobs of the largest size, 10^9 bases. In
+2384 a reducer twice has to read 670 MB at 21 kB/s, which nobody complains of. We did not look into the others. The test runs the first 300.
+
+Honest runs are no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before, and 1.59, 1.69 and 1.66 after. The reader changed
+between the two as well. None of these attacks was mounted on real processes.

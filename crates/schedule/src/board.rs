@@ -63,6 +63,8 @@ pub(crate) struct StageBoard {
     /// Likewise, how many outputs notaries have read, and the time that those took.
     pub read: u32,
     pub time_reading: Duration,
+    /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.
+    pub all_committed: Option<Duration>,
     /// What its readers across a shuffle last saw of it.
     pub outlook: Outlook,
     /// Outputs whose holders or root have changed since those readers were told, and when that was.

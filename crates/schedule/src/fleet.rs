@@ -87,8 +87,14 @@ impl Runner {
         self.account.map_or(Party::Notary(self.peer.id), Party::Account)
     }
 
+    /// Whether its account can be drawn for it. When a coordinator dies, colluders hurry back and the honest are
+    /// paced, so being between coordinators must not matter.
+    fn is_willing(&self) -> bool {
+        self.cores > 0 && !self.leaving
+    }
+
     pub fn takes_work(&self) -> bool {
-        self.cores > 0 && !self.leaving && self.away_until.is_none()
+        self.is_willing() && self.away_until.is_none()
     }
 
     pub fn comes_last(&self) -> bool {
@@ -138,7 +144,7 @@ pub(crate) struct Fleet {
     runners: BTreeMap<NodeId, Runner>,
     ranking: [BTreeSet<Rank>; POOLS.len()],
     by_account: BTreeMap<AccountId, BTreeSet<NodeId>>,
-    /// Each account with a worker that takes work, once and in order, however many identities it has.
+    /// Each account with a willing worker, once and in order, however many identities it has.
     answering: Vec<AccountId>,
     turns: u64,
 }
@@ -173,7 +179,7 @@ impl Fleet {
 
     /// Adds a runner that does not take work yet.
     pub fn insert(&mut self, mut runner: Runner) {
-        assert!(!runner.takes_work());
+        assert!(!runner.is_willing());
         if let Some(account) = runner.account {
             let siblings = self.by_account.entry(account).or_default();
             runner.elders = siblings.len();
@@ -194,7 +200,7 @@ impl Fleet {
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Runner)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
         let ranks = |runner: &Runner| POOLS.map(|pool| runner.serves(pool).then(|| runner.rank(pool)));
-        let (before, took_work) = (ranks(runner), runner.takes_work());
+        let (before, was_willing) = (ranks(runner), runner.is_willing());
         change(runner);
         for ((ranking, before), after) in self.ranking.iter_mut().zip(before).zip(ranks(runner)) {
             if before != after {
@@ -202,8 +208,8 @@ impl Fleet {
                 ranking.extend(after);
             }
         }
-        if let Some(account) = runner.account.filter(|_| took_work != runner.takes_work()) {
-            let is_answering = self.of_account(account).any(Runner::takes_work);
+        if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
+            let is_answering = self.of_account(account).any(Runner::is_willing);
             match (self.answering.binary_search(&account), is_answering) {
                 (Err(at), true) => self.answering.insert(at, account),
                 (Ok(at), false) => _ = self.answering.remove(at),

@@ -65,7 +65,10 @@ impl Scheduler {
                 self.end(attempt);
             }
         }
-        self.set_wants_inputs(job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());
+        // A run that is only a relief needs its inputs too, and they may be with the same slow holder.
+        let is_running = self.attempts_at(job.id, id).any(|at| at.duty.runs_kernel() && !at.is_reported);
+        let is_to_be_run = needs.run.is_some() || !job.task(id).auditors.is_empty();
+        self.set_wants_inputs(job, id, is_running || is_to_be_run);
         self.see_to_audits(ledger, job, id);
         for duty in needs.duties() {
             if self.can_start(job, id, duty) {
@@ -119,14 +122,18 @@ impl Scheduler {
                     is_same_output && (needs.run.is_some() || is_relief)
                 }
                 Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
-                Duty::Judge => needs.run == Some(Duty::Judge),
+                // Were it called off whenever the holder is forgiven, a long run would never end.
+                Duty::Judge => {
+                    needs.run == Some(Duty::Judge) || is_same_output && self.needs_relief(job, attempt.task)
+                }
                 duty => is_same_output && needs.duties().any(|needed| needed == duty),
             }
     }
 
     /// Whether the output's holders are slow, so that another is worth having though they are no longer shunned.
     fn needs_relief(&self, job: &Job, id: TaskId) -> bool {
-        self.is_wanted(job, id) && self.holders(job, id).all(|holder| holder.offences > 0)
+        (self.is_wanted(job, id) || need_to_read(job, id).is_some())
+            && self.holders(job, id).all(|holder| holder.offences > 0)
     }
 
     fn can_start(&mut self, job: &Job, id: TaskId, duty: Duty) -> bool {
@@ -203,6 +210,7 @@ impl Scheduler {
         let Some(board) = self.boards.get_mut(&job.id) else { return };
         for (at, stage) in (0..).zip(&job.pipeline.stages).filter(|&(at, _)| job.feeds_a_shuffle(at)) {
             let (counts, soft) = (job.counts(at), board.stage_mut(at));
+            soft.all_committed = soft.all_committed.or((counts.committed == stage.tasks).then_some(self.now));
             let outlook = Outlook {
                 has_begun: counts.committed > 0,
                 all_standing: counts.standing == stage.tasks,

@@ -26,6 +26,8 @@ const HEDGED_ONE_IN: u32 = 10;
 const HEDGED_BLINDLY_ONE_IN: u32 = 100;
 /// Auditors and notaries are not raced but replaced, which throws their work away. They get longer.
 const REPLACEMENT_FACTOR: u32 = 4;
+/// Each lost input starts a worker's wait afresh, but only up to this many waits in all.
+const WAITS_MAX: u32 = 4;
 /// Sizes are workers' claims. They buy time only up to this multiple of a task's share of the job's input, or
 /// else up to this many bytes.
 const CLAIMED_SHARES_MAX: u64 = 4;
@@ -85,11 +87,15 @@ impl Scheduler {
         };
         let back_off = 1 << tries.min(6);
         let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default() * STRAGGLER_FACTOR;
-        let transfer = time_to_fetch(job, stage, attempt);
-        let blind = (BLIND_PATIENCE + transfer).max(usual) * back_off;
-        let has_waited = |span| attempt.unblocked.is_some_and(|since| self.now - since > span);
+        let blind =
+            (BLIND_PATIENCE * back_off + time_to_fetch(job, stage, attempt, back_off)).max(usual * back_off);
+        let has_waited = |span| {
+            attempt.unblocked.is_some_and(|since| self.now - since > span)
+                || self.is_out_of_excuses(job, attempt, span)
+        };
         // Most of its fellow auditors have answered, so the task is no surprise and there is no need to guess high.
         if attempt.duty == Duty::Audit && task.vouchers() > task.auditors.len() + 1 {
+            let transfer = time_to_fetch(job, stage, attempt, 1);
             return has_waited(BLIND_PATIENCE + transfer.max(usual) * REPLACEMENT_FACTOR);
         }
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
@@ -97,6 +103,20 @@ impl Scheduler {
         }
         let is_stuck = attempt.is_stuck() && attempt.unblocked.is_some();
         is_stuck || has_waited(blind) || self.is_straggling(job, attempt, blind, back_off)
+    }
+
+    /// Whether a worker has had time for several waits of `span`, and for making an input anew before each.
+    /// Its own doing or not, no more is allowed: churn, or friends who keep leaving, would hide a staller.
+    fn is_out_of_excuses(&self, job: &Job, attempt: &Attempt, span: Duration) -> bool {
+        let Some(stage) = attempt.task.stage.checked_sub(1) else { return false };
+        let producers = self.boards[&job.id].stage(stage);
+        let since = match attempt.pool {
+            Pool::Narrow => Some(attempt.started),
+            Pool::Gather => producers.all_committed.map(|since| since.max(attempt.started)),
+            Pool::Notary => None,
+        };
+        let remaking = producers.time_taken.checked_div(producers.finished).unwrap_or_default();
+        since.is_some_and(|since| self.now - since > (span + remaking) * WAITS_MAX)
     }
 
     /// Whether most of the attempt's stage is done, and took far less time.
@@ -169,14 +189,18 @@ impl Scheduler {
 }
 
 /// How long an attempt's bytes may take: on a poor line, or for a notary, going by those that it has read already.
-fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
+fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt, back_off: u32) -> Duration {
     let tasks = job.pipeline.stage(attempt.task.stage).tasks;
     let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
     let transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
-    if matches!(attempt.duty, Duty::SpotCheck | Duty::Seal | Duty::Keep) && stage.read * 2 >= tasks {
-        return transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR);
+    match attempt.duty {
+        Duty::SpotCheck | Duty::Seal | Duty::Keep if stage.read * 2 >= tasks => {
+            transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR * back_off)
+        }
+        // A notary waits so long already that it would complain of a slower line. More would only reward a dripper.
+        Duty::SpotCheck | Duty::Seal | Duty::Keep => transfer,
+        _ => transfer * back_off,
     }
-    transfer
 }
 
 /// About how much an attempt has to fetch, going by its stage's mean.

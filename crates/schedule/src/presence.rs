@@ -119,7 +119,10 @@ impl Scheduler {
         let (task, slot) = (job.task(id), self.boards[&job.id].slot(id));
         let account = self.fleet.get(runner).and_then(|runner| runner.account);
         let Some(account) = account.filter(|_| !slot.holders.contains(&(runner, root))) else { return true };
-        let is_plausible = if task.signers.iter().any(|signer| signer.commitment.signer == runner) {
+        let is_plausible = if slot.notary_failures > 0 {
+            // It may have been struck off for feeding a notary by the drop, and would get the whole wait again.
+            false
+        } else if task.signers.iter().any(|signer| signer.commitment.signer == runner) {
             slot.claims.iter().filter(|&&claimant| claimant == account).count() < CLAIMS_MAX
         } else {
             // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
@@ -184,11 +187,12 @@ impl Scheduler {
     }
 
     pub(crate) fn on_gone(&mut self, ledger: &Ledger, id: NodeId) {
-        self.recall_attempts(ledger, id);
-        // What it had reported stands or falls in the log, and nobody is left to tell.
-        for attempt in self.fleet.get(id).map(|runner| runner.attempts.clone()).unwrap_or_default() {
-            self.end(attempt);
+        // What it had reported stands or falls in the log. It has failed either way, as the output went with it.
+        // Were that not counted, it could answer and hang up for ever, and always be first in line for the retry.
+        for attempt in self.fleet.get(id).into_iter().flat_map(|runner| &runner.attempts) {
+            self.attempts.entry(*attempt).and_modify(|attempt| attempt.is_reported = false);
         }
+        self.recall_attempts(ledger, id);
         self.drop_holdings(id);
         self.boards.values_mut().for_each(|board| board.crew.lose(id));
         self.fleet.remove(id);

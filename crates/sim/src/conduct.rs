@@ -26,6 +26,8 @@ pub enum Conduct {
     Stalls,
     /// Claims that its long tables are [`INFLATION`] times their size, and serves notaries at [`DRIP_MBIT`].
     Drips,
+    /// Serves every transfer at this many bytes a second.
+    Trickles(f64),
     /// Complains of every holder that it fetches from.
     Complains,
     GivesUp,

@@ -81,7 +81,7 @@ impl Sim {
                 (input.flaw, input.turns) = (None, 0);
             }
             let holder = |nth: usize| source.holders.get(nth).map(|peer| index_of(peer.id) as u32);
-            (input.root, input.holders, input.failed) = (Some(source.root), std::array::from_fn(holder), 0);
+            input.relist(source.root, std::array::from_fn(holder));
             if input.from.is_some()
                 && (is_new || !input.holders.contains(&input.from))
                 && fetch.stage.is_some()
@@ -134,12 +134,34 @@ impl Sim {
         if from == who || self.nodes[from].is_notary && self.nodes[who].is_notary {
             return self.at(self.now, due);
         }
-        if self.nodes[from].conduct == Conduct::Drips && self.nodes[who].is_notary {
-            return self.at(self.now + Duration::from_secs_f64(seconds(DRIP_MBIT / INFLATION as f64)), due);
-        }
         if !self.serves(from) {
             return self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, due);
         }
+        // Only a whole table can be passed off as larger. A kernel's pieces have met their spot check.
+        let is_table = !self.nodes[who].attempts[&id].assignment.duty.runs_kernel();
+        let takes = match self.nodes[from].conduct {
+            Conduct::Drips if self.nodes[who].is_notary => {
+                let takes = Duration::from_secs_f64(seconds(DRIP_MBIT / INFLATION as f64));
+                if is_table {
+                    return self.at(self.now + takes, due);
+                }
+                takes
+            }
+            Conduct::Trickles(rate) => Duration::from_secs_f64(bytes as f64 / rate),
+            _ => self.queue_on_links(from, who, id, bytes),
+        };
+        self.at(self.now + takes, due);
+        if takes > CRAWL_MAX
+            && !self.nodes[from].is_notary
+            && (bytes as f64) < takes.as_secs_f64() * CRAWL_BYTES_PER_S
+        {
+            self.at(self.now + CRAWL_MAX, Due::Crawling { who, attempt: id, input: at, request });
+        }
+    }
+
+    /// Returns how long the transfer takes.
+    fn queue_on_links(&mut self, from: NodeIndex, who: NodeIndex, id: AttemptId, bytes: u64) -> Duration {
+        let seconds = |mbit: f64| bytes as f64 * 8e-6 / mbit;
         let (up_s, down_s) =
             (seconds(self.nodes[from].machine.up_mbit), seconds(self.nodes[who].machine.down_mbit));
         let up_s = up_s + self.pay_for_wire(from, who, bytes);
@@ -149,14 +171,7 @@ impl Sim {
         let sent = if can_wait { last_in_line } else { self.nodes[from].up.reserve(self.now, up_s) };
         let done = sent.max(self.nodes[who].down.reserve(self.now, down_s));
         let hops = self.count_transfer(from, who, bytes);
-        self.at(done + self.timing.round_trip * hops, due);
-        let takes = done - self.now;
-        if takes > CRAWL_MAX
-            && !self.nodes[from].is_notary
-            && (bytes as f64) < takes.as_secs_f64() * CRAWL_BYTES_PER_S
-        {
-            self.at(self.now + CRAWL_MAX, Due::Crawling { who, attempt: id, input: at, request });
-        }
+        done + self.timing.round_trip * hops - self.now
     }
 
     /// Takes the reader's part of a dial from its uplink, and returns the seconds that the holder spends besides.
@@ -180,6 +195,7 @@ impl Sim {
         if input.untried().any(is_prompt) {
             let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
             fetch.inputs[at as usize].from = None;
+            fetch.inputs[at as usize].note_failure(slow);
             fetch.transfers -= 1;
             return self.request(who, id, at);
         }
@@ -282,8 +298,7 @@ impl Sim {
             input.flaw = Some(flaw);
             fetch.missing -= 1;
         } else {
-            input.failed |=
-                input.holders.iter().position(|&holder| holder == Some(from)).map_or(0, |nth| 1 << nth);
+            input.note_failure(from);
             fetch.wanted.push(at);
         }
         self.pump(who, id);

@@ -165,6 +165,13 @@ impl Sim {
         self.at(self.now + span, Due::Connect(who));
     }
 
+    /// The runner's coordinator dies, and is not the leader. The runner joins another after `span`.
+    pub fn lose_coordinator(&mut self, who: NodeIndex, span: Duration) {
+        self.nodes[who].is_connected = false;
+        self.leader.tell(Event::Away(self.nodes[who].id));
+        self.at(self.now + span, Due::Connect(who));
+    }
+
     /// The runner says that it is leaving, and goes when it is released.
     pub fn ask_to_leave(&mut self, who: NodeIndex) {
         self.report(who, Report::Leaving);

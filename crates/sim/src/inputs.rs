@@ -4,6 +4,9 @@ use assay_commit::Root;
 
 use crate::data::Flaw;
 
+/// As in the real runner, which counts the tries for each piece.
+const TRIES_FORGIVEN: usize = 2;
+
 pub(crate) struct Fetch {
     /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
     pub stage: Option<u8>,
@@ -24,6 +27,8 @@ pub(crate) struct Input {
     pub holders: [Option<u32>; 4],
     /// A bit for each holder that has failed to serve it.
     pub failed: u8,
+    /// The holder of each transfer that was dropped because a bulletin no longer listed it.
+    pub unlisted: Vec<u32>,
     pub flaw: Option<Flaw>,
     pub from: Option<u32>,
     pub request: u32,
@@ -32,6 +37,28 @@ pub(crate) struct Input {
 }
 
 impl Input {
+    /// Takes in a bulletin. As in the real runner, a holder that is still listed keeps its failure, and one that
+    /// keeps leaving the list in mid-transfer has failed too.
+    pub fn relist(&mut self, root: Root, holders: [Option<u32>; 4]) {
+        if self.root.replace(root) != Some(root) {
+            (self.holders, self.failed, self.unlisted) = (holders, 0, Vec::new());
+            return;
+        }
+        self.unlisted.extend(self.from.filter(|&from| !holders.contains(&Some(from))));
+        let has_failed = |&holder: &u32| {
+            self.holders.contains(&Some(holder)) && self.untried().all(|untried| untried != holder)
+                || self.unlisted.iter().filter(|&&unlisted| unlisted == holder).count() > TRIES_FORGIVEN
+        };
+        let failed = holders.map(|holder| holder.filter(has_failed));
+        (self.holders, self.failed) = (holders, 0);
+        failed.into_iter().flatten().for_each(|holder| self.note_failure(holder));
+    }
+
+    pub fn note_failure(&mut self, holder: u32) {
+        self.failed |=
+            self.holders.iter().position(|&listed| listed == Some(holder)).map_or(0, |nth| 1 << nth);
+    }
+
     /// The holders that have not failed to serve it.
     pub fn untried(&self) -> impl Iterator<Item = u32> {
         (0..)

@@ -142,6 +142,29 @@ fn claiming_a_huge_output_buys_no_patience() {
     withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
 
+/// One wait is 100 MB at 0.1 Mbit/s, or two hours and a quarter.
+#[test]
+fn a_dripper_that_was_struck_off_cannot_claim_its_table_again() {
+    let (mut grid, attacker) = grid(0, Conduct::Drips);
+    let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    grid.add_worker(Machine::HOME, Conduct::Honest);
+    withstand(&mut grid, job, 4 * HOUR, |grid| grid.show(attacker, grid.inventory(attacker)));
+}
+
+/// After three such waits a notary runs the task. Were each twice the last, they would take 16 hours.
+/// The notary then needs one honest worker, to make anew the mapper's output that the drippers hold too.
+#[test]
+fn drippers_that_pass_a_table_on_get_no_longer_for_it() {
+    let (mut grid, _) = grid(0, Conduct::Drips);
+    let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    (0..3).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Drips));
+    grid.run_for(7 * HOUR);
+    grid.add_worker(Machine::HOME, Conduct::Honest);
+    assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(1).proven == 1));
+}
+
 #[test]
 fn a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in() {
     let (mut grid, liar) = grid(0, Conduct::LiesOnce(1, Spread::Pieces(1)));
@@ -343,4 +366,100 @@ fn a_new_leader_does_not_revive_an_expired_ticket() {
     grid.show(attacker, Inventory { cores: 0, ..hoarded });
     grid.run_for(Duration::from_secs(5));
     assert_eq!(grid.activity().jobs[&job].stages[0].running, 0);
+}
+
+/// Every 30 s, whoever holds the next mapper's output loses it. 200 mappers can keep that up for eight hours.
+fn lose_a_mapper_now_and_then(grid: &mut Sim, job: JobId) {
+    if grid.now().as_millis().is_multiple_of(30_000) {
+        let task = TaskId::new(0, (grid.now().as_secs() / 30 % 200) as u32);
+        grid.workers().into_iter().for_each(|who| grid.say(who, Report::Dropped { job, task }));
+    }
+}
+
+/// With one of two stalling, most of the stage is never done.
+#[test]
+fn lost_inputs_do_not_hide_a_staller_that_has_no_peers_to_be_compared_with() {
+    for (cover, duty) in [(Cover::FullAudit(0), Duty::Produce), (Cover::FullAudit(1), Duty::Audit)] {
+        let (mut grid, _) = grid(19, Conduct::Honest);
+        let job = grid.submit(tidewater_job(1e7, 200, 2, 2).with_cover(cover).with_audit_rate(0.0));
+        let runners = |grid: &Sim| runners_of(grid, TaskId::new(1, 0), duty);
+        grid.run_until(HOUR, |grid| !runners(grid).is_empty());
+        let (attempt, staller) = runners(&grid)[0];
+        grid.set_conduct(staller, Conduct::Stalls);
+        withstand(&mut grid, job, HOUR, |grid| lose_a_mapper_now_and_then(grid, job));
+        assert!(grid.now() > Duration::from_secs(60), "{attempt:?} did not stall");
+    }
+}
+
+/// The honest workers of a dead coordinator are paced, and its colluders are back at once.
+#[test]
+fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
+    let (mut grid, _) = grid(19, Conduct::Honest);
+    let job = grid.submit(tidewater_job(1e9, 60, 1, 1).with_cover(Cover::FullAudit(2)).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    let paced = grid.workers().split_off(10);
+    paced.iter().for_each(|&who| grid.lose_coordinator(who, Duration::from_millis(1600)));
+    grid.step();
+    let undrawn: Vec<_> =
+        grid.job(job).tasks().filter(|(_, task)| task.promised.is_none()).map(|(id, _)| id).collect();
+    grid.run_for(Duration::from_millis(1400));
+    let drawn: Vec<_> = undrawn.iter().flat_map(|&id| grid.job(job).task(id).auditors.clone()).collect();
+    let accounts = paced.iter().filter_map(|&who| grid.ledger().members().account_of(grid.id_of(who)));
+    let of_the_paced: usize = accounts.map(|one| drawn.iter().filter(|&&other| other == one).count()).sum();
+    assert!(drawn.len() >= 10 && of_the_paced * 3 > drawn.len(), "{of_the_paced} of {}", drawn.len());
+    withstand(&mut grid, job, HOUR, |_| {});
+    assert!(grid.job(job).tasks().all(|(_, task)| task.silences == 0), "they are waited for");
+}
+
+#[test]
+fn workers_that_are_always_between_coordinators_do_not_hold_up_the_draws() {
+    let (mut grid, _) = grid(9, Conduct::Honest);
+    let flappers = grid.workers().split_off(5);
+    let job = grid.submit(tidewater_job(1e8, 6, 2, 2).with_cover(Cover::FullAudit(2)));
+    withstand(&mut grid, job, HOUR / 30, |grid| {
+        for &who in &flappers {
+            grid.show(who, grid.inventory(who));
+            grid.step_away(who);
+        }
+    });
+}
+
+/// It answers each restoration, which calls off all others, and is gone before the answer has been logged.
+#[test]
+fn hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure() {
+    let (mut grid, attacker) = grid(4, Conduct::Withholds);
+    let job = grid.submit(tidewater_job(1e6, 5, 5, 5).with_audit_rate(0.0));
+    let (mut first, mut answers) = (None, 0);
+    withstand(&mut grid, job, HOUR, |grid| {
+        let Inventory { running, holding, .. } = grid.inventory(attacker);
+        first = first.or(holding.first().map(|held| held.task));
+        let Some(task) = first.filter(|&task| grid.job(job).task(task).root().is_some()) else { return };
+        let mut commitment = grid.job(job).task(task).signers[0].commitment.clone();
+        for ticket in running.iter().filter(|it| (it.body.task, it.body.duty) == (task, Duty::Restore)) {
+            (commitment.body.attempt, answers) = (ticket.body.attempt, answers + 1);
+            let answer = Answer { commitment: commitment.clone(), table: Table::Omitted };
+            grid.say(attacker, Report::Answer(answer.into()));
+        }
+        if grid.now().as_millis().is_multiple_of(200) {
+            grid.rejoin(attacker);
+        }
+    });
+    assert!(answers > 0);
+}
+
+/// A holder is shunned for three hours at most, and drippers can make a notary's run take longer than that.
+#[test]
+fn a_notary_goes_on_making_an_output_anew_though_its_holder_is_forgiven() {
+    let (mut grid, _) = grid(0, Conduct::Withholds);
+    let mut model = tidewater_job(1e8, 1, 5, 5).with_audit_rate(0.0);
+    model.stages[0].run_cpu_s = (4 * HOUR).as_secs_f64();
+    let (job, mapper) = (grid.submit(model), TaskId::new(0, 0));
+    grid.run_until(5 * HOUR, |grid| grid.job(job).counts(0).standing == 1);
+    (0..2).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    withstand(&mut grid, job, 12 * HOUR, |grid| {
+        runners_of(grid, mapper, Duty::Restore).into_iter().for_each(|(_, who)| grid.kill(who, true));
+        if grid.workers().len() < 3 {
+            grid.add_worker(Machine::HOME, Conduct::Honest);
+        }
+    });
 }

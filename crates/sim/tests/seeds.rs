@@ -1,7 +1,9 @@
 //! Random grids, jobs, liars and faults. The simulation checks every promise after every step; this adds that once
 //! the faults end, every job finalizes. `ASSAY_SEED=N` replays one seed, and `ASSAY_SEEDS=N` runs more.
 
-use std::{panic, time::Duration};
+mod common;
+
+use std::time::Duration;
 
 use assay_dataflow::{Cover, Edge, Extra, JobId, TaskId};
 use assay_sim::{Conduct, JobModel, Machine, Sim, Spread, StageModel, Timing, profile::tidewater_job};
@@ -11,22 +13,7 @@ const SEEDS: u64 = 3000;
 
 #[test]
 fn every_promise_holds_and_every_job_finalizes() {
-    let setting = |name| std::env::var(name).ok().map(|value: String| value.parse::<u64>().unwrap());
-    let seeds =
-        setting("ASSAY_SEED").map_or(0..setting("ASSAY_SEEDS").unwrap_or(SEEDS), |seed| seed..seed + 1);
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let failed: Vec<u64> = std::thread::scope(|scope| {
-        let share = |nth| seeds.clone().skip(nth).step_by(threads);
-        let fails = |&seed: &u64| panic::catch_unwind(|| run(seed)).is_err();
-        let spawn = |nth| scope.spawn(move || share(nth).filter(fails).take(3).collect::<Vec<_>>());
-        (0..threads)
-            .map(spawn)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .flat_map(|thread| thread.join().unwrap())
-            .collect()
-    });
-    assert!(failed.is_empty(), "replay with ASSAY_SEED set to one of {failed:?}");
+    common::for_each_seed(SEEDS, run);
 }
 
 /// Three stallers took turns at one task, and each failure doubled the patience with the next.

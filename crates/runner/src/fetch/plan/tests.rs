@@ -179,3 +179,36 @@ fn holders_that_take_turns_to_be_listed_are_complained_of() {
         |second: u64| (2..7).filter(|&holder| u64::from(holder) != 2 + second / 20 % 5).collect();
     assert!(complaint_of(100, all_but_one).is_some());
 }
+
+proptest::proptest! {
+    /// Each holder sends at a steady rate, and hangs up after some seconds or some thousandths of the piece. The rates
+    /// lie about those at which a transfer fails and at which it crawls.
+    #[test]
+    fn a_piece_that_comes_by_the_drop_arrives_or_is_complained_of_in_bounded_time(
+        habits in proptest::collection::vec(
+            (proptest::prop_oneof![128..1000u64, 15_000..25_000u64], 1..1000u64, 900..1100u64),
+            1..=4,
+        ),
+    ) {
+        const BYTES: u64 = 10_000_000;
+        let holders: Vec<_> = (0..habits.len() as u8).collect();
+        let (mut plan, start) = (plan(BYTES, &[&holders]), Instant::now());
+        let mut transfers = Vec::new();
+        let one_try = BYTES / HEDGE_RATE as u64 + CRAWL_MAX.as_secs();
+        let is_over = (0..3 * one_try * habits.len() as u64).any(|second| {
+            let now = start + Duration::from_secs(second);
+            let started = std::iter::from_fn(|| plan.order(now).or_else(|| plan.hedge(now)));
+            transfers.extend(started.map(|order| (order, second)));
+            let mut has_arrived = false;
+            transfers.retain(|(Order { holder, progress, .. }, since)| {
+                let (rate, seconds, thousandths) = habits[usize::from(holder.id.as_bytes()[0])];
+                progress.add(rate, now);
+                let hangs_up = second - since >= seconds || progress.get().0 >= BYTES / 1000 * thousandths;
+                has_arrived |= !hangs_up && progress.get().0 >= BYTES;
+                hangs_up.then(|| plan.end(holder.id, now)).is_none()
+            });
+            has_arrived || plan.complaint(now, PATIENCE).is_some()
+        });
+        proptest::prop_assert!(is_over);
+    }
+}
