@@ -20,6 +20,8 @@ as a debtor.
   loan in with it. Shorter writes are copied, and get a loan of their own until a later slice has arrived. A crowded uplink made
   nothing but short writes, so now its last turn takes in the remainder.
 - **Nor does it say what it holds unread.** Twice a second we take what has crossed the wire, less what was read or is awaited.
+  Headers at first added 0.4 to 0.9% of every reply to that, so by arithmetic no worker could have fetched a piece of 8 GB from another. A reply now
+  counts for a 64th more than its length, and its sender can hide as much.
 
 ## Options
 

@@ -16,6 +16,8 @@ const ENVELOPE_BYTES: u64 = 26;
 const PACKET_BYTES: u64 = 1500;
 /// QUIC's note of one frame, which matters only if frames are far smaller than packets.
 const FRAME_NOTE_BYTES: u64 = 64;
+/// Frames' headers and acknowledgements add under 1% to a long reply.
+const REPLY_BYTES_PER_HEADER_BYTE: usize = 64;
 
 /// Shared by the clones of a connection.
 #[derive(Debug, Default)]
@@ -42,6 +44,11 @@ impl Connection {
         self.accounted.read.fetch_add(bytes as u64, Relaxed);
     }
 
+    /// The same for part of a reply, with its headers. Or those of a few gigabytes would get an honest sender cut off.
+    pub fn count_reply(&self, bytes: usize) {
+        self.count_read(bytes + bytes / REPLY_BYTES_PER_HEADER_BYTE);
+    }
+
     pub fn await_reply(&self, bytes: u64) -> Awaited {
         let bytes = bytes.min(STREAM_WINDOW_BYTES.into());
         self.accounted.awaited.fetch_add(bytes, Relaxed);
@@ -52,7 +59,7 @@ impl Connection {
         self.accounted.awaited.load(Relaxed) > 0
     }
 
-    /// What has arrived, and is neither read nor awaited. It errs high, by the headers and repeats of what was read.
+    /// What has arrived, and is neither read nor awaited. It errs high, by repeats and the headers of requests.
     pub fn unasked_bytes(&self) -> usize {
         let (stats, read) = (self.quic.stats(), self.accounted.read.load(Relaxed));
         let (wire, frames) = (stats.udp_rx, stats.frame_rx.stream);

@@ -175,7 +175,7 @@ impl<'a> Inflow<'a> {
         let (bytes, now) = (read.ok_or(Error::Ended)?, Instant::now());
         self.patience =
             SILENCE_MAX.min(deadline.saturating_duration_since(now) + TIME_PER_BYTE * bytes as u32);
-        self.connection.count_read(bytes);
+        self.connection.count_reply(bytes);
         self.progress.add(bytes as u64, now);
         (self.start, self.end) = (0, bytes);
         self.lane.pass(bytes).await;
