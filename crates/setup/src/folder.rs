@@ -145,9 +145,9 @@ impl Folder {
     }
 
     fn write_role(&self, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
-        let (host, unit) = (folder_of(node), include_str!("assay.service").replace("@ROLE@", role));
+        let host = folder_of(node);
         self.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
-        self.write(&format!("{host}/assay-{role}.service"), &unit)?;
+        self.write(&format!("{host}/assay-{role}.service"), &unit(role))?;
         self.write(&format!("{host}/install.sh"), include_str!("install.sh"))
     }
 
@@ -170,6 +170,14 @@ impl Folder {
         };
         write(&path.with_file_name("")).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// The relay faces strangers and needs none of the grid's secrets, so it has a user of its own, and no data folder.
+fn unit(role: &str) -> String {
+    let is_relay = role == "relay";
+    let lines = include_str!("assay.service").split_inclusive('\n');
+    let unit: String = lines.filter(|line| !(is_relay && line.starts_with("StateDirectory"))).collect();
+    unit.replace("@ROLE@", role).replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
 }
 
 fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
@@ -270,6 +278,12 @@ mod tests {
             why.contains("coordinator.toml:3") && why.contains("root_token") && !why.contains(&token),
             "{why}"
         );
+    }
+
+    /// systemd would hand the folder, and the ledger in it, to the relay's user.
+    #[test]
+    fn the_relays_unit_claims_no_data_folder() {
+        assert!(unit("notary").contains("StateDirectory=assay") && !unit("relay").contains("StateDirectory"));
     }
 
     #[test]
