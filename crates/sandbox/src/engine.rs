@@ -1,8 +1,11 @@
 //! Compiling modules, once each.
+//!
+//! A module can take some 20 s and 280 MB. Its own tasks wait for that, on the cores and in the memory that they were
+//! given to run in. No other task does.
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use assay_commit::{Hash, Piece};
@@ -32,28 +35,48 @@ pub struct Compiler(Mutex<Cache>);
 struct Cache {
     engine: Option<Engine>,
     /// The most recently used is last.
-    modules: VecDeque<(Hash, Arc<Compiled>)>,
+    modules: VecDeque<(Hash, Arc<Slot>)>,
 }
 
+/// Locked while its module compiles, so that tasks which start together share one compilation.
+type Slot = Mutex<Option<Arc<Compiled>>>;
+
 impl Compiler {
-    /// The lock is held throughout, so that tasks which start together share one compilation and its memory.
     pub fn compile(&self, module: &Piece) -> Result<Arc<Compiled>, Fault> {
-        let mut cache = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let hash = module.name().hash;
-        let known = cache.modules.iter().position(|(known, _)| *known == hash);
-        let compiled = match known.and_then(|at| cache.modules.remove(at)) {
-            Some((_, compiled)) => compiled,
-            None => Arc::new(compile(&cache.engine()?, module)?),
-        };
-        if cache.modules.len() == CACHED_MODULES_MAX {
-            cache.modules.pop_front();
+        self.once(module.name().hash, |engine| compile(engine, module))
+    }
+
+    fn once(
+        &self,
+        hash: Hash,
+        compile: impl FnOnce(&Engine) -> Result<Compiled, Fault>,
+    ) -> Result<Arc<Compiled>, Fault> {
+        let engine = lock(&self.0).engine()?;
+        let slot = lock(&self.0).slot(hash);
+        let mut slot = lock(&slot);
+        match &*slot {
+            Some(compiled) => Ok(compiled.clone()),
+            None => Ok(slot.insert(Arc::new(compile(&engine)?)).clone()),
         }
-        cache.modules.push_back((hash, compiled.clone()));
-        Ok(compiled)
     }
 }
 
+/// A compiler that panics leaves nothing half done.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl Cache {
+    fn slot(&mut self, hash: Hash) -> Arc<Slot> {
+        let known = self.modules.iter().position(|(known, _)| *known == hash);
+        let slot = known.and_then(|at| self.modules.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
+        if self.modules.len() == CACHED_MODULES_MAX {
+            self.modules.pop_front();
+        }
+        self.modules.push_back((hash, Arc::clone(&slot)));
+        slot
+    }
+
     fn engine(&mut self) -> Result<Engine, Fault> {
         if let Some(engine) = &self.engine {
             return Ok(engine.clone());
@@ -79,4 +102,27 @@ fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
         .map_err(local)?;
     let code = abi::linker(engine).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
     Ok(Compiled { code, exports: admitted.exports })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, thread, time::Duration};
+
+    use super::*;
+
+    #[test]
+    fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {
+        let (compiler, module) =
+            (&Compiler::default(), &Piece::from_bytes(&include_bytes!("sample/mix.wasm")[..]));
+        let (slow, (other_is_done, done)) = (Hash([0; 32]), mpsc::channel());
+        thread::scope(|scope| {
+            let outlasting_another = |engine: &Engine| {
+                scope.spawn(move || other_is_done.send(compiler.compile(module).is_ok()));
+                assert_eq!(done.recv_timeout(Duration::from_secs(60)), Ok(true), "the other has to wait");
+                compile(engine, module)
+            };
+            compiler.once(slow, outlasting_another).unwrap();
+        });
+        compiler.once(slow, |_| panic!("it is compiled again")).unwrap();
+    }
 }
