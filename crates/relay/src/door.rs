@@ -14,6 +14,10 @@ use tokio::sync::Semaphore;
 
 /// Strangers cannot make more questions than this wait. Those turned away connect again.
 const QUESTIONS_MAX: usize = 1024;
+/// A node needs one. Those that it left behind on another network take 20 s to be noticed.
+const CONNECTIONS_PER_KEY_MAX: usize = 8;
+/// A newcomer's keys are free. This is two for each of the workers that an invitation can enrol.
+const CONNECTIONS_PER_INVITATION_MAX: usize = 20_000;
 
 pub(crate) struct Door {
     roster: Roster,
@@ -51,6 +55,15 @@ impl Door {
         }
     }
 
+    fn seat(&self, connection: ConnectionId, papers: Papers) -> Result<(), Denial> {
+        let mut inside = self.inside.lock().unwrap();
+        if !papers.has_room_among(inside.values()) {
+            return Err(Denial::Undecided("this key, or its invitation, has too many connections".into()));
+        }
+        inside.insert(connection, papers);
+        Ok(())
+    }
+
     async fn admits(&self, Papers { key, invitation }: Papers) -> Result<(), Denial> {
         let node = NodeId::from_bytes(*key.as_bytes());
         if self.roster.is_coordinator(node) || self.roster.is_notary(node) {
@@ -66,15 +79,23 @@ impl Door {
     }
 }
 
+impl Papers {
+    fn has_room_among<'a>(&self, inside: impl Iterator<Item = &'a Self>) -> bool {
+        let (mut same_key, mut same_invitation) = (0, 0);
+        for other in inside {
+            same_key += usize::from(other.key == self.key);
+            same_invitation += usize::from(self.invitation.is_some() && other.invitation == self.invitation);
+        }
+        same_key < CONNECTIONS_PER_KEY_MAX && same_invitation < CONNECTIONS_PER_INVITATION_MAX
+    }
+}
+
 impl AccessControl for Door {
     async fn on_connect(&self, request: &ClientRequest) -> Access {
         let invitation = request.auth_token().and_then(|token| token.parse().ok());
         let papers = Papers { key: request.endpoint_id(), invitation };
-        match self.admits(papers).await {
-            Ok(()) => {
-                self.inside.lock().unwrap().insert(request.connection_id(), papers);
-                Access::Allow
-            }
+        match self.admits(papers).await.and_then(|()| self.seat(request.connection_id(), papers)) {
+            Ok(()) => Access::Allow,
             Err(Denial::Refused(why) | Denial::Undecided(why)) => {
                 tracing::debug!(node = %papers.key, why, "turned away");
                 Access::Deny { reason: Some(why) }
@@ -90,5 +111,22 @@ impl AccessControl for Door {
 impl fmt::Debug for Door {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_struct("Door").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn papers(seed: u8, invitation: Option<Hash>) -> Papers {
+        Papers { key: iroh::SecretKey::from_bytes(&[seed; 32]).public(), invitation }
+    }
+
+    #[test]
+    fn fresh_keys_get_an_invitation_no_more_connections() {
+        let (crowded, other) = (Some(Hash([1; 32])), Some(Hash([2; 32])));
+        let inside = [papers(0, crowded), papers(1, None)].repeat(CONNECTIONS_PER_INVITATION_MAX);
+        let has_room = |invitation| papers(2, invitation).has_room_among(inside.iter());
+        assert_eq!([crowded, other, None].map(has_room), [false, true, true]);
     }
 }

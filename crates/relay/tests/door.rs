@@ -13,6 +13,8 @@ use assay_commit::{Hash, SecretKey};
 use assay_net::{Endpoint, Pool, relay_url, serve_requests};
 use assay_protocol::{Ask, Member, Peer, Reply, Roster, alpn};
 use assay_relay::{Config, Relay};
+use iroh::{RelayUrl, dns::DnsResolver};
+use iroh_relay::{client::ClientBuilder, tls::make_dangerous_client_config};
 use rustls::{ClientConfig, RootCertStore, pki_types::PrivatePkcs8KeyDer};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -128,6 +130,21 @@ async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_chal
     for seed in 10..18 {
         on_both_paths(seed).await.connect(&server.peer(), ECHO).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_member_gets_only_a_few_connections() {
+    let grid = Grid::start().await;
+    let url: RelayUrl = format!("https://{}", grid.bind).parse().unwrap();
+    let member = ClientBuilder::new(url, iroh::SecretKey::from_bytes(&[5; 32]), DnsResolver::new())
+        .tls_client_config(make_dangerous_client_config())
+        .auth_token(INVITATION.to_string());
+    let mut connections = Vec::new();
+    for _ in 0..12 {
+        connections.extend(member.connect().await);
+    }
+    assert_eq!(connections.len(), 8);
+    assert!(reaches(relayed(4, &grid.url, INVITATION).await, &grid.holder).await);
 }
 
 /// Gets as far as being asked for its key.
