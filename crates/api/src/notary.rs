@@ -67,7 +67,7 @@ pub struct Import {
     pub part_bytes: u64,
 }
 
-/// News of an import. It stops if the client hangs up, and a repeat skips the parts already saved.
+/// News of an import. It stops if the client hangs up or does not read, and a repeat skips the parts already saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Imported {
@@ -99,7 +99,7 @@ mod tests {
     proptest! {
         #[test]
         fn an_altered_pass_is_refused_without_panic(at: Index, other in "[-_0-9A-Za-z=\u{e9}]{0,2}") {
-            let (key, pass) = (SecretKey::from_bytes([1; 32]), Pass { job: JobId(1), access: Access::Upload, expires: 9 });
+            let (key, pass) = (SecretKey::from_bytes([1; 32]), Pass { job: JobId(1), access: Access::Upload, submitter: "lab".into(), expires: 9 });
             let mut word = bearer(&key.sign(pass.clone()));
             let at = at.index(word.len());
             word.replace_range(at..=at, &other);

@@ -144,8 +144,9 @@ fn refused(refusal: Refusal) -> Problem {
     }
 }
 
-fn admission(shared: &Shared, job: JobId, access: Access) -> Admission {
-    let pass = shared.config.grid_key.sign(Pass { job, access, expires: unix_time() + PASS_LIFETIME_S });
+fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
+    let pass =
+        shared.config.grid_key.sign(Pass { job, access, submitter, expires: unix_time() + PASS_LIFETIME_S });
     let notaries = shared.config.roster.notaries.iter().map(|notary| notary.url.clone()).collect();
     Admission { notaries, pass: bearer(&pass) }
 }

@@ -1,6 +1,7 @@
 //! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a pass for it.
 
 mod download;
+mod hall;
 mod import;
 mod upload;
 
@@ -16,7 +17,7 @@ use assay_api::{
 };
 use assay_commit::{Hash, NodeId, PieceRef};
 use assay_dataflow::JobId;
-use assay_protocol::Access;
+use assay_protocol::{Access, Pass};
 use axum::{
     Json, Router,
     extract::{FromRequestParts, Path, State},
@@ -26,25 +27,24 @@ use axum::{
 };
 use object_store::ObjectStore;
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::sync::Semaphore;
 use tower_http::cors::{Any, CorsLayer};
 
+use self::{hall::Hall, import::Turns};
 use crate::notary::Notary;
 
 struct Api {
     notary: Arc<Notary>,
     grid_key: NodeId,
     buckets: Buckets,
-    upload_kib: Semaphore,
-    imports: Arc<Semaphore>,
+    hall: Hall,
+    imports: Turns,
 }
 
 /// The buckets that input may be imported from, by name.
 pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 
 pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) -> Router {
-    let upload_kib = Semaphore::new(upload::HELD_KIB_MAX);
-    let imports = Arc::new(Semaphore::new(import::AT_ONCE_MAX));
+    let (hall, imports) = (Hall::new(notary.scratch.clone()), Turns::default());
     // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
     Router::new()
@@ -58,7 +58,7 @@ pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) ->
         .route("/metrics", get(metrics))
         .route("/healthz", get(health))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
-        .with_state(Arc::new(Api { notary, grid_key, buckets, upload_kib, imports }))
+        .with_state(Arc::new(Api { notary, grid_key, buckets, hall, imports }))
 }
 
 async fn traffic(State(api): State<Arc<Api>>) -> Json<Traffic> {
@@ -79,7 +79,10 @@ async fn health(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
 }
 
 /// The job in the path, once the request has shown a pass to upload to it.
-struct Uploading(JobId);
+struct Uploading {
+    job: JobId,
+    submitter: String,
+}
 /// Likewise, to download from it.
 struct Downloading(JobId);
 /// The piece in the path.
@@ -89,7 +92,7 @@ impl FromRequestParts<Arc<Api>> for Uploading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        api.admit(request, Access::Upload).await.map(Self)
+        api.admit(request, Access::Upload).await.map(|Pass { job, submitter, .. }| Self { job, submitter })
     }
 }
 
@@ -97,7 +100,7 @@ impl FromRequestParts<Arc<Api>> for Downloading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        api.admit(request, Access::Download).await.map(Self)
+        api.admit(request, Access::Download).await.map(|pass| Self(pass.job))
     }
 }
 
@@ -115,7 +118,7 @@ impl<S: Sync> FromRequestParts<S> for Named {
 }
 
 impl Api {
-    async fn admit(&self, request: &mut Parts, access: Access) -> Result<JobId, Problem> {
+    async fn admit(&self, request: &mut Parts, access: Access) -> Result<Pass, Problem> {
         #[derive(Deserialize)]
         struct Scope {
             job: JobId,
@@ -132,7 +135,7 @@ impl Api {
         if (pass.job, pass.access) != (job, access) {
             return Err(Cause::Forbidden.because("the pass is for another job, or for another use of it"));
         }
-        Ok(job)
+        Ok(pass.clone())
     }
 }
 

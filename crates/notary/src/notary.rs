@@ -16,7 +16,7 @@ pub(crate) struct Notary {
     pub store: Arc<Store>,
     pub asker: Asker,
     pub catalog: Arc<dyn Catalog>,
-    /// For pieces read from elsewhere that are too large for memory. The runner makes and empties it.
+    /// For slow uploads, and pieces that are too large for memory. The runner makes and empties it.
     pub scratch: PathBuf,
     pub metrics: Metrics,
     pub caches: Caches,

@@ -74,6 +74,8 @@ pub struct Credit {
 pub struct Pass {
     pub job: JobId,
     pub access: Access,
+    /// The name of the token that got a pass to upload. Notaries share themselves out by it.
+    pub submitter: String,
     pub expires: u64,
 }
 

@@ -38,7 +38,7 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
     let (fresh, draft) = (JobId(rand::random()), Arc::new(draft));
     let upload = assay_ledger::Upload {
         job: fresh,
-        owner: submitter.name,
+        owner: submitter.name.clone(),
         key,
         fingerprint,
         draft: draft.clone(),
@@ -55,7 +55,7 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash)));
         job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None))).ok_or_else(try_again)?
     };
-    let admission = admission(&shared, id, Access::Upload);
+    let admission = admission(&shared, id, Access::Upload, submitter.name);
     Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, admission }))
 }
 
@@ -65,7 +65,7 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
 pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<Admission> {
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
-    Ok(Json(admission(&shared, id, Access::Upload)))
+    Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
 }
 
 /// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.

@@ -107,7 +107,7 @@ pub async fn download(
 ) -> Reply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
-    Ok(Json(admission(&shared, job.id, Access::Download)))
+    Ok(Json(admission(&shared, job.id, Access::Download, String::new())))
 }
 
 pub fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {

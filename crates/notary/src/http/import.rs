@@ -2,6 +2,8 @@
 //!
 //! Only the buckets in the notary's configuration can be named: a URL never chooses a host or a key to use.
 
+mod share;
+
 use std::{
     convert::Infallible,
     io::{self, Read},
@@ -32,14 +34,14 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
+use self::share::Patience;
+pub use self::share::Turns;
 use super::{Api, Buckets, Uploading, invalid};
 use crate::{
     error::Error,
     notary::{Notary, blocking},
 };
 
-/// Each import holds up to six parts: one being cut, one waiting, and those being saved.
-pub const AT_ONCE_MAX: usize = 2;
 const PARTS_AT_ONCE: usize = 4;
 /// The names and summaries of this many take about 50 MB.
 const FILES_MAX: usize = 200_000;
@@ -49,15 +51,14 @@ type News = mpsc::Sender<Imported>;
 
 pub async fn start(
     State(api): State<Arc<Api>>,
-    Uploading(job): Uploading,
+    Uploading { job, submitter }: Uploading,
     request: Result<Json<Import>, JsonRejection>,
 ) -> Result<Response, Problem> {
     let Json(Import { urls, part_bytes }) = request.map_err(invalid)?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
-    let busy = |_| Cause::Unavailable.because("this notary is busy with other imports");
-    let turn = api.imports.clone().try_acquire_owned().map_err(busy)?;
+    let turn = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
     let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
     let importer = Importer { draft: api.notary.draft(job).await?, notary: api.notary.clone(), job };
@@ -116,8 +117,9 @@ impl Importer {
         let saving = async move {
             let parts = stream::poll_fn(move |context| parts.poll_recv(context));
             let mut slips = parts.enumerate().map(|(at, part)| self.save(at, part)).buffered(PARTS_AT_ONCE);
+            let mut patience = Patience::new();
             while let Some(slip) = slips.try_next().await? {
-                news.send(Imported::Part(slip)).await.ok();
+                patience.wait_for(news.send(Imported::Part(slip))).await?;
             }
             Ok(())
         };

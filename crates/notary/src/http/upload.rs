@@ -1,6 +1,6 @@
 //! Parts and attachments, from a client. Each is held in memory while it is checked, tallied and saved.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
 use assay_commit::{Piece, PieceRef, Signed};
@@ -11,21 +11,22 @@ use axum::{
     body::{Body, BodyDataStream},
     extract::State,
 };
-use bytes::Bytes;
 use futures::TryStreamExt;
-use tokio::sync::SemaphorePermit;
 
-use super::{Api, Named, Uploading, invalid};
+use super::{
+    Api, Named, Uploading,
+    hall::{Room, SILENCE_MAX},
+    invalid,
+};
 use crate::{error::Error, notary::blocking};
-
-/// Four of the largest parts. Further uploads wait, unread.
-pub const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
-/// A client that sends nothing for this long gives up its share of the memory.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 type Slip = Result<Json<Signed<Saved>>, Problem>;
 
-pub async fn is_saved(State(api): State<Arc<Api>>, Uploading(job): Uploading, Named(name): Named) -> Slip {
+pub async fn is_saved(
+    State(api): State<Arc<Api>>,
+    Uploading { job, .. }: Uploading,
+    Named(name): Named,
+) -> Slip {
     let slip = api.notary.already_saved(job, name).await;
     slip.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
 }
@@ -54,7 +55,7 @@ struct Arrival<'a> {
     job: JobId,
     draft: Arc<Pipeline>,
     piece: Piece,
-    _room: SemaphorePermit<'a>,
+    _room: Room<'a>,
 }
 
 async fn receive(
@@ -65,37 +66,22 @@ async fn receive(
 ) -> Result<Arrival<'_>, Problem> {
     let mut body = body.into_data_stream();
     let job = match pass {
-        Ok(Uploading(job)) => job,
+        Ok(Uploading { job, .. }) => job,
         Err(refusal) => return Err(after_discarding(body, refusal).await),
     };
     if name.bytes > PART_BYTES_MAX {
         return Err(invalid(format!("a part may have at most {PART_BYTES_MAX} bytes")));
     }
-    let _room =
-        api.upload_kib.acquire_many(name.bytes.div_ceil(1024) as u32).await.expect("it is never closed");
-    let (draft, bytes) = tokio::join!(api.notary.draft(job), gather(&mut body, name.bytes as usize));
-    let (draft, bytes) = (draft?, bytes?);
+    let (draft, received) = tokio::join!(api.notary.draft(job), api.hall.receive(&mut body, name.bytes));
+    let (draft, (bytes, _room)) = match (draft?, received) {
+        (_, Err(full)) if full.cause == Cause::Full => return Err(after_discarding(body, full).await),
+        (draft, received) => (draft, received?),
+    };
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
     Ok(Arrival { job, draft, piece: blocking(verify).await?, _room })
 }
 
-async fn gather(body: &mut BodyDataStream, bytes: usize) -> Result<Bytes, Problem> {
-    let mut whole = Vec::with_capacity(bytes);
-    while let Some(chunk) = next_chunk(body).await? {
-        if whole.len() + chunk.len() > bytes {
-            return Err(invalid(format!("the body is longer than the {bytes} bytes in its name")));
-        }
-        whole.extend_from_slice(&chunk);
-    }
-    Ok(whole.into())
-}
-
-async fn next_chunk(body: &mut BodyDataStream) -> Result<Option<Bytes>, Problem> {
-    let chunk = tokio::time::timeout(SILENCE_MAX, body.try_next()).await.ok().and_then(Result::ok);
-    chunk.ok_or_else(|| Cause::Unavailable.because("the upload broke off"))
-}
-
-/// Answering in mid-body resets the connection, and a client with an expired pass would never learn of it.
+/// Answering in mid-body resets the connection, and the client would never learn why it was refused.
 async fn after_discarding(mut body: BodyDataStream, refusal: Problem) -> Problem {
     let discard = async {
         let mut discarded = 0;

@@ -11,9 +11,9 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{Import, Imported, import_path},
+    notary::{Import, Imported, bearer, import_path},
 };
-use assay_protocol::{Access, JobState, ToRunner};
+use assay_protocol::{Access, JobState, Pass, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -149,6 +149,27 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     tokio::time::timeout(crate::grid::PATIENCE, collected).await.expect("the garbage stays");
     assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
     assert!(keys(&*objects).await.contains(&"reads/a".into()));
+}
+
+#[tokio::test]
+async fn one_submitter_cannot_take_every_turn_to_import() {
+    let (garage, mut grid) = (Garage::start().await, Grid::plan(1).await);
+    let objects = garage.bucket.connect().await.unwrap();
+    objects.put(&"reads".into(), parts(1, 200_000).remove(0).into()).await.unwrap();
+    grid.configs[0].imports = vec![garage.bucket.clone()];
+    grid.start_notary(0).await.unwrap();
+    let start = async |submitter: &str, part_bytes| {
+        let pass = grid.key.sign(Pass { submitter: submitter.into(), ..grid.pass(Access::Upload) });
+        let request = grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&pass));
+        request.json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes }).send().await.unwrap()
+    };
+
+    // Its news, 200,000 lines, is more than the network holds.
+    let _unread = (start("hog", 1).await, start("hog", 1).await);
+    for _ in 0..2 {
+        let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is hogged");
+        assert!(matches!(news(honest).await.pop(), Some(Imported::Done(_))));
+    }
 }
 
 #[tokio::test]

@@ -157,7 +157,7 @@ impl Grid {
     }
 
     pub fn pass(&self, access: Access) -> Pass {
-        Pass { job: self.job, access, expires: u64::MAX }
+        Pass { job: self.job, access, submitter: "lab".into(), expires: u64::MAX }
     }
 
     pub fn bare_request(&self, notary: usize, method: Method, path: &str) -> RequestBuilder {

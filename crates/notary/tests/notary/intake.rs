@@ -1,6 +1,6 @@
 //! Uploads: who may make them, what is refused, and what survives.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use assay_api::{
     Cause, Problem,
@@ -12,9 +12,14 @@ use assay_protocol::{Access, JobState, Pass, ToRunner};
 use assay_store::Kind;
 use futures::{StreamExt, stream};
 use reqwest::{Method, RequestBuilder, StatusCode};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
-    grid::{Grid, new_key, parts, until},
+    grid::{Grid, PATIENCE, new_key, parts, until},
     seals::{download, finish},
     toy,
 };
@@ -96,6 +101,58 @@ async fn bad_uploads_are_refused_and_leave_nothing() {
         assert_eq!(refusal(put(&part_path(job, name), b"part")).await, Cause::Conflict);
     }
     assert!(grid.files(0, "").is_empty());
+}
+
+/// Returns once the notary has begun to read the part.
+async fn begin_upload(grid: &Grid, name: PieceRef) -> TcpStream {
+    let (path, bytes) = (part_path(grid.job, name), name.bytes);
+    let pass = bearer(&grid.key.sign(grid.pass(Access::Upload)));
+    let head = format!(
+        "PUT {path} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {pass}\r\n\
+         content-length: {bytes}\r\nexpect: 100-continue\r\n\r\n"
+    );
+    let mut socket = TcpStream::connect(grid.configs[0].http).await.unwrap();
+    socket.write_all(head.as_bytes()).await.unwrap();
+    expect(&mut socket, "HTTP/1.1 100 Continue\r\n\r\n").await;
+    socket
+}
+
+async fn expect(socket: &mut TcpStream, words: &str) {
+    let mut heard = vec![0; words.len()];
+    timeout(PATIENCE, socket.read_exact(&mut heard)).await.expect("the notary is hogged").unwrap();
+    assert_eq!(String::from_utf8_lossy(&heard), words);
+}
+
+/// Sends a part of the largest size, at a byte a second.
+async fn drip(grid: &Grid) {
+    let mut socket = begin_upload(grid, PieceRef { bytes: PART_BYTES_MAX, ..PieceRef::of(b"") }).await;
+    tokio::spawn(async move {
+        while socket.write_all(b"x").await.is_ok() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
+/// The fourth dripper is read only once the slow part has had to give up its memory.
+#[tokio::test]
+async fn a_part_that_pauses_is_saved_all_the_same() {
+    let grid = Grid::start(1).await;
+    let mut slow = begin_upload(&grid, PieceRef::of(b"slow part")).await;
+    slow.write_all(b"slow").await.unwrap();
+    for _ in 0..4 {
+        drip(&grid).await;
+    }
+    slow.write_all(b" part").await.unwrap();
+    expect(&mut slow, "HTTP/1.1 200").await;
+}
+
+#[tokio::test]
+async fn uploads_that_come_by_the_drop_shut_nobody_out() {
+    let grid = Grid::start(1).await;
+    for _ in 0..4 {
+        drip(&grid).await;
+    }
+    timeout(PATIENCE, grid.upload(0, b"part")).await.expect("the notary is hogged").unwrap();
 }
 
 #[tokio::test]

@@ -1,0 +1,172 @@
+//! Where uploads arrive. Memory is scarce here, so a client can keep it waiting only for a moment.
+//!
+//! An upload that is not whole by then goes on into a scratch file, and asks for memory again once all of it is there.
+//! So any number of slow clients, honest or not, delay another's upload by two such moments at most.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
+use axum::body::BodyDataStream;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tempfile::NamedTempFile;
+use tokio::{
+    fs,
+    io::AsyncWriteExt,
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
+
+use super::invalid;
+use crate::error::Error;
+
+/// Four of the largest parts.
+const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
+/// It includes the wait for memory. A client has 256 MiB under way, so above 430 Mbit/s it needs no scratch file.
+const MOMENT: Duration = Duration::from_secs(5);
+/// What a slow upload gathers between two writes. A server full of them holds 200 MB, beside what hyper has read.
+const BLOCK_BYTES: usize = 256 << 10;
+pub const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// Those 256 MiB take this long at 50 kbit/s.
+const STAY_MAX: Duration = Duration::from_secs(12 * 3600);
+
+pub struct Hall {
+    kib: Semaphore,
+    scratch: PathBuf,
+}
+
+/// The right to hold an upload in memory.
+pub type Room<'a> = SemaphorePermit<'a>;
+
+impl Hall {
+    pub fn new(scratch: PathBuf) -> Self {
+        Self { kib: Semaphore::new(HELD_KIB_MAX), scratch }
+    }
+
+    /// Reads a body that may have up to `bytes`.
+    pub async fn receive(&self, body: &mut BodyDataStream, bytes: u64) -> Result<(Bytes, Room<'_>), Problem> {
+        let (mut upload, mut room) = (Upload { body, bytes_left: bytes as usize, held: Vec::new() }, None);
+        let at_once = async {
+            room = Some(self.room_for(bytes).await);
+            upload.held.reserve_exact(bytes as usize);
+            upload.gather(usize::MAX).await
+        };
+        if let Ok(gathered) = timeout(MOMENT, at_once).await {
+            return gathered.map(|_| (upload.held.into(), room.expect("it came before the bytes")));
+        }
+        // By its path, so that a slow client still costs only one open file.
+        let file = NamedTempFile::new_in(&self.scratch).map_err(local)?.into_temp_path();
+        upload.put_down(&file).await.map_err(local)?;
+        drop(room);
+        let too_slow = |_| Cause::Unavailable.because("the upload is too slow: it needs at least 50 kbit/s");
+        timeout(STAY_MAX, upload.spool(&file)).await.map_err(too_slow)??;
+        let room = self.room_for(bytes).await;
+        Ok((fs::read(&file).await.map_err(local)?.into(), room))
+    }
+
+    async fn room_for(&self, bytes: u64) -> Room<'_> {
+        self.kib.acquire_many(bytes.div_ceil(1024) as u32).await.expect("it is never closed")
+    }
+}
+
+struct Upload<'a> {
+    body: &'a mut BodyDataStream,
+    bytes_left: usize,
+    held: Vec<u8>,
+}
+
+impl Upload<'_> {
+    /// Reads until `enough` is held, and says whether more may come. If it is interrupted, nothing is lost.
+    async fn gather(&mut self, enough: usize) -> Result<bool, Problem> {
+        while self.held.len() < enough {
+            let chunk = timeout(SILENCE_MAX, self.body.try_next()).await.ok().and_then(Result::ok);
+            let Some(chunk) = chunk.ok_or_else(|| Cause::Unavailable.because("the upload broke off"))? else {
+                return Ok(false);
+            };
+            let too_long = || invalid("the body is longer than its name says");
+            self.bytes_left = self.bytes_left.checked_sub(chunk.len()).ok_or_else(too_long)?;
+            self.held.extend_from_slice(&chunk);
+        }
+        Ok(true)
+    }
+
+    async fn spool(&mut self, file: &Path) -> Result<(), Problem> {
+        let mut goes_on = true;
+        while goes_on {
+            goes_on = self.gather(BLOCK_BYTES).await?;
+            self.put_down(file).await.map_err(local)?;
+        }
+        Ok(())
+    }
+
+    async fn put_down(&mut self, file: &Path) -> io::Result<()> {
+        let mut file = fs::File::options().append(true).open(file).await?;
+        file.write_all(&std::mem::take(&mut self.held)).await?;
+        file.flush().await
+    }
+}
+
+fn local(cause: io::Error) -> Problem {
+    Error::from(cause).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use futures::{StreamExt, future::join_all, stream};
+    use tempfile::TempDir;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Sends `part` in pieces of `chunk_bytes`, with a pause before each.
+    async fn send(
+        hall: &Hall,
+        part: &[u8],
+        named: u64,
+        chunk_bytes: usize,
+        pause: u64,
+    ) -> Result<Bytes, Cause> {
+        let chunks: Vec<_> = part.chunks(chunk_bytes).map(Bytes::copy_from_slice).collect();
+        let chunks = stream::iter(chunks).then(move |chunk| async move {
+            sleep(Duration::from_secs(pause)).await;
+            io::Result::Ok(chunk)
+        });
+        let received = hall.receive(&mut Body::from_stream(chunks).into_data_stream(), named).await;
+        received.map(|(bytes, _room)| bytes).map_err(|problem| problem.cause)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_line_gets_through_a_crowd_of_drippers_who_are_sent_away_in_the_end() {
+        let scratch = TempDir::new().unwrap();
+        let hall = Hall::new(scratch.path().into());
+        let part: Vec<_> = (0..3 * BLOCK_BYTES + 7).map(|at| (at % 251) as u8).collect();
+        let drippers = join_all((0..40).map(|_| send(&hall, &part[..5000], PART_BYTES_MAX, 1, 20)));
+        let mut drippers = std::pin::pin!(drippers);
+        tokio::select! {
+            biased;
+            _ = &mut drippers => panic!("it had to wait until they had left"),
+            received = send(&hall, &part, part.len() as u64, 1000, 1) => assert!(received.unwrap() == part),
+        }
+        assert!(drippers.await.iter().all(|outcome| *outcome == Err(Cause::Unavailable)));
+        assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_outlasts_its_moment_is_kept_whole_and_to_its_length() {
+        let scratch = TempDir::new().unwrap();
+        let hall = Hall::new(scratch.path().into());
+        assert_eq!(send(&hall, b"a slow part", 11, 1, 2).await.unwrap(), "a slow part");
+        assert_eq!(send(&hall, b"a slow part", 10, 1, 2).await, Err(Cause::Invalid));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_upload_needs_no_scratch_file() {
+        let hall = Hall::new("no such folder".into());
+        assert_eq!(send(&hall, b"part", 4, 1, 0).await.unwrap(), "part");
+    }
+}
