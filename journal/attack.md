@@ -187,7 +187,29 @@ We then filled a function with each of 265 plain instructions in turn. The deare
 What failed: no SIMD float instruction gets past admission (every opcode without immediates was tried). By reading only: the depth counter cannot be
 named or made to wrap; an import's URL chooses neither host nor credentials, and `..` is refused; tallies in a bucket that is also open to
 imports are still encrypted; a listing cannot lead out of its folder; the dashboard makes only text nodes; secrets are written for their owner alone;
-and both ends of a tunnel, and the relay, must sign with a pinned key. What a submitter and a member of the relay can still do is in the threat model, and was not mounted.
+and both ends of a tunnel, and the relay, must sign with a pinned key. What it left open comes next.
+
+### Hogs
+
+Each of these has a test that failed before its fix, or with the fix taken out.
+
+| Found | Shown | Closed by |
+|---|---|---|
+| Four uploads sent by the drop held all of a notary's memory for uploads. So would two honest clients on slow lines. | A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/notary/src/http/hall.rs)). It has 12 hours. |
+| Two imports whose news was never read held both turns. | Another submitter was refused. | A pass names its submitter, who gets one turn. An import waits a minute for its client, and 0.1 s more for each slip. |
+| The relay ran as the coordinator's user. | It could read every key and the ledger. | A user of its own, with one file. This was tried with the stand-in for systemd, not the real one. |
+| One lock was held for every compilation. A task whose module was ready waited for it, on a core that Tidewater could have had, behind 20 s for each other core. | A second module waited for as long as the first took. | A lock for each module. |
+| A member could hold any number of connections to the relay. | 12 of 12 were let in. | 8 a key, and 20,000 an invitation, since newcomers' keys are free. |
+
+For uploads we only thought through two other ways. A least rate cannot tell a dripper from a scientist at 1 Mbit/s, who rightly takes
+half an hour over 256 MiB. A share for each token leaves two such scientists shutting out a third. With a file, neither needs telling apart, and
+a fast upload takes the path that it took before. What the file costs a crowd of fast clients was not measured.
+
+By reading, compiling could never stall a job without end: cores go to the oldest attempt, and Tidewater never enters the sandbox.
+
+Two limits are still missing at the relay. iroh-relay's rate limit is one figure for every connection, set before the key is known. It would
+have to suit a notary, and a hostile member would multiply it by its connections, so it would only ever slow the notaries. And the library opens the UDP
+port itself and accepts every handshake: its `accept_conn_limit` is not implemented. Either limit means writing that part of the library anew.
 
 ## The ledger, the scheduler and the seals, once more
 
