@@ -70,4 +70,6 @@ None of this was mounted.
   few percent of what that peer has had us read, or one frame that pins a whole batch of datagrams.
 - Cancelling a request counts as repaying it. Those who keep asking and cancelling can hold others to their own room, which is about
   4 Mbit/s a connection at 50 ms, by arithmetic.
+- Room is taken when a frame is announced. Producers who announce long tables and send nothing can keep a notary's pool empty: others then
+  wait up to 5 s for a short loan, and a table of over 3,000 pieces waits behind them all and is cut off if it takes longer than that.
 - The uplink is shared by request and not by key, and anybody can take up the connections.

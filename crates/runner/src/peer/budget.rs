@@ -33,18 +33,22 @@ const OWN_REQUEST_BYTES: usize = 10 << 10;
 pub const OWN_BYTES: usize = OWN_WRITE_BYTES + OWN_REQUEST_BYTES;
 /// Half as long as a reader waits for an answer.
 const LOAN_TERM: Duration = Duration::from_secs(5);
+/// Above the room for any query or column, and for a table of 3,000 pieces.
+const SHORT_LOAN_BYTES_MAX: usize = 512 << 10;
 
 /// Clones share the pool.
 #[derive(Clone)]
 pub struct Budget {
     free: Arc<Semaphore>,
     bytes: usize,
+    /// To announce a long frame costs nothing, so only one waits for the pool at a time, and short ones pass the rest.
+    long_queue: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Budget {
     pub fn new(bytes: u64) -> Self {
         let bytes = bytes.min(Semaphore::MAX_PERMITS as u64) as usize;
-        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes, long_queue: Arc::default() }
     }
 
     pub fn account(&self) -> Arc<Account> {
@@ -91,6 +95,8 @@ impl Account {
     pub async fn reserve(self: &Arc<Self>, bytes: usize) -> Loan {
         let from_pool = async {
             let _turn = self.queue.lock().await;
+            let is_long = bytes > SHORT_LOAN_BYTES_MAX;
+            let _long_turn = if is_long { Some(self.budget.long_queue.lock().await) } else { None };
             acquire(&self.budget.free, bytes).await
         };
         tokio::select! {
@@ -218,6 +224,20 @@ mod tests {
         assert!(round_trips[0] == OWN_WRITE_BYTES && round_trips[7] > 2 << 20, "{round_trips:?}");
         (0..10).for_each(|_| reader.age());
         assert_eq!(bytes(&hoard(&reader)), OWN_WRITE_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_frame_does_not_wait_for_all_who_have_announced_long_ones() {
+        let (budget, start) = (Budget::new(POOL_BYTES as u64), Instant::now());
+        for account in (0..100).map(|_| budget.account()) {
+            tokio::spawn(async move {
+                let _room = account.reserve(POOL_BYTES / 2).await;
+                tokio::time::sleep(LOAN_TERM).await;
+            });
+        }
+        tokio::time::sleep(LOAN_TERM / 2).await;
+        budget.account().reserve(WANTED).await;
+        assert_eq!(start.elapsed(), LOAN_TERM);
     }
 
     #[tokio::test(start_paused = true)]
