@@ -48,7 +48,8 @@ const HANDSHAKES_MAX: usize = 2048;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
-/// takes four full packets each way, which is more than most connections of a small job carry.
+/// takes four full packets each way, which is more than most connections of a small job carry. A node with an upload
+/// limit does not try at all: the one probe is a fifth of its dial, and larger packets save it a hundredth.
 const PACKET_BYTES_MIN: u16 = 1200;
 const PACKET_BYTES_MAX: u16 = 1452;
 
@@ -241,7 +242,7 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
-        .mtu_discovery_config(Some(one_probe))
+        .mtu_discovery_config(config.upload.is_none().then_some(one_probe))
         .congestion_controller_factory(Arc::new(congestion::Factory))
         .build()
 }

@@ -16,16 +16,16 @@ use std::{
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncWrite, AsyncWriteExt},
     sync::Mutex,
     time::Instant,
 };
 
 /// How much unused allowance is kept. It makes up for timers that fire late, and for nothing more.
 const BURST: Duration = Duration::from_millis(25);
-/// A turn lasts 5 ms, which is 62 kB at 100 Mbit/s. Each wakes both ends, so even the slowest has three packets.
+/// A turn lasts 5 ms, which is 62 kB at 100 Mbit/s. Each wakes both ends, so even the slowest has four packets.
 const TURNS_PER_SECOND: u64 = 200;
-const QUANTUM_BYTES_MIN: u64 = 4200;
+const QUANTUM_BYTES_MIN: u64 = 4600;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 /// A turn pays at most this many quanta of debt, so that streams keep moving under any burst of dials.
 const DEBT_QUANTA_PER_TURN: usize = 2;
@@ -130,15 +130,6 @@ impl Limiter {
         for chunk in bytes.chunks(self.quantum()) {
             self.take(chunk.len()).await;
             to.write_all(chunk).await?;
-        }
-        Ok(())
-    }
-
-    /// Pays for bytes once they have arrived, so that a stalled peer uses up nothing.
-    pub async fn read_exact(&self, from: &mut (impl AsyncRead + Unpin), into: &mut [u8]) -> io::Result<()> {
-        for chunk in into.chunks_mut(self.quantum()) {
-            from.read_exact(chunk).await?;
-            self.take(chunk.len()).await;
         }
         Ok(())
     }
