@@ -3,13 +3,24 @@
 //! A new mapper's uplink has hundreds of replies queued. If that worker's own requests and deposits took turns
 //! with each of them, every one would wait seconds, and the holders that it should be draining would stand idle.
 //! So pieces first queue among themselves, and together take the turn of one stream.
+//!
+//! Pieces for notaries have a queue of their own. Until a table is sealed, its holder's death loses all that was
+//! fetched for it, and as one reader in hundreds a notary took seconds over what needs less than one.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use assay_net::Limiter;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::Mutex,
+    time::Instant,
 };
 
 /// Fits in one packet on any path.
@@ -23,9 +34,12 @@ const ROUND_SECONDS_MAX: u64 = 3;
 pub struct Lane {
     /// All but pieces use it directly.
     pub limiter: Limiter,
-    pieces: Mutex<()>,
+    for_workers: Mutex<()>,
+    for_notaries: Mutex<()>,
     /// Counts them: each holds a clone.
     writers: Arc<()>,
+    /// The latest turn came after more than a round.
+    is_behind: AtomicBool,
 }
 
 impl From<Limiter> for Lane {
@@ -37,19 +51,38 @@ impl From<Limiter> for Lane {
 impl Lane {
     /// Waits until this much of a piece may pass. Others wait meanwhile, so it should be little.
     pub async fn pass(&self, bytes: usize) {
-        let is_capped = self.limiter.bytes_per_second().is_some();
-        let _turn = if is_capped { Some(self.pieces.lock().await) } else { None };
+        self.pass_in(&self.for_workers, bytes).await;
+    }
+
+    async fn pass_in(&self, queue: &Mutex<()>, bytes: usize) {
+        let (is_capped, since) = (self.limiter.bytes_per_second().is_some(), Instant::now());
+        let _turn = if is_capped { Some(queue.lock().await) } else { None };
+        self.is_behind.store(since.elapsed() > Duration::from_secs(ROUND_SECONDS_MAX), Relaxed);
         self.limiter.take_repaying(bytes, self.debt_bytes_max(bytes)).await;
     }
 
-    pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
+    pub async fn write_pieces(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        self.write_in(&self.for_workers, to, bytes).await
+    }
+
+    /// All notaries together get as many turns as all workers.
+    pub async fn write_for_notary(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        self.write_in(&self.for_notaries, to, bytes).await
+    }
+
+    async fn write_in(
+        &self,
+        queue: &Mutex<()>,
+        to: &mut (impl AsyncWrite + Unpin),
+        mut bytes: &[u8],
+    ) -> io::Result<()> {
         let _writing = self.writers.clone();
         while !bytes.is_empty() {
             // The last turn takes in a short remainder, which would not buy a round of its reader's patience.
             let usual = self.turn_bytes();
             let length = if bytes.len() > usual + COPIED_BYTES_MAX { usual } else { bytes.len() };
             let turn = bytes.split_off(..length).expect("it is within the slice");
-            self.pass(turn.len()).await;
+            self.pass_in(queue, turn.len()).await;
             to.write_all(turn).await?;
         }
         Ok(())
@@ -65,6 +98,10 @@ impl Lane {
 
     /// In a crowd, debts wait: paying them now would stretch the round until readers took us for dead.
     fn debt_bytes_max(&self, turn_bytes: usize) -> usize {
+        // Shares grow as a crowd is served, but those who are left have been waiting all along.
+        if self.is_behind.load(Relaxed) && Arc::strong_count(&self.writers) > 1 {
+            return 0;
+        }
         let share = usize::try_from(self.share().saturating_mul(ROUND_SECONDS_MAX)).unwrap_or(usize::MAX);
         share.saturating_sub(turn_bytes)
     }
@@ -113,18 +150,38 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn notaries_get_half_of_a_crowded_link_however_many_they_are() {
+        let lane = Lane::from(Limiter::new(Some(250_000)));
+        let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &[0; 50_000]).await;
+        let seal = async |_| lane.write_for_notary(&mut tokio::io::sink(), &[0; 200_000]).await;
+        tokio::select! {
+            biased;
+            _ = join_all((0..100).map(serve)) => panic!("the pieces went first"),
+            _ = join_all((0..5).map(seal)) => assert!((1_800_000..2_300_000).contains(&lane.limiter.bytes())),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_crowd_is_not_left_in_silence_while_our_own_requests_pay_for_its_dials() {
         let dials = Meter { direction: Direction::Up, read: Box::new(|| 1000 * 10_000) };
         let lane = Lane::from(Limiter::metered(Some(250_000), dials));
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..600).map(|_| tokio::io::duplex(9000)).unzip();
         let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
         let ask = async { while lane.write_request(&mut tokio::io::sink(), &[0; 300]).await.is_ok() {} };
-        let silence = std::time::Duration::from_secs(10);
+        let silence = Duration::from_secs(10);
         assert!(tokio::time::timeout(silence, async { tokio::join!(serve, ask) }).await.is_err());
         drop(writers);
         for reader in &mut readers {
             assert!(tokio::io::AsyncReadExt::read_u8(reader).await.is_ok());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_of_a_dwindling_crowd_does_not_wait_while_all_its_dials_are_paid_for() {
+        let dials = Meter { direction: Direction::Up, read: Box::new(|| 1000 * 10_000) };
+        let lane = Lane::from(Limiter::metered(Some(250_000), dials));
+        let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &[0; 1900]).await;
+        assert!(tokio::time::timeout(Duration::from_secs(6), join_all((0..600).map(serve))).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
@@ -134,7 +191,7 @@ mod tests {
         let (mut writers, mut readers): (Vec<_>, Vec<_>) = (0..2000).map(|_| tokio::io::duplex(9000)).unzip();
         let serve = join_all(writers.iter_mut().map(|to| lane.write_pieces(to, &[0; 9000])));
         // The first few writers began before there was a crowd, and took longer turns.
-        let round = std::time::Duration::from_secs(11);
+        let round = Duration::from_secs(11);
         assert!(tokio::time::timeout(round, serve).await.is_err());
         drop(writers);
         for reader in &mut readers {

@@ -84,6 +84,7 @@ impl Request {
             Some(turn) => {
                 self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, &bytes).await?
             }
+            None if self.is_notary => up.write_for_notary(&mut self.send, &bytes).await?,
             None => up.write_pieces(&mut self.send, &bytes).await?,
         }
         self.send.settle(&self.account).await;
