@@ -28,6 +28,8 @@ const RETRY_DOUBLINGS_MAX: u32 = 5;
 /// Asking twice wastes bandwidth, which is cheap only once an attempt is down to its last few transfers.
 const HEDGED_TRANSFERS_MAX: usize = 8;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
+/// A dead holder is listed for seconds more. If it owes less than a dial, asking another costs less than knowing.
+const HEDGE_SMALL_AFTER: Duration = Duration::from_millis(700);
 /// A worker slower than this, in bytes a second, is probably slower than another would be from the start.
 const HEDGE_RATE: f64 = 20_000.0;
 /// A transfer that has crawled for this long is stuck: another holder is asked, however many transfers there are.
@@ -247,7 +249,11 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
         let rate = bytes as f64 / age.as_secs_f64();
         let is_slow = rate < HEDGE_RATE
             && transfer.bytes.saturating_sub(bytes) as f64 > rate * HEDGE_AFTER.as_secs_f64();
-        age >= HEDGE_AFTER && (now >= heard + HEDGE_AFTER || is_slow && (self.rank)(holder) == Rank::Worker)
+        let is_worker = (self.rank)(holder) == Rank::Worker;
+        if is_worker && bytes == 0 && transfer.bytes <= DIAL_BYTES {
+            return age >= HEDGE_SMALL_AFTER;
+        }
+        age >= HEDGE_AFTER && (now >= heard + HEDGE_AFTER || is_slow && is_worker)
     }
 
     fn has_crawled(&self, holder: NodeId, span: Duration, now: Instant) -> bool {

@@ -121,6 +121,16 @@ fn only_a_lagging_transfer_is_hedged_and_the_loser_is_dropped() {
 }
 
 #[test]
+fn a_worker_that_has_not_begun_on_a_few_bytes_is_hedged_sooner() {
+    let is_hedged = |bytes, sent| {
+        let (mut plan, start) = (plan(bytes, &[&[1, 2]]), Instant::now());
+        plan.order(start).unwrap().progress.add(sent, start);
+        plan.hedge(start + HEDGE_SMALL_AFTER).is_some()
+    };
+    assert!(is_hedged(DIAL_BYTES, 0) && !is_hedged(DIAL_BYTES, 1) && !is_hedged(DIAL_BYTES + 1, 0));
+}
+
+#[test]
 fn many_crawling_holders_are_each_tried_and_then_complained_of() {
     let holders: Vec<_> = (0..12).map(|piece| [0, 1, 2].map(|copy| 3 * piece + copy)).collect();
     let pieces: Vec<_> = holders.iter().map(|holders| &holders[..]).collect();
