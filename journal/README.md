@@ -42,6 +42,7 @@ Entries record what was true when they were written. Start with the first three.
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [crew](crew.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
+| [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [door](door.md) | Why a coordinator that fell behind stayed behind, and who gets a handshake. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |

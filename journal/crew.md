@@ -36,7 +36,7 @@ The last cure makes the price of trust *worse*, since a sealed run's auditors hi
 Both runs are bound by the workers' uplinks. The sealed one sends 12% to 18% more pieces for lost reducers, and 100 MB of tables,
 while its original workers dwindle from 200 to 140. A newcomer's uplink hardly helps: joining costs it and the others 4 MB,
 which is 16 s of it. That arithmetic gives 43 s against 33 before any tail, and each worker lost near the end adds a round
-of 5 s. **A price of 1.15 is out of reach in `home` unless connections get several times cheaper.**
+of 5 s. **A price of 1.15 is out of reach in `home` unless connections get several times cheaper.** The tail [could be shortened](tail.md).
 
 ## What failed
 - **Serving early reducers first** (commit ec167d3, removed in the next), so that tables would travel while later reducers

@@ -7,7 +7,7 @@ Times show little, and should be taken again on a quiet machine.
 
 - **No deadline on a transfer.** A 2 Mbit/s uplink shared by 200 gives each 1.25 kB/s, honestly. A transfer fails after
   10 s of silence, or below 128 bytes a second. The last few of an attempt are asked of a second holder after 3 s of
-  silence, or if a worker sends under 20 kB/s. A sole holder that crawls for two minutes draws a complaint.
+  silence, ([0.7 s](tail.md) if little is owed) or if a worker sends under 20 kB/s. A sole holder that crawls for two minutes draws a complaint.
 - **Complaints wait seven beats.** The coordinator takes up to six to give a dead holder up by itself. Any sooner, each
   death would bring a complaint from every reducer.
 - **A piece is asked for by name**, and not by root. When a lie in 3 pieces is corrected, the other reducers find all

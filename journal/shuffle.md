@@ -19,7 +19,7 @@ Both losing designs are in commit 2ee3c20, and were removed in the next.
 
 A mapper's output is two to three times its input. Copying it takes that much from a home uplink, the one that its
 2,000 readers are queueing for; regenerating it takes the smaller input down a home downlink, five times as fast.
-And the copy is made for every loss, needed or not.
+And the copy is made for every loss, needed or not. A spare that is *regenerated*, and only near the end, [does pay](tail.md).
 
 Do not believe the 45 hours. The simulator serves each link strictly in turn, so one copy blocks all readers behind it,
 where a real link is shared; it made `home` 5 to 19 times slower too, against 1.17 measured. It is right only in

@@ -36,6 +36,11 @@ impl Crew {
     pub fn is_losing_members(&self) -> bool {
         self.lost * 100 > self.members.len()
     }
+
+    /// Whether, besides, too many have gone for it to be one accident in a small fleet.
+    pub fn has_churn(&self) -> bool {
+        self.is_losing_members() && self.lost >= 8
+    }
 }
 
 /// Repairs go before first tries, and producers before their readers.
@@ -67,6 +72,8 @@ pub(crate) struct StageBoard {
     pub all_committed: Option<Duration>,
     /// What its readers across a shuffle last saw of it.
     pub outlook: Outlook,
+    /// The first of those readers has committed.
+    pub is_ending: bool,
     /// Outputs whose holders or root have changed since those readers were told, and when that was.
     pub news: BTreeSet<u32>,
     pub last_bulletin: Duration,

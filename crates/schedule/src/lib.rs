@@ -20,6 +20,7 @@ mod place;
 mod presence;
 mod reports;
 mod sources;
+mod spares;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -26,7 +26,7 @@ pub(crate) struct Needs {
     run: Option<Duty>,
     /// A notary has to read its output.
     read: Option<Duty>,
-    /// Somebody has to take over its output, or the result has to be published.
+    /// Somebody has to take over its output or make a spare, or the result has to be published.
     other: Option<Duty>,
 }
 
@@ -98,8 +98,11 @@ impl Scheduler {
         let is_settled = || job.stages.iter().all(|stage| stage.auditing == 0 && stage.disputed == 0);
         let other = if is_last && job.is_complete() && is_settled() {
             Some(Duty::Publish)
+        } else if self.needs_handing_over(job, id) {
+            Some(Duty::Copy)
         } else {
-            self.needs_handing_over(job, id).then_some(Duty::Copy)
+            (run.is_none() && slot.failures < FAILURES_MAX && self.needs_spare(job, id))
+                .then_some(Duty::Restore)
         };
         Needs { run, read, other }
     }
@@ -116,10 +119,10 @@ impl Scheduler {
             || match attempt.duty {
                 // A slow worker may still beat those who came after it, the notary included.
                 Duty::Produce => task.standing != Standing::Good,
-                // One that is late and only a relief is never raced, and would use up one of its stage's hedges for good.
+                // One that is late and only an extra is never raced, and would use up one of its stage's hedges for good.
                 Duty::Restore => {
-                    let is_relief = !attempt.is_overdue && self.needs_relief(job, attempt.task);
-                    is_same_output && (needs.run.is_some() || is_relief)
+                    let is_extra = needs.other == Some(Duty::Restore) || self.needs_relief(job, attempt.task);
+                    is_same_output && (needs.run.is_some() || is_extra && !attempt.is_overdue)
                 }
                 Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
                 // Were it called off whenever the holder is forgiven, a long run would never end.
@@ -145,6 +148,7 @@ impl Scheduler {
             || self.awaits_stragglers(job, id, duty)
             || self.awaits_diagnosis(job, id, duty)
             || awaits_repairs(job, id, duty)
+            || duty == Duty::Restore && self.spare_must_wait(job, id)
             || matches!(duty, Duty::SpotCheck | Duty::Seal) && must_be_audited_first(job, id);
         if must_wait {
             self.parked.insert((job.id, id));
@@ -218,6 +222,10 @@ impl Scheduler {
                 all_proven: counts.proven == stage.tasks,
                 is_undisputed: counts.disputed == 0,
             };
+            let is_ending = job.counts(at + 1).committed > 0;
+            if is_ending && !std::mem::replace(&mut soft.is_ending, true) {
+                self.dirty.extend((0..stage.tasks).map(|index| (job.id, TaskId::new(at, index))));
+            }
             if std::mem::replace(&mut soft.outlook, outlook) != outlook {
                 self.dirty.extend(job.pipeline.consumers(TaskId::new(at, 0)).map(|reader| (job.id, reader)));
             }

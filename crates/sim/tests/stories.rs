@@ -382,3 +382,23 @@ fn mappers_get_second_holders_only_where_workers_leave() {
     };
     assert!(audits(0) < 10 && audits(2) > 90, "{} and {}", audits(0), audits(2));
 }
+
+#[test]
+fn while_a_shuffle_ends_under_churn_a_mapper_that_is_down_to_one_holder_gets_another() {
+    let spares = |leavers| {
+        let mut grid = grid(17, 50);
+        grid.step();
+
+        let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
+
+        grid.step();
+        grid.workers().into_iter().take(leavers).for_each(|who| grid.kill(who, true));
+        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
+        let before = grid.job(job).progress.regenerated;
+        grid.kill(grid.workers()[0], true);
+        finish(&mut grid, job);
+        assert!(grid.is_right(job));
+        grid.job(job).progress.regenerated - before
+    };
+    assert!(spares(2) == 0 && spares(10) > 0, "{} and {}", spares(2), spares(10));
+}
