@@ -261,3 +261,13 @@ first being seed 2384 and the slowest 50 hours; for this count alone it was give
 
 Honest runs are no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before, and 1.59, 1.69 and 1.66 after. The reader changed
 between the two as well. None of these attacks was mounted on real processes.
+
+## The latest fixes
+
+A last reviewer read what the rounds above had changed. It found no deadlock among loans, and no way to a wrong result or past a ticket. Each fix has a test that failed before it.
+
+| Found | Shown | Closed by |
+|---|---|---|
+| **A crowded door shut out the workers of any grid with a relay.** Their dials come by two paths, and were challenged on both. No test of the door had a relay. | On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](door.md). |
+| The headers of an honest reply added up as "unasked", so a holder was cut off every 4 to 8 GB. | 0.4 to 0.9% on loopback; the cut-off is by arithmetic. | [An allowance for them](buffers.md). |
+| Producers announce long tables, send nothing, and every reducer's question waits behind them all at the notary. | In the budget alone: 250 s behind 100 of them. | Only one long frame waits for the pool at a time: 5 s. |
