@@ -271,3 +271,4 @@ A last reviewer read what the rounds above had changed. It found no deadlock amo
 | **A crowded door shut out the workers of any grid with a relay.** Their dials come by two paths, and were challenged on both. No test of the door had a relay. | On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](door.md). |
 | The headers of an honest reply added up as "unasked", so a holder was cut off every 4 to 8 GB. | 0.4 to 0.9% on loopback; the cut-off is by arithmetic. | [An allowance for them](buffers.md). |
 | Producers announce long tables, send nothing, and every reducer's question waits behind them all at the notary. | In the budget alone: 250 s behind 100 of them. | Only one long frame waits for the pool at a time: 5 s. |
+| While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers give up. | In the lane alone: 21 s for 1,500 readers, 15 s for 600. | [Notaries go first only while turns are on time](tail.md). |

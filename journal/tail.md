@@ -37,6 +37,7 @@ is really lost. They are made from the input, over downlinks that are idle. The 
 At full size, **simulated**, two seeds went from 1.66 and 1.67 hours to 1.53 and 1.65, and the share of work redone from 15% to 22 and 25%.
 
 After those runs, notaries were held to half of a worker's uplink, lest a large table leave its other readers in silence.
+That still doubled a round, so they now queue with the rest once a round takes over 3 s. The runs above had neither rule.
 
 ## A round that got longer as it got shorter
 With [the budget for buffers](buffers.md), a piece of 2 kB leaves in one turn instead of two. An unchecked run then had 1,350 timeouts and 105 false

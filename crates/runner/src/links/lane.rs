@@ -55,6 +55,9 @@ impl Lane {
     }
 
     async fn pass_in(&self, queue: &Mutex<()>, bytes: usize) {
+        // Turns that come late, or are bound to, must not be made later still: readers would take us for dead.
+        let is_crowded = self.is_behind.load(Relaxed) || self.share() < TURN_BYTES_MIN / ROUND_SECONDS_MAX;
+        let queue = if is_crowded { &self.for_workers } else { queue };
         let (is_capped, since) = (self.limiter.bytes_per_second().is_some(), Instant::now());
         let _turn = if is_capped { Some(queue.lock().await) } else { None };
         self.is_behind.store(since.elapsed() > Duration::from_secs(ROUND_SECONDS_MAX), Relaxed);
@@ -65,7 +68,7 @@ impl Lane {
         self.write_in(&self.for_workers, to, bytes).await
     }
 
-    /// All notaries together get as many turns as all workers.
+    /// All notaries together get as many turns as all workers, until the workers' come late.
     pub async fn write_for_notary(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
         self.write_in(&self.for_notaries, to, bytes).await
     }
@@ -182,6 +185,19 @@ mod tests {
         let lane = Lane::from(Limiter::metered(Some(250_000), dials));
         let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &[0; 1900]).await;
         assert!(tokio::time::timeout(Duration::from_secs(6), join_all((0..600).map(serve))).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_notarys_long_read_leaves_no_crowd_in_silence() {
+        for (readers, piece_bytes) in [(2000, 1150), (600, 1900)] {
+            let dials = Meter { direction: Direction::Up, read: Box::new(|| 1000 * 10_000) };
+            let (lane, start) = (Lane::from(Limiter::metered(Some(250_000), dials)), Instant::now());
+            let serve = async |_| lane.write_pieces(&mut tokio::io::sink(), &vec![0; piece_bytes]).await;
+            let seal =
+                async { while lane.write_for_notary(&mut tokio::io::sink(), &[0; 16_384]).await.is_ok() {} };
+            tokio::select! { biased; _ = join_all((0..readers).map(serve)) => {}, () = seal => {} }
+            assert!(start.elapsed() < Duration::from_secs(10), "{readers} waited {:?}", start.elapsed());
+        }
     }
 
     #[tokio::test(start_paused = true)]
