@@ -127,6 +127,39 @@ were clean again. The simulator passed 40,000 seeds, and all five planted bugs w
 their snapshots empty, set them aside and caught up; the runbook now says to sync. The store's packs lost nothing, though these
 power cuts never tear a block.
 
+## Pipelines, and owners
+
+Until here every job was the operator's, and sealed. Now two more clients, each with a token of its own, run WebAssembly
+pipelines, and keep trying to cancel each other's jobs and the operator's. They have their own dice, and the k-mer clients and
+the faults are as before.
+
+- **The right files are worked out natively,** in the torture. Only the root is `assay reference`'s. That found the guide
+  silent on how `{}` is padded.
+- **A wrong result is impossible, and not just unlikely.** The terms ask for two more auditors than there are liars, so every
+  proof has an honest signer, even after the one new draw. On other machines, tell `record --liars` how many there are.
+- **One pipeline in four traps.** It must fail, for that reason.
+- **The record names each liar's kind.** Without that, we could not tell a staller from an honest worker that hung.
+
+Development builds, on a busy machine:
+
+| Code | Seed | Faults | Jobs | Pipelines | Cancels refused | Longest calm | Violations |
+|---|---|---|---|---|---|---|---|
+| before cb106ec | 1 | 89 | 68 | 13 | 636 | 3 s | 0 |
+| | 7101, cut off by our own time limit | | | | | 113 s | not judged |
+| | 7101 | 495 | 284 | 52 | 6,249 | 78 s | 0 |
+| after it | 7101 | 502 | 298 | 52 | 3,997 | 27 s | 0 |
+
+**One stalling auditor held a pipeline for 40 s, and for 80 s once the task had had any silence,** though its other auditors
+had answered at once. In the run that named the liars, each of the three calms over 10 s had a staller. Since cb106ec the last auditor gets less time.
+Pipelines have not yet been tortured on separate machines.
+
+## The documents
+
+[`documents.rs`](../crates/assay/tests/documents.rs) fails when a guard, command, flag or link that the documents name is gone.
+Reading every named guard against its promise found one that did not guard it: only the *parsing* of `--hours` was tested.
+Ctrl-C, the 10,000 keys of an invitation, the metrics' names and the guide's own kernel had no test at all. All of them held.
+Each of the ten new tests failed when we broke what it guards.
+
 ## Planted bugs
 
 `crates/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
@@ -138,8 +171,15 @@ power cuts never tear a block.
 | `unverified-chunk` | 10 honest-never-convicted, 9 stays-up, 3 finishes, 3 right-result |
 | `lost-job`: a new leader deletes one | 19 never-lost, 20 finishes, 6 result-kept, 1 one-job-per-key |
 | `unsynced-log` | 5 never-backward, 12 stays-up, 2 finishes, 2 result-kept |
+| `anybody-cancels` | 293 owner-only, 287 finishes |
+| `unaudited-pipeline`: the producer's word is proof | 25 terms-kept, 2 right-result |
+| `understated-risk` | 23 terms-kept |
+| `ignored-trap` | 3 right-result |
 
-Two first attempts failed, and we changed the patches, not the checker. Taking "no audit is open" out of the rule for
+`unaudited-pipeline` first gave just one wrong result, so **terms-kept** now counts the audits too. And the first
+`ignored-trap`, which also ignored running out of fuel, never got past the workers' self-test.
+
+Two other first attempts failed, and we changed the patches, not the checker. Taking "no audit is open" out of the rule for
 finalizing showed nothing in 101 jobs, since the scheduler ends overdue audits the moment that a job is complete; the
 patch now removes that too. And `unsynced-log` was meant to lose a job, but lost only a few seconds of progress and two
 finalizations. It shows only when all coordinators are killed, which a short run may not draw.
@@ -149,5 +189,5 @@ them, but notaries fetch through the same decoder, and what a notary computes is
 
 ## Not covered
 
-Hostile frames (the fuzz tests have those), WebAssembly jobs, the S3 store, clock jumps, and jobs of more than 60 tasks or
+Hostile frames (the fuzz tests have those), the S3 store, clock jumps, and jobs of more than 60 tasks or
 so. A seed fixes the choice of faults, but not what they interrupt.
