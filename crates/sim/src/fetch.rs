@@ -24,7 +24,7 @@ const TRANSFERS_MAX: u32 = 16;
 /// not: a notary really serves its mappers one after another.
 const TURN_BYTES: u64 = 4 << 20;
 /// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
-const CRAWL_MAX: Duration = Duration::from_secs(120);
+pub(crate) const CRAWL_MAX: Duration = Duration::from_secs(120);
 const CRAWL_BYTES_PER_S: f64 = 20_000.0;
 
 impl Sim {
@@ -81,7 +81,7 @@ impl Sim {
                 (input.flaw, input.turns) = (None, 0);
             }
             let holder = |nth: usize| source.holders.get(nth).map(|peer| index_of(peer.id) as u32);
-            input.relist(source.root, std::array::from_fn(holder));
+            input.relist(source.root, std::array::from_fn(holder), self.now);
             if input.from.is_some()
                 && (is_new || !input.holders.contains(&input.from))
                 && fetch.stage.is_some()

@@ -1,8 +1,10 @@
 //! What an attempt knows of its inputs.
 
+use std::time::Duration;
+
 use assay_commit::Root;
 
-use crate::data::Flaw;
+use crate::{data::Flaw, fetch::CRAWL_MAX};
 
 /// As in the real runner, which counts the tries for each piece.
 const TRIES_FORGIVEN: usize = 2;
@@ -27,8 +29,8 @@ pub(crate) struct Input {
     pub holders: [Option<u32>; 4],
     /// A bit for each holder that has failed to serve it.
     pub failed: u8,
-    /// The holder of each transfer that was dropped because a bulletin no longer listed it.
-    pub unlisted: Vec<u32>,
+    /// The holder of each transfer that was dropped because a bulletin no longer listed it, and when.
+    pub unlisted: Vec<(u32, Duration)>,
     pub flaw: Option<Flaw>,
     pub from: Option<u32>,
     pub request: u32,
@@ -38,20 +40,26 @@ pub(crate) struct Input {
 
 impl Input {
     /// Takes in a bulletin. As in the real runner, a holder that is still listed keeps its failure, and one that
-    /// keeps leaving the list in mid-transfer has failed too.
-    pub fn relist(&mut self, root: Root, holders: [Option<u32>; 4]) {
+    /// keeps leaving the list in mid-transfer, for as long as a transfer may crawl, has failed too.
+    pub fn relist(&mut self, root: Root, holders: [Option<u32>; 4], now: Duration) {
         if self.root.replace(root) != Some(root) {
             (self.holders, self.failed, self.unlisted) = (holders, 0, Vec::new());
             return;
         }
-        self.unlisted.extend(self.from.filter(|&from| !holders.contains(&Some(from))));
+        self.unlisted
+            .extend(self.from.filter(|&from| !holders.contains(&Some(from))).map(|from| (from, now)));
         let has_failed = |&holder: &u32| {
             self.holders.contains(&Some(holder)) && self.untried().all(|untried| untried != holder)
-                || self.unlisted.iter().filter(|&&unlisted| unlisted == holder).count() > TRIES_FORGIVEN
+                || self.keeps_leaving(holder, now)
         };
         let failed = holders.map(|holder| holder.filter(has_failed));
         (self.holders, self.failed) = (holders, 0);
         failed.into_iter().flatten().for_each(|holder| self.note_failure(holder));
+    }
+
+    fn keeps_leaving(&self, holder: u32, now: Duration) -> bool {
+        let mut times = self.unlisted.iter().filter(|&&(who, _)| who == holder).map(|&(_, time)| time);
+        times.next().is_some_and(|first| now >= first + CRAWL_MAX) && times.count() >= TRIES_FORGIVEN
     }
 
     pub fn note_failure(&mut self, holder: u32) {
