@@ -26,6 +26,9 @@ const HEDGED_ONE_IN: u32 = 10;
 const HEDGED_BLINDLY_ONE_IN: u32 = 100;
 /// Auditors and notaries are not raced but replaced, which throws their work away. They get longer.
 const REPLACEMENT_FACTOR: u32 = 4;
+/// That factor and all doubling add no more than this to a wait. They make up for guesses of seconds or minutes.
+/// A wait of hours has its margin in it already, and multiplied it would hand a staller days.
+const EXTENSION_MAX: Duration = Duration::from_secs(3600);
 /// Each lost input starts a worker's wait afresh, but only up to this many waits in all.
 const WAITS_MAX: u32 = 4;
 /// Sizes are workers' claims. They buy time only up to this multiple of a task's share of the job's input, or
@@ -87,20 +90,20 @@ impl Scheduler {
         };
         let back_off = 1 << tries.min(6);
         let usual = stage.time_unblocked.checked_div(stage.finished).unwrap_or_default() * STRAGGLER_FACTOR;
-        let blind =
-            (BLIND_PATIENCE * back_off + time_to_fetch(job, stage, attempt, back_off)).max(usual * back_off);
+        let transfer = time_to_fetch(job, stage, attempt);
+        let guess = (BLIND_PATIENCE + transfer).max(usual);
         let has_waited = |span| {
             attempt.unblocked.is_some_and(|since| self.now - since > span)
                 || self.is_out_of_excuses(job, attempt, span)
         };
         // Most of its fellow auditors have answered, so the task is no surprise and there is no need to guess high.
         if attempt.duty == Duty::Audit && task.vouchers() > task.auditors.len() + 1 {
-            let transfer = time_to_fetch(job, stage, attempt, 1);
-            return has_waited(BLIND_PATIENCE + transfer.max(usual) * REPLACEMENT_FACTOR);
+            return has_waited(BLIND_PATIENCE + extended(transfer.max(usual), REPLACEMENT_FACTOR));
         }
         if attempt.duty == Duty::Audit || attempt.pool == Pool::Notary {
-            return has_waited(blind * REPLACEMENT_FACTOR);
+            return has_waited(extended(guess, back_off * REPLACEMENT_FACTOR));
         }
+        let blind = extended(guess, back_off);
         let is_stuck = attempt.is_stuck() && attempt.unblocked.is_some();
         is_stuck || has_waited(blind) || self.is_straggling(job, attempt, blind, back_off)
     }
@@ -188,18 +191,20 @@ impl Scheduler {
     }
 }
 
+fn extended(wait: Duration, factor: u32) -> Duration {
+    (wait * factor).min(wait + EXTENSION_MAX)
+}
+
 /// How long an attempt's bytes may take: on a poor line, or for a notary, going by those that it has read already.
-fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt, back_off: u32) -> Duration {
+fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
     let tasks = job.pipeline.stage(attempt.task.stage).tasks;
     let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
     let transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
     match attempt.duty {
         Duty::SpotCheck | Duty::Seal | Duty::Keep if stage.read * 2 >= tasks => {
-            transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR * back_off)
+            transfer.min(stage.time_reading / stage.read * STRAGGLER_FACTOR)
         }
-        // A notary waits so long already that it would complain of a slower line. More would only reward a dripper.
-        Duty::SpotCheck | Duty::Seal | Duty::Keep => transfer,
-        _ => transfer * back_off,
+        _ => transfer,
     }
 }
 

@@ -142,14 +142,14 @@ fn claiming_a_huge_output_buys_no_patience() {
     withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
 
-/// One wait is 100 MB at 0.1 Mbit/s, or two hours and a quarter.
+/// One wait is 100 MB at 0.4 Mbit/s and an hour more, or 93 minutes.
 #[test]
 fn a_dripper_that_was_struck_off_cannot_claim_its_table_again() {
     let (mut grid, attacker) = grid(0, Conduct::Drips);
     let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
     grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
     grid.add_worker(Machine::HOME, Conduct::Honest);
-    withstand(&mut grid, job, 4 * HOUR, |grid| grid.show(attacker, grid.inventory(attacker)));
+    withstand(&mut grid, job, 2 * HOUR, |grid| grid.show(attacker, grid.inventory(attacker)));
 }
 
 /// After three such waits a notary runs the task. Were each twice the last, they would take 16 hours.
@@ -160,9 +160,10 @@ fn drippers_that_pass_a_table_on_get_no_longer_for_it() {
     let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
     grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
     (0..3).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Drips));
-    grid.run_for(7 * HOUR);
+    grid.run_for(5 * HOUR);
     grid.add_worker(Machine::HOME, Conduct::Honest);
     assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(1).proven == 1));
+    withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
 
 #[test]

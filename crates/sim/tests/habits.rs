@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const SEEDS: u64 = 300;
 const TICK: Duration = Duration::from_millis(500);
-/// Half of all seeds need under four minutes. About one in 2,000 needs over a day, as bounded waits of hours add up.
+/// Half of all seeds need under four minutes. The slowest of 60,000 needs 19 hours, as waits of hours add up.
 const LIMIT: Duration = Duration::from_secs(24 * 3600);
 
 /// The tricklers are just above the rates at which a reader hangs up, and on either side of that at which it complains.
@@ -42,6 +42,18 @@ struct Habit {
 #[test]
 fn no_steady_habits_keep_a_job_from_finalizing() {
     common::for_each_seed(SEEDS, run);
+}
+
+/// Tricklers made a stage's mean three hours. A stalling auditor got that twelve times over, and then longer.
+#[test]
+fn an_auditors_wait_of_hours_is_not_multiplied() {
+    run(15_792);
+}
+
+/// Three drippers in turn kept a notary at one spot check, for 15 hours each.
+#[test]
+fn a_notarys_wait_of_hours_is_not_multiplied() {
+    run(44_087);
 }
 
 fn run(seed: u64) {
