@@ -251,16 +251,38 @@ The scheduler was another matter. The fuzzer of steady habits is now a test ([`h
 | Answer a restoration, which calls off all others, and hang up before the answer is logged. | No failure was counted, and it was first in line for the retry. **One worker held a job for ever.** | Whoever goes has failed at all its open attempts, answered or not. |
 | A notary's remaking of an output ended whenever the slow holder was forgiven, after three hours at most. | A run that drippers stretch beyond that **never ended**. | It goes on as a relief, as a worker's did, and its own inputs stay wanted. |
 | A holder that was struck off for dripping claimed the output again. | The whole wait, three more times. | No new claim is believed once a notary has failed at the task. |
-| A notary's wait for the bytes doubled with each dripper. | Seven waits for three drippers. | Only the guess from its peers' times doubles. A poorer line would be complained of. |
+| A notary's wait for the bytes doubled with each dripper. | Seven waits for three drippers. | Only the guess from its peers' times doubles. A poorer line would be complained of. The next section's rule has replaced this one. |
 | Each lost input started a staller's wait afresh, until three quarters of its stage were done. | Five losses for each mapper. | Four waits in all, from when every producer first had an output. |
 | When a follower died, its workers left the hat, and colluders were back first. | With half the accounts away, they had 0 of 36 seats. | They stay in the hat, and one that is drawn is waited for once, as before. No draw waits, so flapping holds none up. |
 
-Of 60,000 seeds, all finalize. Half take under 4 minutes, and 1 in 100 over 6 hours. **33 take longer than the day that the test allows,** the
-first being seed 2384 and the slowest 50 hours; for this count alone it was given ten days. All 33 are jobs of the largest size, 10^9 bases. In
-2384 a reducer twice has to read 670 MB at 21 kB/s, which nobody complains of. We did not look into the others. The test runs the first 300.
+Of 60,000 seeds all finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. The next section closes that.
+The test runs the first 300.
 
 Honest runs are no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before, and 1.59, 1.69 and 1.66 after. The reader changed
 between the two as well. None of these attacks was mounted on real processes.
+
+## Waits of hours
+
+All figures here are simulated. We traced 13 of those 33 seeds. In nearly all, factors meant for guesses of seconds had been applied to a wait of hours.
+670 MB take 3.7 hours on a poor line. A notary or an auditor got four times that, and after one silence an auditor got eight: 30 hours. Tricklers
+also raise a stage's mean, of which an auditor got 12 or 24 times. And stallers in a row had 1.4, 2.8 and 5.6 hours for one mapper.
+
+| Tried, on the 171 slowest seeds | Over a day |
+|---|---|
+| No doubling of the time for an auditor's bytes, and a spot check's claim scaled to the pieces that it reads | 10 |
+| Besides, twice a poor line's time for auditors and notaries, not four times | 4 |
+| A poor line's time for all, never multiplied | 1 |
+
+Each of those shortens honest waits of minutes too, and none touches the mean. We kept one rule instead: **all factors together add at most an hour to a wait.**
+**None of the 60,000 seeds is now over the limit.** Half take about 4 minutes, 1 in 100 over 3.9 hours, and the slowest 18.7. Seeds 15792 and 44087 are
+tests of their own, and fail without the rule. It is a measurement and no bound: five stallers in a row at a larger task still take longer.
+
+It has a price. An honest holder under 0.4 Mbit/s, with hours of bytes to send, is now replaced, and in the end a notary runs the task.
+Of 16 slow honest grids, all finalized and 13 took just as long as before. With one 670 MB piece and every uplink at 0.2 or 0.3 Mbit/s, 12.7 hours became 15.6,
+and 9.9 became 15.1. A full audit of 10-hour tasks took 55 hours, not 50.
+
+The changes to the simulated reader were checked against the real plan too. It gave up on a holder that had left the list three times, where the real one
+also waits two minutes. Now both wait. Every older test passes with the old reader as well as the new.
 
 ## The latest fixes
 
