@@ -280,6 +280,7 @@ tests of their own, and fail without the rule. It is a measurement and no bound:
 It has a price. An honest holder under 0.4 Mbit/s, with hours of bytes to send, is now replaced, and in the end a notary runs the task.
 Of 16 slow honest grids, all finalized and 13 took just as long as before. With one 670 MB piece and every uplink at 0.2 or 0.3 Mbit/s, 12.7 hours became 15.6,
 and 9.9 became 15.1. A full audit of 10-hour tasks took 55 hours, not 50.
+`tidewater` at seeds 11 to 13 takes 1.59, 1.67 and 1.56 hours, with the rule and without.
 
 The changes to the simulated reader were checked against the real plan too. It gave up on a holder that had left the list three times, where the real one
 also waits two minutes. Now both wait. Every older test passes with the old reader as well as the new.
