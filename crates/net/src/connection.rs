@@ -1,6 +1,11 @@
 //! One connection, and the streams on it.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use assay_commit::NodeId;
 use iroh::{
@@ -9,8 +14,10 @@ use iroh::{
 };
 use tokio::sync::watch;
 
-use crate::{Error, unasked::Accounted};
+use crate::Error;
 
+/// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// All that a peer can make us buffer on one connection, or that we buffer for it.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
@@ -24,6 +31,13 @@ pub struct Connection {
     pub(crate) accounted: Arc<Accounted>,
     /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
     pub(crate) _loan: Option<watch::Receiver<()>>,
+}
+
+/// The bytes that the application accounts for. The clones of a connection share it.
+#[derive(Debug, Default)]
+pub(crate) struct Accounted {
+    pub read: AtomicU64,
+    pub awaited: AtomicU64,
 }
 
 impl Connection {

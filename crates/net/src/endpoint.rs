@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Connection, Error, Listener, Relay, Wire, congestion,
-    connection::CONNECTION_WINDOW_BYTES,
+    connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     door::Door,
     error::with_causes,
     listen::{self, Routes},
@@ -31,8 +31,6 @@ pub const ADDRESSES_MAX: usize = 4;
 
 /// The most streams that a peer may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
-/// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
 const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;

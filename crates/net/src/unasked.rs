@@ -3,12 +3,12 @@
 //! QUIC does not say, and a window once granted cannot be taken back. Counting every window as full would allow a
 //! worker a few dozen connections. So this goes by what has crossed the wire, less what the application accounts for.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use crate::{Connection, endpoint::STREAM_WINDOW_BYTES};
+use crate::{
+    Connection,
+    connection::{Accounted, STREAM_WINDOW_BYTES},
+};
 
 /// A packet's header and tag, at their shortest.
 const ENVELOPE_BYTES: u64 = 26;
@@ -18,13 +18,6 @@ const PACKET_BYTES: u64 = 1500;
 const FRAME_NOTE_BYTES: u64 = 64;
 /// Frames' headers and acknowledgements add under 1% to a long reply.
 const REPLY_BYTES_PER_HEADER_BYTE: usize = 64;
-
-/// Shared by the clones of a connection.
-#[derive(Debug, Default)]
-pub(crate) struct Accounted {
-    read: AtomicU64,
-    awaited: AtomicU64,
-}
 
 /// A reply that may arrive ahead of our reading, for as long as this lives.
 pub struct Awaited {

@@ -15,7 +15,7 @@ use crate::{
     conduct::{DRIP_MBIT, INFLATION},
     data::mix,
     due::Due,
-    inputs::{Fetch, Input},
+    inputs::{CRAWL_MAX, Fetch, Input},
     node::{Attempt, index_of},
 };
 
@@ -23,8 +23,6 @@ const TRANSFERS_MAX: u32 = 16;
 /// A longer output goes to the back of the queues again and again, so that a link is shared. The job's input does
 /// not: a notary really serves its mappers one after another.
 const TURN_BYTES: u64 = 4 << 20;
-/// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
-pub(crate) const CRAWL_MAX: Duration = Duration::from_secs(120);
 const CRAWL_BYTES_PER_S: f64 = 20_000.0;
 
 impl Sim {

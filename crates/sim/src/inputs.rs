@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use assay_commit::Root;
 
-use crate::{data::Flaw, fetch::CRAWL_MAX};
+use crate::data::Flaw;
 
+/// Like the real runner, a reader turns to another holder, or complains, when a transfer has crawled this long.
+pub(crate) const CRAWL_MAX: Duration = Duration::from_secs(120);
 /// As in the real runner, which counts the tries for each piece.
 const TRIES_FORGIVEN: usize = 2;
 
