@@ -72,6 +72,10 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
         );
     }
 
+    // The liar may have lost its session with that coordinator, and the other worker must not do every mapper meanwhile.
+    let (honest, lies) = (restarted[2].pid(), lab.0.path().join("lies.jsonl"));
+    signal("STOP", honest);
+
     // Through the restarted coordinator alone.
     let client = |args: &[&str]| {
         let mut command = assay().command(args);
@@ -82,13 +86,14 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
     let acknowledged: serde_json::Value =
         until("an acknowledgement", PATIENCE, || Ok(submit().ok())).unwrap();
     let job = acknowledged["id"].as_str().unwrap();
+    until("the lie", PATIENCE, || Ok(fs::read(&lies).ok().filter(|lies| !lies.is_empty()))).unwrap();
+    signal("CONT", honest);
     client(&["job", "wait", job]).succeed().unwrap();
     let status: serde_json::Value = client(&["job", "status", job, "--json"]).json().unwrap();
     assert_eq!(status["root"], reads.root.to_string());
 
     let liar = nodes.iter().find(|node| node.liar.is_some()).unwrap().id.to_string();
-    let lie: serde_json::Value =
-        serde_json::from_slice(&fs::read(lab.0.path().join("lies.jsonl")).unwrap()).unwrap();
+    let lie: serde_json::Value = serde_json::from_slice(&fs::read(&lies).unwrap()).unwrap();
     assert_eq!([&lie["worker"], &lie["job"], &lie["stage"]], [liar.as_str(), job, "count"]);
 
     assert!(restarted.iter_mut().all(|child| child.poll().is_none()));
