@@ -8,33 +8,36 @@ ones; runners, links and bytes are a model.
 
 | | Seed 11 | Seed 12 | Seed 13 | Liars in turn | 8,000 mappers | Four times the size |
 |---|---|---|---|---|---|---|
-| Hours, sealed | 1.66 | 1.67 | 1.70 | 1.73 | 1.65 | 3.50 |
-| Hours, unchecked (`T`) | 1.44 | 1.51 | 1.53 | 1.44 | 1.12 | 3.17 |
-| Price of trust | 1.15 | 1.10 | 1.11 | 1.20 | 1.47 | 1.10 |
-| `T` over its floor | 2.2 | 2.3 | 2.4 | 2.2 | 1.7 | 4.9 |
-| TB between workers | 8.4 | 8.0 | 8.4 | 8.3 | 8.0 | 38.0 |
-| of which relayed | 1.7 | 1.6 | 1.7 | 1.7 | 1.6 | 7.6 |
-| TB from notaries | 5.3 | 5.4 | 5.3 | 5.3 | 4.8 | 23.9 |
-| TB to notaries | 1.5 | 1.5 | 1.6 | 1.4 | 2.5 | 6.2 |
-| Redone for churn and slow holders | 14% | 14% | 12% | 14% | 42% | 19% |
-| Redone for lies | 0.8% | 1.1% | 2.7% | 0.1% | 16.1% | 1.7% |
-| Convictions | 153 | 148 | 180 | 12 | 195 | 566 |
-| Longest stall for a conviction, real ms | 0.4 | 0.6 | 0.5 | 0.2 | 0.8 | 0.7 |
-| Real seconds, on a busy machine | 56 | 87 | 67 | 85 | 132 | 325 |
+| Hours, sealed | 1.59 | 1.67 | 1.56 | 1.61 | 1.48 | 3.22 |
+| Hours, unchecked (`T`) | 1.42 | 1.50 | 1.46 | 1.42 | 0.98 | 3.17 |
+| Price of trust | 1.12 | 1.11 | 1.06 | 1.13 | 1.50 | 1.02 |
+| `T` over its floor | 2.2 | 2.3 | 2.3 | 2.2 | 1.5 | 4.9 |
+| TB between workers | 8.5 | 8.2 | 8.5 | 8.5 | 9.0 | 38.3 |
+| of which relayed | 1.7 | 1.7 | 1.7 | 1.7 | 1.8 | 7.7 |
+| TB from notaries | 5.9 | 6.0 | 5.8 | 5.9 | 5.4 | 23.8 |
+| TB to notaries | 1.5 | 1.5 | 1.6 | 1.4 | 1.6 | 6.4 |
+| Redone for churn, slow holders and spares | 23% | 32% | 26% | 24% | 123% | 20% |
+| Redone for lies | 0.6% | 2.1% | 2.5% | 0.0% | 11.1% | 2.6% |
+| Convictions | 144 | 156 | 165 | 9 | 202 | 604 |
+| Longest stall for a conviction, real ms | 0.6 | 0.6 | 0.8 | 0.3 | 1.0 | 0.7 |
+| Real seconds, on a very busy machine | 150 | 181 | 159 | 168 | 304 | 594 |
 
 No run put a tainted piece under its root. Only the liars that were given a task in their stage could lie, and each tells
 the lie that [spot checks](spot-checks.md) suit least. "In turn" wakes the next liar when the last is convicted or idle. The job
 ends long before all 500 have had their turn, so it is one strategy, and not a proven worst.
 
 **Do not take comfort from the price.** `T` waits for the slowest of 2,000 uplinks, and is over twice its floor, while a
-sealed run's auditors are second holders. With 8,000 mappers `T` is nearer its floor, and the price is near 1.5. The hours are the figure to
+sealed run's auditors are second holders. With 8,000 mappers `T` is nearer its floor, and the price is 1.5. The hours are the figure to
 trust: half an hour for the input to leave the notaries, half an hour for the last mappers' uplinks, and the rest for tables
 and shards to reach the notaries, with the rounds that churn adds at the end.
 
+[Spares](tail.md) buy time with volunteers' CPU. Before them the usual plan took 1.66 to 1.70 hours and redid 12 to 14%. With 8,000 mappers it took
+1.65 hours and redid 42%; spares alone made that 1.45 and 88%, and we have not traced the rest of the 123%.
+
 ## How far to trust the model
-`assay lab bench home-simulated` gives `T` of 30.0 to 30.5 s and a sealed run of 39.8 to 44.1 s: a price of 1.31 to 1.46.
-[Real processes](baseline.md) take 33 to 35 s and 48 to 53 s: 1.43 to 1.59. So the model is 9% too fast unchecked and
-19% sealed, and **understates the price by 9%**. The model charges for dials and headers, but has no upload, no requests
+`assay lab bench home-simulated` gives `T` of 30.0 to 30.5 s and a sealed run of 39.1 to 40.6 s: a price of 1.31 to 1.34.
+[Real processes](baseline.md) take 33 to 34 s and 43 to 47 s: 1.30 to 1.36. So the model is **about 10% too fast** in both legs, and has the
+price about right. The model charges for dials and headers, but has no upload, no requests
 and no loss, and shares a link in turns of 4 MB. Its bytes for each base are those of 1 Gbase; buckets at 20 TB are far
 fuller, and their size and speed were not measured.
 

@@ -36,13 +36,15 @@ instead of 3.1, and the unchecked run is 1.1 s shorter (three pairs, on a busy m
 is really lost. They are made from the input, over downlinks that are idle. The price is 12% more trusted bytes, and they count as regenerated.
 At full size, **simulated**, two seeds went from 1.66 and 1.67 hours to 1.53 and 1.65, and the share of work redone from 15% to 22 and 25%.
 
-After those runs, notaries were held to half of a worker's uplink, lest a large table leave its other readers in silence.
+After those runs, notaries were held to half of a worker's uplink, and to no more than any reader while a crowd's turns come late, lest a large table leave
+the others in silence. [The final code](baseline.md) takes 43 to 47 s, at a price of 1.30.
 That still doubled a round, so they now queue with the rest once a round takes over 3 s. The runs above had neither rule.
 
 ## A round that got longer as it got shorter
 With [the budget for buffers](buffers.md), a piece of 2 kB leaves in one turn instead of two. An unchecked run then had 1,350 timeouts and 105 false
 regenerations. Each turn may repay dials up to its share of a 3 s round, and the share grew as the crowd was served: the sum is harmonic, and came to 10 s.
-Now no debt is repaid while turns come late. `T` went from 34.7 s to 30.3 on one seed, with nothing regenerated.
+Now no debt is repaid while turns come late. `T` went from 34.7 s to 30.3 on one seed, with nothing regenerated. The final runs, on another machine, do not show
+that gain: `T` there is 33 to 34 s, as it was before all this.
 
 ## What failed, or was not built
 - **Keep-alives out of step**, so that one end's would put off the other's. Their number hardly changed.

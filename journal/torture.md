@@ -111,7 +111,7 @@ the seed is now a test. This is from reading: no test gives the real reader that
 real reader asked a second holder only when it had at most eight transfers, so with nine that crawled, each with an untried
 second holder, it neither asked nor complained. That is [since mended](attack.md).
 
-## On the latest code
+## On an earlier commit
 
 Commit 21b2744, a release build, after the last fix up to then. Each check was run once. The first two were run by people who had
 written none of the system.
@@ -191,3 +191,22 @@ them, but notaries fetch through the same decoder, and what a notary computes is
 
 Hostile frames (the fuzz tests have those), the S3 store, clock jumps, and jobs of more than 60 tasks or
 so. A seed fixes the choice of faults, but not what they interrupt.
+
+## On the final code
+
+Commit b384953, a release build, after the last fix. Each check was run once. The first three were run by somebody who had written
+none of the system.
+
+| | Faults | Jobs (pipelines) | Lies | Convictions | Slowest end after a calm | Violations |
+|---|---|---|---|---|---|---|
+| `lab torture --seconds 340`, seed 9301 | 574 | 344 (65) | 306 | 87 | 16 s | 0 |
+| The same, seed 9302 | 571 | 308 (58) | 282 | 62 | 18 s | 0 |
+| 30 machines, with nine power cuts | 274 | 320 (28) | 394, of which 14 signed | 9 | 34 s | 0 |
+| `lab liars --jobs 300 --seed 33` | | 307 with a lie | 859 | 382 | | 0 |
+| `examples/pipeline/liars 100` | | 100 | 355 | 284 | | 0 |
+
+The simulator passed 40,000 seeds of random faults, and as many of steady habits. In the campaign of liars, two of the 64 pairs of kind and stage
+never got to lie. On the 30 machines the relay ran as root, and not as its own user. The planted bugs were not run again on this commit.
+
+One test of restarts failed twice under load, because its liar had not yet rejoined when the other worker did every mapper. It now pauses that worker
+until the lie is told. An independent replay found the race in 8 of 36 trials before, and in none after.
