@@ -35,7 +35,8 @@ Median, and worst in brackets.
 | `local` | `trusted_cpu_vs_kmc` | 0.25 | 0.61 (0.66) | 0.32 (0.47) | **missed** |
 | `local` | `reference_cpu_vs_kmc` | 0.75 | 0.43 (0.46) | 0.33 (0.33) | met |
 | `local`, `hot` | `time_vs_even` | 1.25 | 0.84 (1.00) | 0.76 (1.00) | met |
-| `dispatch` | `tasks_per_s` | 10,000 | 24,100 (23,400) | 20,400 (17,200) | met, but **slower than the baseline** |
+| `dispatch` | `tasks_per_s` | 10,000 | 24,100 (23,400) | 20,400 (17,200) | met; 2% slower when run again without the noise |
+| sandbox | time over native code's | 1.5 | 1.54 (1.63) | 1.68 (1.80) | **missed** |
 | `swarm` of 2,000 | seconds for all three legs | | over 150, every time | 49 (61) | |
 
 **`home` is slower than at the baseline: 44 s sealed, against 39.** The two are not run on the same links. The baseline's
@@ -93,7 +94,11 @@ Each leg: seconds (total CPU seconds; outputs regenerated, spares included). Eve
 
 ![The final version's runs of home](../docs/price.svg)
 
-`dispatch` gave 24,095, 27,976 and 23,421 tasks a second at the baseline, and 23,267, 20,400 and 17,161 now.
+`dispatch` gave 24,095, 27,976 and 23,421 tasks a second at the baseline, and 23,267, 20,400 and 17,161 now. That looked like a regression, so we
+ran four more of each, in turn, when the host was calm: 25,265, 24,737, 25,077 and 25,769 against 23,175, 24,804, 24,669 and 24,455. It is one, of about 2%.
+
+`examples/pipeline/overhead` ran beside those. The [sandbox](sandbox.md) took 1.55, 1.63, 1.53 and 1.49 times as long as native code at the baseline, and
+1.66, 1.80, 1.64 and 1.70 now. **Both miss the aim of 1.5 on this machine.** On the one with AVX-512, the final version takes 1.30.
 
 The swarm of 2,000 took 9 to 12 s a leg, but for one storm of 22 s, with failovers of 2.8 to 3.1 s. The baseline's tasks were still advancing when
 its time ran out, so it is slower, and perhaps no worse than that.
@@ -109,7 +114,7 @@ One run each, of the final version, on another machine that was busy. [The full 
 | `pieces`, a hundred times as many | The ledger 1.00 times as large. Messages 1.00 without beats and 1.18 with them, as the job takes longer. |
 | `life`, 100 jobs | The largest coordinator, notary and worker went from 43, 40 and 44 MB to 54, 72 and 49. No disk kept more than 0.5 MB. |
 
-The [sandbox](sandbox.md) takes 1.30 times as long as native code. It took 1.02 before modules could be stopped.
+
 
 ## On the way
 

@@ -36,7 +36,7 @@ error, and the packet that does get a place is fresh. Refusals and longer pauses
 ## With enough cores
 On three cores and with no busy loops, all 6,000 were back after 12.2 s, before and after. In five rough legs of a swarm of 2,000,
 scheduling resumed after 2.4 to 3.0 s before, and 2.4 to 3.7 s after; the jobs took 14 to 19 s, and 13 to 34 s. In the three later
-runs in which we watched, the one of 3.7 s among them, no dial was put off. The builds also differed in other ways. None of this was run at 25,000.
+runs in which we watched, the one of 3.7 s among them, no dial was put off. The builds also differed in other ways. At 25,000, [failover is as quick as before](swarm.md#on-the-final-code).
 
 ## Shares
 Our first rule let an address take a place only while more were free than it held. But eight addresses, arriving in turn, would

@@ -39,7 +39,7 @@ vector loop would pay more for its fuel. Jobs with no module never start wasmtim
 Making modules [stoppable](attack.md) added a check to every loop. User CPU of the whole process, the least of 9 runs
 on a very busy machine, was then 0.98 s native, 1.18 s without the check and 1.26 s with it. The medians, 1.11, 1.69 and
 1.27 s, show the noise; one measurement in wall time, at a load of 200 to 300, gave 1.54 times native. On an idle
-machine it is now 0.821 s against 1.055, which is **1.29 times**, and 1.30 on the final code.
+machine it is now 0.821 s against 1.055, which is **1.29 times**, and 1.30 on the final code. On an older processor it is [1.68](baseline.md), over the aim of 1.5.
 
 **Liars.** `examples/pipeline/liars` ran 100 jobs with a lie in each, on fresh grids where 3 of 15 volunteers
 collude. All 100 had the reference's root and convicted a liar: 287 false answers, 236 convictions, none of an honest

@@ -1,7 +1,7 @@
 # Scaling over separate machines
 
-Four times the workers finish the same job 2.1 times as fast, and 20 Gbases take 130 s on 100 of them. Links are the limit:
-the workers' uplinks in a small fleet, and the notaries' as well in a large one. All 35 jobs on this page gave the root of
+Four times the workers finish the same job 2.1 times as fast, and 20 Gbases take about 130 s on 100 of them. Links are the limit:
+the workers' uplinks in a small fleet, and the notaries' as well in a large one. All the jobs on this page gave the root of
 `assay reference`, every liar was convicted, and no honest worker was.
 
 ## The set-up
@@ -108,3 +108,21 @@ We expected 25 workers to wait only for their uplinks, and the notaries' links t
 held. The first held only once the congestion control was mended.
 
 No worker was behind NAT, all had the same line, and no trusted node failed in these runs. [torture.md](torture.md) has the faults.
+
+## On the final code
+
+Commit b384953, with the same set-up on other machines. Every run is shown. The controls are five runs of a build from before
+[the budget for buffers](buffers.md) and [the work on the tail](tail.md), on these same machines.
+
+| Workers | Gbases | Unchecked, s | Sealed, s | Price of trust | Controls, s |
+|---|---|---|---|---|---|
+| 25 | 5 | 63.4 | **102.5, 95.6** | **1.62, 1.51** | 63.1 unchecked, 84.9 sealed |
+| 50 | 5 | 44.7 | 60.3, 58.2 | 1.35, 1.30 | |
+| 100 | 5 | 33.8, 36.0, 31.8 | 48.3, 42.0, 48.2 | 1.24 to 1.43, over the median | 45.8 and 43.3 sealed |
+| 100 | 20 | 117.4 | 131.8 | 1.28, without the uploads | 107.6 unchecked |
+
+The large unchecked run's upload took 32 s instead of about 22, for no reason that we found. With it the price would read 1.12.
+
+**None of this is faster than before, and sealed on 25 workers looks slower.** There the last reducer first commits at about 90 s, against 67 in the
+control, and for the 20 s before that the uplinks carry a third of what they could. We did not find the cause. What shortened `home`'s tail is meant for
+small pieces and steady churn, and these jobs have neither.

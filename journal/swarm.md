@@ -1,7 +1,7 @@
 # The swarm: 25,000 real workers on one machine
 
 `assay lab bench swarm` finalizes at full size with the reference root, in all three of its legs: 25,000 workers, 400,388
-tasks and 2,000 by 2,000 pieces. It has been run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
+tasks and 2,000 by 2,000 pieces. [The final code's runs](#on-the-final-code) are at the end. It was first run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
 had six cores between them, notaries six, and workers twenty. Only the second run has the quicker takeover described below.
 
 | | Seed 1 | Seed 2 | Aim |
@@ -122,3 +122,20 @@ job. Memory levels off under glibc. Under mimalloc a notary ends at three times 
 growing. That is not worth 3% of the CPU, so mimalloc was taken out again.
 Without it, the largest coordinator, notary and worker went from 40, 39 and 43 MB to 51, 89 and 56 MB.
 The last two now [give more back](trusted-cpu.md).
+
+## On the final code
+
+Commit b384953, whole, on one 32-core machine. Every leg gave the reference's root.
+
+| | Seed 71 | Seed 72 | Seed 73 | Aim |
+|---|---|---|---|---|
+| Job, seconds: calm, rough, storm | 177, 202, 178 | 166, 187, 185 | 187, 216, 208 | |
+| Largest coordinator, MB | 2,505 | 2,600 | 2,530 | 4,000 |
+| Status p99 in the worst leg, ms | 30 | 61 | 54 | 100 |
+| From killing the leader to the next assignment, seconds | 3.3 | 3.2 | 3.2 | 5 |
+| `storm_ratio` | 0.95 | 0.63 | 1.15 | 2 |
+
+One run of 0e02205 on this machine took only 119, 154 and 123 s. The two were not run in turn, so we do not know how much of that is the code.
+
+A run of a slightly earlier commit had to share the machine with builds and simulations, at a load over 200. Its failover took **7.5 s**, most sessions
+were lost, and the fleet took 110 s to come back through [the door](door.md). We stopped that run. Given priority, the same build took 3.2 s, and 25 s.
