@@ -114,8 +114,6 @@ One run each, of the final version, on another machine that was busy. [The full 
 | `pieces`, a hundred times as many | The ledger 1.00 times as large. Messages 1.00 without beats and 1.18 with them, as the job takes longer. |
 | `life`, 100 jobs | The largest coordinator, notary and worker went from 43, 40 and 44 MB to 54, 72 and 49. No disk kept more than 0.5 MB. |
 
-
-
 ## On the way
 
 | Commit | Link limits count | Price of trust | Sealed s | CPU/KMC | Trusted/KMC | Tasks a second |
