@@ -75,6 +75,8 @@ pub enum Imported {
     Progress { read_bytes: u64, total_bytes: u64 },
     /// The next part, in order.
     Part(Signed<Saved>),
+    /// Something in a file is legal, but probably not what the user meant.
+    Warning(String),
     /// The last line of a success.
     Done(Vec<InputSummary>),
     /// The last line of a failure. `retry` says whether another notary, or another try, might do better.

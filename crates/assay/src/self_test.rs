@@ -30,8 +30,7 @@ pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
 
 fn tidewater() -> anyhow::Result<KnownAnswer> {
     let draft = plan::draft(Params::new(31, 3)?, 0, Fleet::default(), WIDTHS);
-    let reads = READS
-        .map(|(name, bytes)| InputFile { name: name.into(), open: Box::new(move || Ok(Box::new(bytes))) });
+    let reads = READS.map(|(name, bytes)| InputFile::new(name, move || Ok(Box::new(bytes))));
     let mut parts = Vec::new();
     assay_tidewater::load(&draft.pipeline)?.cut(&reads, draft.part_bytes, &mut |part| {
         parts.push(Piece::from_bytes(part));

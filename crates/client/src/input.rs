@@ -63,10 +63,13 @@ impl LocalFile {
 
     /// The file as a program reads it, advancing `progress` as it does.
     pub fn counted(&self, progress: &ProgressBar) -> InputFile {
-        let (path, progress) = (self.path.clone(), progress.clone());
-        InputFile {
-            name: self.path.display().to_string(),
-            open: Box::new(move || Ok(Box::new(progress.wrap_read(File::open(&path)?)))),
-        }
+        let (path, reading, progress) = (self.path.clone(), progress.clone(), progress.clone());
+        let open = move || Ok(Box::new(reading.wrap_read(File::open(&path)?)) as Box<dyn Read + Send>);
+        InputFile::new(self.path.display().to_string(), open).on_warning(move |text| warn(&progress, &text))
     }
+}
+
+/// Shows a warning about the input, without tearing the progress bar.
+pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
+    progress.suspend(|| eprintln!("warning: {warning}"));
 }

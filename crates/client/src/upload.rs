@@ -26,6 +26,7 @@ use tokio_util::{
 use crate::{
     Client, Error, LocalFile,
     error::{Miss, send},
+    input::warn,
     notaries::{Direction, Notaries, Notary},
 };
 
@@ -134,6 +135,7 @@ impl Uploader {
             loop {
                 match next_news(&mut news).await? {
                     Imported::Progress { read_bytes, .. } => progress.set_position(read_bytes),
+                    Imported::Warning(warning) => warn(progress, &warning),
                     Imported::Part(slip) => slips.push(slip),
                     Imported::Done(inputs) => return Ok((slips, inputs)),
                     Imported::Failed { error, retry } => return Err(failed_import(error, retry)),

@@ -8,6 +8,33 @@ use serde::{Deserialize, Serialize};
 pub struct InputFile {
     pub name: String,
     pub open: Box<dyn Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync>,
+    /// Tells the user of something in the file that is legal, but probably not what they meant.
+    on_warning: Box<dyn Fn(String) + Send + Sync>,
+}
+
+impl InputFile {
+    /// A file whose warnings nobody hears.
+    pub fn new(
+        name: impl Into<String>,
+        open: impl Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { name: name.into(), open: Box::new(open), on_warning: Box::new(drop) }
+    }
+
+    /// Has each warning passed to `tell` as soon as it arises, with the file's name in front.
+    pub fn on_warning(self, tell: impl Fn(String) + Send + Sync + 'static) -> Self {
+        Self { on_warning: Box::new(tell), ..self }
+    }
+
+    /// Reports something that is legal, but probably not what the user meant.
+    pub fn warn(&self, warning: &str) {
+        (self.on_warning)(format!("{}: {warning}", self.name));
+    }
+
+    /// The error for contents that cannot be used.
+    pub fn malformed(&self, place: impl Into<String>, cause: impl Into<String>) -> CutError {
+        CutError::Malformed { file: self.name.clone(), place: place.into(), cause: cause.into() }
+    }
 }
 
 /// What was read of one file.

@@ -9,6 +9,7 @@ mod program;
 mod scratch;
 mod seal;
 mod tally;
+pub mod text;
 
 pub use input::{CutError, InputFile, InputSummary};
 pub use parallel::in_parallel;

@@ -29,6 +29,13 @@ pub struct Input {
     pub split: Split,
     #[serde(default = "default_part_bytes")]
     pub part_bytes: u64,
+    /// Whether a file that begins as gzip does is inflated. Binary records may begin so by chance.
+    #[serde(default = "yes")]
+    pub inflate: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn default_part_bytes() -> u64 {
@@ -40,6 +47,8 @@ fn default_part_bytes() -> u64 {
 pub enum Split {
     Lines,
     RecordBytes(u32),
+    Fasta,
+    Fastq,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ pub fn sample() -> Sample {
         memory_bytes: 1 << 20,
     };
     let params = Params {
-        input: Input { split: Split::RecordBytes(8), part_bytes: PART_BYTES },
+        input: Input { split: Split::RecordBytes(8), part_bytes: PART_BYTES, inflate: false },
         kernels: vec![kernel(FUEL), kernel(FUEL - 1)],
     };
     let stage = |name: &str, extras| Stage {

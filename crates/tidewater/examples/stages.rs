@@ -32,7 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         graph_tasks: None,
     };
     let draft = plan::draft(Params::default(), bases, plan::Fleet::default(), widths);
-    let file = InputFile { name: "reads".into(), open: Box::new(move || Ok(Box::new(File::open(&path)?))) };
+    let file = InputFile::new("reads", move || Ok(Box::new(File::open(&path)?)));
     let (mut parts, mut seconds) = (Vec::new(), 0.0);
     let program = load(&draft.pipeline)?;
     timed(&mut seconds, || {

@@ -16,10 +16,7 @@ fn check(name: &str) {
     let paths = fs::read_dir(&vector).unwrap().map(|entry| entry.unwrap().path());
     let files: Vec<_> = paths
         .filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("reads"))
-        .map(|path| InputFile {
-            name: path.display().to_string(),
-            open: Box::new(move || Ok(Box::new(File::open(&path)?))),
-        })
+        .map(|path| InputFile::new(path.display().to_string(), move || Ok(Box::new(File::open(&path)?))))
         .collect();
     let out = tempfile::tempdir().unwrap();
 

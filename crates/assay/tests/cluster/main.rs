@@ -6,6 +6,7 @@
 
 mod client;
 mod dashboard;
+mod input;
 mod jobs;
 mod lab;
 mod liars;

@@ -9,7 +9,7 @@ use assay_sandbox::{Sandbox, UserPipeline};
 
 use super::*;
 
-const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pipeline");
+pub const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pipeline");
 
 /// The example, built in a folder of its own, with some text to count.
 struct Words(TempDir);

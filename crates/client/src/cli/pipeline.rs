@@ -39,9 +39,16 @@ impl Terms {
     }
 }
 
-/// What proof by full audit will cost, said before anything is uploaded.
-pub(super) fn price(user: &UserPipeline) -> String {
+/// What proof by full audit will cost, said before anything is uploaded. `accounts` are online now.
+pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
     let (tasks, runs) = (user.draft.task_count(), u64::from(user.auditors) + 1);
+    if accounts < runs {
+        return format!(
+            "warning: proving a task takes runs by {runs} different accounts, and {accounts} are online. Until there \
+             are {runs}, the grid's notaries will run every task themselves, after a volunteer has: up to {tasks} \
+             runs on trusted machines. The result will be right, but volunteers will save no work."
+        );
+    }
     format!(
         "Each task will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
          If {:.1}% of accounts collude, the chance of a wrong result is at most {:.1e}, under your risk of {:e}.",

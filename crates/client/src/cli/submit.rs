@@ -62,8 +62,16 @@ impl Counting {
 
 impl Submit {
     pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
-        let (plan, input) = (self.plan()?, Input::inspect(&self.files)?);
+        let (counting, user) = (self.counting_plan()?, self.pipeline.read(self.terms.risk()?)?);
+        let input = Input::inspect(&self.files)?;
         let client = grid.connect()?;
+        let plan: Box<dyn Plan> = match user {
+            Some(user) => {
+                eprintln!("{}", pipeline::price(&user, client.fleet().await?.accounts));
+                Box::new(user)
+            }
+            None => Box::new(counting),
+        };
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
@@ -76,13 +84,9 @@ impl Submit {
         output.print(&Acknowledged { id }, id.to_string())
     }
 
-    fn plan(&self) -> anyhow::Result<Box<dyn Plan>> {
-        if let Some(user) = self.pipeline.read(self.terms.risk()?)? {
-            eprintln!("{}", pipeline::price(&user));
-            return Ok(Box::new(user));
-        }
+    fn counting_plan(&self) -> Result<TidewaterPlan, Usage> {
         let widths =
             Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
-        Ok(Box::new(TidewaterPlan { params: self.counting.params()?, widths }))
+        Ok(TidewaterPlan { params: self.counting.params()?, widths })
     }
 }

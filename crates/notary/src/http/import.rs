@@ -106,6 +106,11 @@ impl Importer {
         news: &News,
     ) -> Result<Vec<InputSummary>, Error> {
         let program = self.notary.program(self.job, &self.draft).await?;
+        let telling = |file: InputFile| {
+            let news = news.clone();
+            file.on_warning(move |warning| drop(news.blocking_send(Imported::Warning(warning))))
+        };
+        let files: Vec<_> = files.into_iter().map(telling).collect();
         let (cut, mut parts) = mpsc::channel(1);
         let cutting = blocking(move || {
             let mut emit = |part| cut.blocking_send(Piece::from_bytes(part)).map_err(io::Error::other);
@@ -159,7 +164,7 @@ async fn find(
             let (name, runtime) = (format!("s3://{name}/{}", object.location), Handle::current());
             let open =
                 Box::new(move || runtime.block_on(open(&*bucket, &object.location, read_bytes.clone())));
-            files.push(InputFile { name, open });
+            files.push(InputFile::new(name, open));
         }
         if files.len() > FILES_MAX {
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));

@@ -19,7 +19,7 @@ stage = [
 
 fn run_whole(wasm: &[u8], out: &std::path::Path) -> Result<assay_dataflow::Listing, ReferenceError> {
     let user = read(THREE_EDGES, wasm).unwrap();
-    let file = InputFile { name: "in".into(), open: Box::new(|| Ok(Box::new(Cursor::new("x\ny\n")))) };
+    let file = InputFile::new("in", || Ok(Box::new(Cursor::new("x\ny\n"))));
     reference(&Sandbox::default(), &user, &[file], out, 2)
 }
 

@@ -46,8 +46,18 @@ impl Chunk {
     }
 }
 
+/// Counts of what a [`Packer`] was given.
+#[derive(Clone, Copy, Default)]
+pub struct Seen {
+    pub letters: u64,
+    /// The letters that are `ACGT`.
+    pub bases: u64,
+    pub kmers: u64,
+}
+
 /// Turns the text of sequences into parts. How the text is split between calls makes no difference.
 pub struct Packer<'a> {
+    pub seen: Seen,
     k: usize,
     part_bytes: usize,
     chunk_bases: usize,
@@ -62,12 +72,13 @@ pub struct Packer<'a> {
 impl<'a> Packer<'a> {
     pub fn new(k: u32, part_bytes: usize, emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>) -> Self {
         let chunk_bases = part_bytes.saturating_mul(4).clamp(CHUNK_BASES_MIN, CHUNK_BASES);
-        let (letters, lengths, part) = Default::default();
-        Self { k: k as usize, part_bytes, chunk_bases, letters, lengths, open: 0, part, emit }
+        let (seen, letters, lengths, part) = Default::default();
+        Self { seen, k: k as usize, part_bytes, chunk_bases, letters, lengths, open: 0, part, emit }
     }
 
     /// Continues the sequence. Anything but `ACGT`, in either case, breaks it.
     pub fn extend(&mut self, text: &[u8]) -> io::Result<()> {
+        self.seen.letters += text.len() as u64;
         if text.iter().fold(true, |all, &letter| all & is_base(letter)) {
             return self.append(text);
         }
@@ -83,7 +94,10 @@ impl<'a> Packer<'a> {
     pub fn end_sequence(&mut self) {
         match self.letters.len() - self.open {
             length if length < self.k => self.letters.truncate(self.open),
-            length => self.lengths.push(length),
+            length => {
+                self.seen.kmers += (length - self.k + 1) as u64;
+                self.lengths.push(length);
+            }
         }
         self.open = self.letters.len();
     }
@@ -95,6 +109,7 @@ impl<'a> Packer<'a> {
     }
 
     fn append(&mut self, mut letters: &[u8]) -> io::Result<()> {
+        self.seen.bases += letters.len() as u64;
         while let Some(fitting) = letters.split_off(..self.chunk_bases - self.letters.len()) {
             self.letters.extend_from_slice(fitting);
             self.make_room()?;

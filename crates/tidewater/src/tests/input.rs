@@ -74,7 +74,7 @@ fn harmless_variations_give_the_same_parts() {
         let mut parts = Vec::new();
         let bytes = text.len() as u64;
         let open = move || Ok(Box::new(Trickle(Cursor::new(text.clone()))) as Box<dyn Read + Send>);
-        let files = [InputFile { name: "slow".into(), open: Box::new(open) }];
+        let files = [InputFile::new("slow", open)];
         let summaries =
             job::cut(Params::default(), &files, 1000, &mut |part| parts.write_all(&part)).unwrap();
         assert_eq!((parts, summaries[0].bytes), (expected.concat(), bytes));

@@ -197,7 +197,7 @@ fn pieces(output: Vec<Vec<u8>>) -> Vec<Piece> {
 
 fn file(text: &[u8]) -> InputFile {
     let text = text.to_vec();
-    InputFile { name: "reads".into(), open: Box::new(move || Ok(Box::new(Cursor::new(text.clone())))) }
+    InputFile::new("reads", move || Ok(Box::new(Cursor::new(text.clone()))))
 }
 
 fn cut(text: &[u8], params: Params, part_bytes: usize) -> Vec<Vec<u8>> {

@@ -5,9 +5,13 @@
 //! A full audit leaves a risk, and a test must not. So the terms ask for more auditors than there are liars: every
 //! proof then has an honest signer, and a wrong result is a bug and never bad luck.
 
-use std::fs;
+use std::{
+    fs,
+    io::{self, Write},
+};
 
 use anyhow::{Context, Result, ensure};
+use flate2::{Compression, write::GzEncoder};
 use rand::{RngExt, rngs::StdRng};
 
 use super::{Files, Input};
@@ -17,10 +21,10 @@ use crate::{
 };
 
 const SHAPES: [Shape; 4] = [
-    Shape { words: 40_000, mappers: 4, reducers: 3, fan_out: 2, traps: false },
-    Shape { words: 10_000, mappers: 2, reducers: 4, fan_out: 1, traps: false },
-    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, traps: false },
-    Shape { words: 10_000, mappers: 2, reducers: 2, fan_out: 2, traps: true },
+    Shape { words: 40_000, mappers: 4, reducers: 3, fan_out: 2, traps: false, form: Form::Words },
+    Shape { words: 10_000, mappers: 2, reducers: 4, fan_out: 1, traps: false, form: Form::GzippedFastq },
+    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, traps: false, form: Form::GzippedWords },
+    Shape { words: 10_000, mappers: 2, reducers: 2, fan_out: 2, traps: true, form: Form::Words },
 ];
 /// Only a means of asking for a number of auditors. The true share is larger.
 const HOSTILE_SHARE: f64 = 0.05;
@@ -33,6 +37,38 @@ struct Shape {
     reducers: u64,
     fan_out: u64,
     traps: bool,
+    form: Form,
+}
+
+/// How the words are written to the input file.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Words,
+    GzippedWords,
+    /// A record is three words long and none of its lines is a whole number of them, so a part that was cut in
+    /// mid-record would change the sums.
+    GzippedFastq,
+}
+
+impl Form {
+    /// About `words` words, as the kernels must see them.
+    fn contents(self, words: usize, rng: &mut StdRng) -> Vec<u8> {
+        if self != Self::GzippedFastq {
+            return (0..words).flat_map(|_| rng.random::<u64>().to_le_bytes()).collect();
+        }
+        let mut letters = |from: &[u8]| [(); 8].map(|()| from[rng.random_range(..from.len())]);
+        let record = |_| [&b"@rd\n"[..], &letters(b"ACGT"), b"\n+\n", &letters(b"@+FI"), b"\n"].concat();
+        (0..words / 3).flat_map(record).collect()
+    }
+
+    fn encode(self, contents: &[u8]) -> io::Result<Vec<u8>> {
+        if self == Self::Words {
+            return Ok(contents.to_vec());
+        }
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        encoder.write_all(contents)?;
+        encoder.finish()
+    }
 }
 
 /// `liars` is the most accounts that lie at any one time.
@@ -48,8 +84,9 @@ pub async fn pipelines(grid: &Grid, liars: usize, rng: &mut StdRng) -> Result<Ve
 async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Result<Input> {
     let shape = &SHAPES[index];
     let path = |kind| grid.scratch.join(format!("pipeline-{index}.{kind}"));
-    let words: Vec<u64> = (0..shape.words).map(|_| rng.random()).collect();
-    fs::write(path("words"), words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())?;
+    let contents = shape.form.contents(shape.words, rng);
+    let words: Vec<u64> = contents.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+    fs::write(path("words"), shape.form.encode(&contents)?)?;
     fs::write(path("toml"), shape.stages())?;
     let mut args =
         vec![format!("--pipeline={}", path("toml").display()), path("words").display().to_string()];
@@ -83,7 +120,12 @@ impl Shape {
             stage("graph", sum, &sums, ", edge = 'fan-out', files = ['sums/{}']"),
             stage("summarize", "sum", &1, ", edge = 'fan-in', files = ['sum']"),
         ];
-        let input = "{ split = { record_bytes = 8 }, part_bytes = 16384 }";
+        let split = match self.form {
+            Form::Words => "{ record_bytes = 8 }, inflate = false",
+            Form::GzippedWords => "{ record_bytes = 8 }",
+            Form::GzippedFastq => "'fastq'",
+        };
+        let input = format!("{{ split = {split}, part_bytes = 16384 }}");
         format!("input = {input}\nstage = [\n{}\n]\n", stages.join(",\n"))
     }
 

@@ -1,0 +1,86 @@
+//! Input that is compressed, or not what its user thinks it is: the answer is right, or the user is told.
+
+use std::process::Command;
+
+use super::{pipelines::EXAMPLE, *};
+
+/// Counts reads and bases as most FASTQ kernels would: by taking every fourth line of a part for a sequence.
+const KERNELS: &str = r#"
+#include "assay.h"
+static uint64_t totals[2], more[2];
+static char text[65536];
+
+KERNEL(measure) {
+    for (uint32_t input = 0; input < inputs; input++)
+        for (uint32_t line = 0, n; (n = assay_read(input, text, sizeof text));)
+            for (uint32_t at = 0; at < n; at++)
+                if (text[at] == '\n') totals[0] += line++ % 4 == 1;
+                else totals[1] += line % 4 == 1;
+    assay_write(0, totals, sizeof totals);
+}
+
+KERNEL(sum) {
+    for (uint32_t input = 0; input < inputs; input++)
+        assay_read(input, more, sizeof more), totals[0] += more[0], totals[1] += more[1];
+    assay_write(0, totals, sizeof totals);
+}
+"#;
+
+const STAGES: &str = r#"
+input = { split = "fastq", part_bytes = 1000 }
+stage = [
+    { name = "measure", module = "reads.wasm", tasks = 3 },
+    { name = "sum", module = "reads.wasm", tasks = 1, files = ["totals"] },
+]"#;
+
+/// Returns what `submit` printed for people, and the job if there is one.
+fn submit(cluster: &Cluster, dir: &Path, args: &str) -> (String, Option<JobId>) {
+    let output = cluster.command(["job", "submit"]).args(args.split(' ')).current_dir(dir).output().unwrap();
+    let job = String::from_utf8(output.stdout).unwrap().trim().parse().ok();
+    (String::from_utf8(output.stderr).unwrap(), job)
+}
+
+#[test]
+fn a_pipeline_gets_whole_fastq_records_from_gzip_and_its_user_hears_of_mistakes() {
+    let (cluster, dir) = (cluster("--workers 3"), tempfile::tempdir().unwrap());
+    let (dir, record) = (dir.path(), "@read\nACGTACGTACGTACGTACGT\n+\n@@@@@@@@@@++++++++++\n");
+    fs::write(dir.join("reads.c"), KERNELS).unwrap();
+    Command::new(Path::new(EXAMPLE).join("build")).arg(dir.join("reads.c")).succeed().unwrap();
+    fs::write(dir.join("fastq.toml"), STAGES).unwrap();
+    fs::write(dir.join("lines.toml"), STAGES.replace("fastq", "lines")).unwrap();
+    fs::write(dir.join("torn.fq"), format!("{record}@read\nACGT\n")).unwrap();
+    fs::write(dir.join("reads.fq"), record.repeat(500)).unwrap();
+    Command::new("gzip").arg(dir.join("reads.fq")).succeed().unwrap();
+
+    let (said, job) = submit(&cluster, dir, "--pipeline fastq.toml reads.fq.gz");
+    let status = cluster.wait(job.unwrap()).unwrap();
+    let totals = fs::read(fetch(&cluster, status.id).join("totals")).unwrap();
+    assert_eq!(totals, [500_u64, 500 * 20].map(u64::to_le_bytes).concat());
+
+    // Three accounts cannot make a full audit, and `submit` must not promise one.
+    assert!(said.contains("notaries will run every task") && !said.contains("will cost"), "{said}");
+    assert!(status.progress.notary_runs >= status.progress.tasks, "{status:?}");
+
+    let (said, job) = submit(&cluster, dir, "--pipeline fastq.toml torn.fq");
+    assert!(job.is_none() && said.contains("torn.fq: line 5: the file ends within this record"), "{said}");
+    let (said, _) = submit(&cluster, dir, "--pipeline lines.toml reads.fq.gz");
+    assert!(said.contains("warning: reads.fq.gz: it looks like FASTQ"), "{said}");
+}
+
+#[test]
+fn reads_that_yield_no_kmer_or_are_not_dna_draw_a_warning() {
+    let (cluster, dir) = (cluster("--workers 1"), tempfile::tempdir().unwrap());
+    let dna = "GATTACAGGCCATGACGTTCATTGACCGTAAGCTT";
+    for (name, sequence) in [("short", &dna[..30]), ("protein", "MKVLAAGIVALLLAWSSHEQ"), ("good", dna)] {
+        fs::write(dir.path().join(name), format!(">a\n{sequence}\n")).unwrap();
+    }
+    let mut reference = assay().command("reference --out result short protein good".split(' '));
+    let alone = String::from_utf8(reference.current_dir(&dir).output().unwrap().stderr).unwrap();
+    for said in [submit(&cluster, dir.path(), "short protein good").0, alone] {
+        assert!(said.contains("warning: short: it yields no k-mer"), "{said}");
+        assert!(
+            said.contains("warning: protein: only 25% of its letters") && !said.contains("good:"),
+            "{said}"
+        );
+    }
+}
