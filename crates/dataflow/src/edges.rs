@@ -1,10 +1,12 @@
-//! Who reads what. Every function here expects a validated pipeline, and a task that it contains.
+//! Who reads what. No other crate works this out from stages' numbers.
+//!
+//! Every function here expects a validated pipeline, and a task that it contains.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Edge, Extra, Pipeline, TaskId};
+use crate::{Cover, Edge, Extra, Pipeline, TaskId};
 
 /// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,10 +26,49 @@ fn owner(item: u32, ways: u32, total: u32) -> u32 {
     (((u64::from(item) + 1) * u64::from(ways) - 1) / u64::from(total)) as u32
 }
 
+/// Between stages.
 impl Pipeline {
+    /// The stage whose output `stage` reads, or `None` if it reads the job's input.
+    pub fn producer_stage(&self, stage: u8) -> Option<u8> {
+        stage.checked_sub(1)
+    }
+
+    /// The stage that reads `stage`'s output, or `None` if it is the last.
+    pub fn consumer_stage(&self, stage: u8) -> Option<u8> {
+        stage.checked_add(1).filter(|&next| usize::from(next) < self.stages.len())
+    }
+
+    /// The stage that reads the job's input.
+    pub fn input_stage(&self) -> u8 {
+        0
+    }
+
+    /// If `stage` reads all-to-all, the stage that it reads.
+    pub fn shuffled_from(&self, stage: u8) -> Option<u8> {
+        self.producer_stage(stage).filter(|_| self.stage(stage).edge == Edge::AllToAll)
+    }
+
+    /// If `stage` is read all-to-all, the stage that reads it.
+    pub fn shuffled_to(&self, stage: u8) -> Option<u8> {
+        self.consumer_stage(stage).filter(|&consumer| self.stage(consumer).edge == Edge::AllToAll)
+    }
+
+    /// How many tasks, or input parts, `stage` reads from in all.
+    pub fn producer_count(&self, stage: u8) -> u32 {
+        self.producer_stage(stage).map_or(self.parts, |producer| self.stage(producer).tasks)
+    }
+
+    /// Whether `stage` reads a stage that has no proof of its own, and so is sealed against the job's input.
+    pub fn is_sealed_against_input(&self, stage: u8) -> bool {
+        self.producer_stage(stage).is_some_and(|producer| self.stage(producer).cover == Cover::NextSeal)
+    }
+}
+
+/// Between tasks.
+impl Pipeline {
+    /// Which piece of which producers `task` reads.
     pub fn reads(&self, task: TaskId) -> Reads {
-        let stage = self.stage(task.stage);
-        let producers = task.stage.checked_sub(1).map_or(self.parts, |before| self.stage(before).tasks);
+        let (stage, producers) = (self.stage(task.stage), self.producer_count(task.stage));
         match stage.edge {
             Edge::AllToAll => Reads { producers: 0..producers, piece: task.index },
             Edge::FanIn => Reads { producers: share(task.index, stage.tasks, producers), piece: 0 },
@@ -41,14 +82,16 @@ impl Pipeline {
 
     /// The tasks whose output `task` reads. There are none in the first stage.
     pub fn producers(&self, task: TaskId) -> impl Iterator<Item = TaskId> + Clone + use<> {
-        let indexes = if task.stage == 0 { 0..0 } else { self.reads(task).producers };
-        indexes.map(move |index| TaskId::new(task.stage - 1, index))
+        let (stage, indexes) =
+            self.producer_stage(task.stage).map_or((0, 0..0), |stage| (stage, self.reads(task).producers));
+        indexes.map(move |index| TaskId::new(stage, index))
     }
 
     /// The tasks that read `task`'s output. The `n`th of them reads its `n`th piece.
     pub fn consumers(&self, task: TaskId) -> impl ExactSizeIterator<Item = TaskId> + Clone + use<> {
         let width = self.stage(task.stage).tasks;
-        let indexes = self.stages.get(usize::from(task.stage) + 1).map_or(0..0, |next| match next.edge {
+        let stage = self.consumer_stage(task.stage);
+        let indexes = stage.map(|stage| self.stage(stage)).map_or(0..0, |next| match next.edge {
             Edge::AllToAll => 0..next.tasks,
             Edge::FanOut => share(task.index, width, next.tasks),
             Edge::FanIn => {
@@ -56,7 +99,7 @@ impl Pipeline {
                 consumer..consumer + 1
             }
         });
-        indexes.map(move |index| TaskId::new(task.stage + 1, index))
+        indexes.map(move |index| TaskId::new(stage.expect("there is a consumer"), index))
     }
 
     /// How many pieces `task` writes.

@@ -73,7 +73,7 @@ impl Pipeline {
         require(stage.name.len() <= NAME_BYTES_MAX, "the name is too long")?;
         require(stage.tasks > 0, "has no tasks")?;
         require(at > 0 || stage.edge == Edge::FanIn, "the first stage must read the input by fan-in")?;
-        let before = at.checked_sub(1).map_or(self.parts, |before| self.stages[before].tasks);
+        let before = self.producer_count(at as u8);
         let widths = format!("from {before} tasks to {}", stage.tasks);
         let widest = match stage.edge {
             Edge::AllToAll => before.max(stage.tasks),

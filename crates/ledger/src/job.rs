@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use assay_commit::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{Cover, Edge, JobId, Pipeline, TaskId};
+use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
 use assay_kernel::InputSummary;
 use assay_protocol::{KeptOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
@@ -188,7 +188,8 @@ impl Job {
     }
 
     pub fn is_proven_by_next(&self, stage: u8) -> bool {
-        self.pipeline.stage(stage).cover == Cover::NextSeal && self.stage_proven(stage + 1)
+        self.pipeline.stage(stage).cover == Cover::NextSeal
+            && self.pipeline.consumer_stage(stage).is_some_and(|next| self.stage_proven(next))
     }
 
     /// An input part, dressed as the output of a task so that the first stage reads like any other.
@@ -199,7 +200,7 @@ impl Job {
     /// The manifest that an answer must have signed. There is none until all that the task reads is pinned.
     pub fn manifest(&self, task: TaskId) -> Option<Hash> {
         let producers = self.pipeline.reads(task).producers;
-        let Some(stage) = task.stage.checked_sub(1) else {
+        let Some(stage) = self.pipeline.producer_stage(task.stage) else {
             return Some(manifest(producers.map(|index| self.part(index).root())));
         };
         let pinned =
@@ -210,8 +211,8 @@ impl Job {
 
     /// Whether all that the task reads is proven. The job's input is.
     pub fn inputs_proven(&self, task: TaskId) -> bool {
-        if task.stage > 0 && self.pipeline.stage(task.stage).edge == Edge::AllToAll {
-            return self.stage_proven(task.stage - 1);
+        if let Some(mappers) = self.pipeline.shuffled_from(task.stage) {
+            return self.stage_proven(mappers);
         }
         self.pipeline.producers(task).all(|producer| self.task(producer).proven)
     }

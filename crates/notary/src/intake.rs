@@ -7,7 +7,7 @@ use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::Saved;
 use assay_store::Kind;
 
-use crate::{error::Error, notary::Notary, tallies::is_first_sealed};
+use crate::{error::Error, notary::Notary, tallies::first_sealed};
 
 impl Notary {
     /// A new slip for a part that an earlier try saved.
@@ -23,7 +23,7 @@ impl Notary {
         draft: &Arc<Pipeline>,
         part: Piece,
     ) -> Result<Signed<Saved>, Error> {
-        if is_first_sealed(draft, 1) {
+        if first_sealed(draft).is_some() {
             self.tally_part(draft, &self.vault(job, 0), part.clone()).await?;
         }
         self.save_input(job, draft, &part).await

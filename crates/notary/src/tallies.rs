@@ -22,9 +22,14 @@ use crate::{
 
 const LOADS_AT_ONCE: usize = 16;
 
-/// Whether `stage` is the one that is sealed directly against the input.
-pub(crate) fn is_first_sealed(pipeline: &Pipeline, stage: u8) -> bool {
-    stage == 1 && pipeline.stage(0).cover == Cover::NextSeal
+/// The stage whose tallies the input parts imply, if there is one.
+pub(crate) fn first_sealed(pipeline: &Pipeline) -> Option<u8> {
+    pipeline.consumer_stage(pipeline.input_stage()).filter(|&stage| pipeline.is_sealed_against_input(stage))
+}
+
+/// How many tallies an input part implies.
+fn width(pipeline: &Pipeline) -> u32 {
+    first_sealed(pipeline).map_or(0, |stage| pipeline.stage(stage).tasks)
 }
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
@@ -32,12 +37,12 @@ pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
 }
 
 fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
-    Subject::Part { part: part.hash, program: pipeline.program.digest(), width: pipeline.stage(1).tasks }
+    Subject::Part { part: part.hash, program: pipeline.program.digest(), width: width(pipeline) }
 }
 
 impl Notary {
     pub async fn expected(&self, job: &Job, vault: &Vault, task: TaskId) -> Result<Tally, Error> {
-        if is_first_sealed(&job.pipeline, task.stage) {
+        if job.pipeline.is_sealed_against_input(task.stage) {
             let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
             let sums = self.caches.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
@@ -57,7 +62,7 @@ impl Notary {
         vault: &Vault,
         parts: &[PieceRef],
     ) -> Result<Vec<Tally>, Error> {
-        let zeros = vec![Tally::default(); job.pipeline.stage(1).tasks as usize];
+        let zeros = vec![Tally::default(); width(&job.pipeline) as usize];
         stream::iter(0..parts.len())
             .map(|at| self.implied_by_part(job, vault, parts[at]))
             .buffer_unordered(LOADS_AT_ONCE)
@@ -89,7 +94,7 @@ impl Notary {
         let subject = subject_of(pipeline, part.name());
         let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
         self.metrics.parts_tallied.inc();
-        self.save_tallies(vault, subject, &tallies, pipeline.stage(1).tasks as usize).await?;
+        self.save_tallies(vault, subject, &tallies, width(pipeline) as usize).await?;
         Ok(tallies)
     }
 
@@ -116,8 +121,8 @@ impl Notary {
         task: TaskId,
         implied: &[Tally],
     ) -> Result<(), Error> {
-        let next = job.pipeline.stages.get(usize::from(task.stage) + 1);
-        if next.is_none_or(|next| next.cover != Cover::Seal) {
+        let next = job.pipeline.consumer_stage(task.stage);
+        if next.is_none_or(|next| job.pipeline.stage(next).cover != Cover::Seal) {
             return Ok(());
         }
         self.save_tallies(vault, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await

@@ -93,8 +93,9 @@ pub struct Ticket {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
-    /// The task's inputs, and so never the output that an auditor is checking.
-    Inputs(Reads),
+    /// The task's inputs, and so never the output that an auditor is checking. They are outputs of `stage`, or
+    /// without one, parts of the job's input.
+    Inputs { stage: Option<u8>, reads: Reads },
     /// Every piece of the task's own output.
     Output,
 }
@@ -114,7 +115,10 @@ impl Assignment {
 
 impl Grant {
     pub fn of(duty: Duty, pipeline: &Pipeline, task: TaskId) -> Self {
-        if duty.runs_kernel() { Self::Inputs(pipeline.reads(task)) } else { Self::Output }
+        match duty.runs_kernel() {
+            true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
+            false => Self::Output,
+        }
     }
 }
 
@@ -123,12 +127,20 @@ impl Ticket {
     /// that is 330 signatures a second.
     pub const LIFETIME_SECONDS: u64 = 15 * 60;
 
+    /// The stage whose outputs the attempt fetches, or `None` if it fetches parts of the job's input.
+    pub fn fetched_stage(&self) -> Option<u8> {
+        match self.grant {
+            Grant::Inputs { stage, .. } => stage,
+            Grant::Output => Some(self.task.stage),
+        }
+    }
+
     /// Whether the bearer may read this piece of `producer`'s output.
     pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
         match &self.grant {
             Grant::Output => producer == self.task,
-            Grant::Inputs(reads) => {
-                self.task.stage.checked_sub(1) == Some(producer.stage)
+            Grant::Inputs { stage, reads } => {
+                *stage == Some(producer.stage)
                     && reads.producers.contains(&producer.index)
                     && reads.piece == piece
             }

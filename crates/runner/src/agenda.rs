@@ -95,9 +95,8 @@ impl Agenda {
     pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
         for Entry { ticket: Signed { body: ticket, .. }, progress } in self.0.lock().unwrap().entries.values()
         {
-            let reads = ticket.task.stage.checked_sub(ticket.duty.runs_kernel().into());
             if let Progress::Running { news, .. } = progress
-                && (ticket.job, reads) == (job, Some(stage))
+                && (ticket.job, ticket.fetched_stage()) == (job, Some(stage))
             {
                 let _ = news.send(sources.clone());
             }

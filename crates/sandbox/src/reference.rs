@@ -80,7 +80,7 @@ impl Run<'_> {
 
     fn task(&self, task: TaskId) -> Result<(), Fault> {
         let reads = self.pipeline.reads(task);
-        let path_from = |producer| match task.stage.checked_sub(1) {
+        let path_from = |producer| match self.pipeline.producer_stage(task.stage) {
             None => self.disk.part(producer),
             Some(before) => self.disk.piece(TaskId::new(before, producer), reads.piece),
         };

@@ -70,9 +70,10 @@ impl Job {
         if task.stage == GRAPH {
             return self.graph_buckets(task.index);
         }
-        let producers = self.pipeline.reads(task).producers;
-        let of = |index| self.digest_buckets(TaskId::new(task.stage - 1, index));
-        of(producers.start).start..of(producers.end - 1).end
+        let producers = self.pipeline.producers(task);
+        let ends = [producers.clone().next(), producers.last()];
+        let [first, last] = ends.map(|end| self.digest_buckets(end.expect("every task has an input")));
+        first.start..last.end
     }
 
     /// At least twice the k-mer copies that the input can hold, since the planner allows 64 bytes a base.
@@ -81,7 +82,7 @@ impl Job {
     }
 
     pub fn is_last(&self, task: TaskId) -> bool {
-        usize::from(task.stage) + 1 == self.pipeline.stages.len()
+        self.pipeline.consumer_stage(task.stage).is_none()
     }
 
     /// Only the reference, which nobody seals, does without.

@@ -58,13 +58,13 @@ impl KnownAnswer {
     fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Hash, Fault> {
         let pipeline = &self.pipeline;
         let program = catalog.load(pipeline, &self.attachments)?;
-        // The outputs of each stage, after those of an imaginary stage that wrote the input.
-        let mut outputs = vec![Vec::new(); pipeline.stages.len() + 1];
-        outputs[0] = self.parts.iter().map(|part| vec![part.clone()]).collect();
+        let parts: Vec<_> = self.parts.iter().map(|part| vec![part.clone()]).collect();
+        let mut outputs: Vec<Vec<Vec<Piece>>> = vec![Vec::new(); pipeline.stages.len()];
         let mut roots = Vec::new();
         for task in pipeline.tasks() {
-            let (reads, stage) = (pipeline.reads(task), usize::from(task.stage));
-            let read = |producer: u32| outputs[stage][producer as usize][reads.piece as usize].clone();
+            let (reads, from) = (pipeline.reads(task), pipeline.producer_stage(task.stage));
+            let from = from.map_or(&parts, |stage| &outputs[usize::from(stage)]);
+            let read = |producer: u32| from[producer as usize][reads.piece as usize].clone();
             let inputs: Vec<_> = reads.producers.clone().map(read).collect();
             let mut written = vec![Vec::new(); pipeline.pieces(task) as usize];
             match program.run(task, &inputs, &mut written, room) {
@@ -76,7 +76,7 @@ impl KnownAnswer {
             }
             let pieces: Vec<_> = written.into_iter().map(Piece::from_bytes).collect();
             roots.push(PieceTable(pieces.iter().map(Piece::name).collect()).root());
-            outputs[stage + 1].push(pieces);
+            outputs[usize::from(task.stage)].push(pieces);
         }
         Ok(Hash::of_value("assay self-test", &(&pipeline.program.name, pipeline.program.version, roots)))
     }

@@ -28,7 +28,7 @@ impl Job {
     /// Whether seals have made the word of the task's signers irrelevant: its own, or all of its readers'.
     pub fn is_sealed(&self, id: TaskId) -> bool {
         match self.pipeline.stage(id.stage).cover {
-            Cover::NextSeal => self.stage_proven(id.stage + 1),
+            Cover::NextSeal => self.is_proven_by_next(id.stage),
             _ => self.task(id).seal == SealState::Holds,
         }
     }
@@ -36,7 +36,7 @@ impl Job {
     /// Whether the tally that the task's seal is checked against comes from proven bytes.
     pub fn is_anchored(&self, id: TaskId) -> bool {
         self.pipeline.stage(id.stage).cover == Cover::Seal
-            && (self.pipeline.stage(id.stage - 1).cover == Cover::NextSeal || self.inputs_proven(id))
+            && (self.pipeline.is_sealed_against_input(id.stage) || self.inputs_proven(id))
     }
 
     /// Whether every file of the result is proven and stored, going by the stages' figures.

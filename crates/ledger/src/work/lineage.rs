@@ -5,7 +5,7 @@
 //! readers of differing pieces go stale; when those are redone, the same again. A sealed output stops it.
 
 use assay_commit::NodeId;
-use assay_dataflow::{Edge, TaskId};
+use assay_dataflow::TaskId;
 
 use super::Work;
 use crate::{AccountId, Job, SealState, Standing, Taint};
@@ -13,7 +13,7 @@ use crate::{AccountId, Job, SealState, Standing, Taint};
 impl Job {
     /// Whether one lie in this stage can reach every task of the next.
     pub fn feeds_a_shuffle(&self, stage: u8) -> bool {
-        self.pipeline.stages.get(usize::from(stage) + 1).is_some_and(|next| next.edge == Edge::AllToAll)
+        self.pipeline.shuffled_to(stage).is_some()
     }
 }
 

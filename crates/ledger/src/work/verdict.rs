@@ -67,8 +67,8 @@ impl Work<'_> {
 
     fn caught_by(&self, id: TaskId) -> CaughtBy {
         let (task, pipeline) = (self.job.task(id), &self.job.pipeline);
-        let broke_next =
-            pipeline.stage(id.stage).cover == Cover::NextSeal && self.job.counts(id.stage + 1).broken > 0;
+        let broke_next = pipeline.stage(id.stage).cover == Cover::NextSeal
+            && pipeline.consumer_stage(id.stage).is_some_and(|next| self.job.counts(next).broken > 0);
         match task.dissenters.is_empty() {
             false => CaughtBy::Audit,
             true if task.spot_check == SpotCheck::Failed => CaughtBy::SpotCheck,
@@ -91,7 +91,7 @@ impl Work<'_> {
     fn look_upstream(&mut self, id: TaskId, verdict: &Verdict) {
         if !self.job.inputs_proven(id) {
             // Producers with a cover of their own will meet it in time. Those without are named by the diagnosis.
-            let is_uncovered = self.job.pipeline.stage(id.stage - 1).cover == Cover::NextSeal;
+            let is_uncovered = self.job.pipeline.is_sealed_against_input(id.stage);
             let Some(blame) = verdict.blame.as_ref().filter(|_| is_uncovered) else { return };
             let is_suspect =
                 |producer: &TaskId| blame.contains(&producer.index) && !self.job.task(*producer).judged;

@@ -15,7 +15,7 @@ use crate::{
     error::Error,
     job::Job,
     notary::Notary,
-    tallies::{is_first_sealed, seal_of},
+    tallies::{first_sealed, seal_of},
     vault::Vault,
 };
 
@@ -50,14 +50,14 @@ impl Notary {
         inputs: &Inputs,
     ) -> Result<Option<Vec<u32>>, Error> {
         let Assignment { job, task, ref pipeline, tally_round, diagnose, .. } = *attempt.assignment();
-        if !diagnose || !is_first_sealed(pipeline, task.stage) {
+        if !diagnose || !pipeline.is_sealed_against_input(task.stage) {
             return Ok(None);
         }
         let (job, vault) = (&self.job(job).await?, &self.vault(job, tally_round));
         let implied_by = |mapper| async move {
             Ok(self.implied_by_mapper(job, vault, mapper).await?[task.index as usize])
         };
-        let mappers = 0..pipeline.stage(0).tasks;
+        let mappers = pipeline.reads(task).producers;
         let due =
             stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
         let found = tally_each(attempt, vault, vec![task.index; mappers.len()], inputs.pieces.clone());
@@ -67,7 +67,7 @@ impl Notary {
 
     /// A tally for each reducer.
     async fn implied_by_mapper(&self, job: &Job, vault: &Vault, mapper: u32) -> Result<Vec<Tally>, Error> {
-        let parts = job.pipeline.reads(TaskId::new(0, mapper)).producers;
+        let parts = job.pipeline.reads(TaskId::new(job.pipeline.input_stage(), mapper)).producers;
         self.implied_by_parts(job, vault, &job.parts[parts.start as usize..parts.end as usize]).await
     }
 }
@@ -90,9 +90,11 @@ async fn tally_each(
     pieces: Arc<[Piece]>,
 ) -> Result<Vec<Option<Tally>>, Error> {
     let (program, key) = (attempt.program().await?, vault.tally_key());
+    let stage =
+        first_sealed(&attempt.assignment().pipeline).ok_or(Error::Invalid("nothing is sealed".into()))?;
     let tallying = attempt.compute(move |_| {
         let seal = seal_of(&*program)?;
-        let tally = |(reducer, piece)| match seal.tally_input(&key, TaskId::new(1, reducer), piece) {
+        let tally = |(reducer, piece)| match seal.tally_input(&key, TaskId::new(stage, reducer), piece) {
             Ok(tally) => Ok(Some(tally)),
             Err(Fault::Rejected(_)) => Ok(None),
             Err(Fault::Local(cause)) => Err(cause.into()),

@@ -42,7 +42,7 @@ impl Queue {
     /// It keeps it for no more, so that it cannot hold the link by asking again.
     pub fn turn_for_part(&self, ticket: &Ticket, now: Instant) -> Turn {
         let parts = match &ticket.grant {
-            Grant::Inputs(reads) => reads.producers.len(),
+            Grant::Inputs { reads, .. } => reads.producers.len(),
             Grant::Output => 0,
         };
         let (last, mut places) = (Turn::of(ticket.duty, now), self.places.lock().unwrap());
@@ -99,7 +99,7 @@ mod tests {
             attempt: AttemptId(attempt),
             duty: Duty::Produce,
             bearer: NodeId::from_bytes([0; 32]),
-            grant: Grant::Inputs(Reads { producers: 0..2, piece: 0 }),
+            grant: Grant::Inputs { stage: Some(0), reads: Reads { producers: 0..2, piece: 0 } },
             expires: 0,
         };
         let ask =

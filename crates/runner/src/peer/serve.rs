@@ -113,7 +113,7 @@ impl Request {
         self.is_notary
             || match place {
                 Place::Output { task, piece } => ticket.allows(task, piece),
-                Place::Input(Input::Part) => ticket.task.stage == 0 && ticket.duty.runs_kernel(),
+                Place::Input(Input::Part) => ticket.fetched_stage().is_none(),
                 Place::Input(Input::Attachment) => ticket.duty.runs_kernel(),
             }
     }
@@ -188,7 +188,7 @@ impl Request {
     }
 
     async fn column(&self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
-        if !matches!(&self.ticket.grant, Grant::Inputs(reads) if reads.piece == piece)
+        if !matches!(&self.ticket.grant, Grant::Inputs { reads, .. } if reads.piece == piece)
             || roots.len() > BATCH_MAX
         {
             return Err(refusal("the ticket is not for that column"));
