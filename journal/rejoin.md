@@ -12,16 +12,14 @@ and reads back an empty machine.
 
 Every boot starts closed (`crates/replica/src/gate.rs`). In a live cluster the leader commits an empty entry without
 the closed member, which follows from then on and opens when it has applied that entry. When too few are open for that,
-the rest close as well, and the newest log on a *roll* of closed members stands for election. A roll takes 3 of 3 or
-4 of 5, and all five if two disks are plainly empty.
+the rest close as well, and the newest log on a *roll* of closed members stands for election. A roll takes so many
+members that no majority could consist of those that are absent and those that may have forgotten.
 
-**The promise:** nothing acknowledged is lost while the members whose disks have lost something, together with those
-absent from a roll, are a minority. **Not covered:** a cold start of five in which two disks have rolled back, at least
-one to a backup, *and* a third member stays away for more than three seconds. Nobody present can tell that case from a
-healthy one. Demanding 5 of 5 would cover it, and would let one dead machine block every cold start.
+**The promise:** nothing acknowledged is lost while the members whose disks have lost something are a minority, whoever
+else is down or cut off.
 
 **The price:** with three members and one dead, restarting either of the others stops the cluster until the third seat
-is filled, if only by an empty disk, or the operator forces recovery. Five members do not have this problem.
+is filled, if only by an empty disk, or the operator forces recovery. A cold start of five needs all five.
 
 ## Options that failed on paper
 

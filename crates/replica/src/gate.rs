@@ -194,23 +194,25 @@ pub fn majority(members: usize) -> usize {
     members / 2 + 1
 }
 
-/// How many must report, given what these say of their disks: 3 of 3, or 4 of 5.
-///
-/// A majority meets every earlier quorum in one member, and each report beyond it in one more. One of those may
-/// be an old backup, and each wiped disk surely is no witness. With everybody present, any minority may be.
-pub fn needed(members: usize, reports: &[Report]) -> usize {
-    let wiped = reports.iter().filter(|report| report.trust == Trust::Wiped).count();
-    let needed = majority(members) + wiped.max(1);
-    if wiped < majority(members) { needed.min(members) } else { needed }
+/// Whether most disks are plainly empty: the cluster is new, or has lost more than it can survive.
+pub fn is_mostly_wiped(members: usize, reports: &[Report]) -> bool {
+    reports.iter().filter(|report| report.trust == Trust::Wiped).count() >= majority(members)
 }
 
 /// Whether these members between them remember everything that was ever committed.
+///
+/// They do unless a whole majority could consist of members that are absent and members that have forgotten. Any
+/// minority of disks may have been rolled back, and only a [proven](Trust::Proven) one is known not to be among them.
 pub fn is_enough(members: usize, reports: &[Report]) -> bool {
-    let proven = reports.iter().filter(|report| report.trust == Trust::Proven).count();
-    let forced = reports.iter().any(|report| report.forced);
-    let witnesses = proven >= majority(members)
-        || reports.len() >= if forced { majority(members) } else { needed(members, reports) };
-    witnesses && reports.iter().any(|report| report.last.is_some())
+    let unproven = reports.iter().filter(|report| report.trust != Trust::Proven).count();
+    let (absent, forgetful) = (members - reports.len(), unproven.min((members - 1) / 2));
+    let is_safe = absent + forgetful < majority(members) && !is_mostly_wiped(members, reports);
+    (is_safe || reports.iter().any(|report| report.forced)) && can_elect(members, reports)
+}
+
+/// Whether these members could elect a leader, if their disks were taken on trust.
+pub fn can_elect(members: usize, reports: &[Report]) -> bool {
+    reports.len() >= majority(members) && reports.iter().any(|report| report.last.is_some())
 }
 
 /// Whether the members that are not closed should close: they cannot elect a leader, but a roll could.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::gate::{Seat, majority};
+use crate::gate::Seat;
 
 /// A term has one leader only, and a term that has ended is never announced again by its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,11 +25,12 @@ pub enum Health {
         applied: u64,
         needed: u64,
     },
-    /// Too few members are up to tell whether this one's disk is an old copy.
+    /// Members have restarted, and those that are up cannot tell whether their disks are old copies.
     Waiting {
-        members: usize,
+        /// The members that do not answer, and might know better.
         absent: Vec<Seat>,
-        needed: usize,
+        /// Whether enough are up for a [forced recovery](crate::Replica::force_recovery).
+        can_force: bool,
     },
     /// Most disks are empty: the cluster is new, or has lost more than it can survive.
     Unformatted,
@@ -49,16 +50,18 @@ impl fmt::Display for Health {
             Self::NoLeader => write!(f, "no leader: an election is under way, or no majority can be reached"),
             Self::Rejoining => write!(f, "restarted, and asking the other members to let it back in"),
             Self::CatchingUp { applied, needed } => write!(f, "catching up: at entry {applied} of {needed}"),
-            Self::Waiting { members, absent, needed } => {
-                let up = members - absent.len();
+            Self::Waiting { absent, can_force } => {
                 write!(
                     f,
-                    "waiting: a restarted member may have an old disk, and it takes {needed} of {members} members \
-                     to tell, but {up} answer. Start the members in seats {absent:?} (counted from 0), on empty \
-                     disks if need be"
+                    "waiting: a restarted member may have an old disk, and the members in seats {absent:?} (counted \
+                     from 0) do not answer, so they may hold the only copy of something acknowledged. Start them, on \
+                     empty disks if need be"
                 )?;
-                if up >= majority(*members) {
-                    write!(f, "; or, if no disk here was wiped or restored, force recovery")?;
+                if *can_force {
+                    write!(
+                        f,
+                        "; or, if no disk here was wiped or restored, force recovery: `assay cluster recover --help`"
+                    )?;
                 }
                 Ok(())
             }

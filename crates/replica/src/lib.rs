@@ -4,8 +4,8 @@
 //! - a command whose outcome was returned is on a majority of disks, and is applied once, in the same order,
 //!   everywhere;
 //! - a [read](Replica::read) on any member sees every command that was acknowledged before it began;
-//! - both still hold when members come back with an empty or an old disk, as long as those members and the
-//!   unreachable ones are together a minority.
+//! - both still hold when members come back with an empty or an old disk, as long as those members are a
+//!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](Health::Waiting).
 //!
 //! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [gate], which keeps a member
 //! out after every boot until whatever it may have forgotten no longer matters.

@@ -170,10 +170,14 @@ impl<M: Machine> Node<M> {
             return Health::Stopped(why);
         }
         let gate = self.gate.borrow().clone();
-        if gate.is_open() {
-            return self.leader.borrow().map_or(Health::NoLeader, Health::Ready);
+        if let Some(leader) = self.leader.borrow().filter(|_| gate.is_open()) {
+            return Health::Ready(leader);
         }
         let survey = self.survey.lock().unwrap();
+        if gate.is_open() {
+            let is_stuck = gate::can_elect(self.members, &survey) && !gate::is_enough(self.members, &survey);
+            return if is_stuck { self.shortfall(&survey) } else { Health::NoLeader };
+        }
         match gate.barrier() {
             _ if !survey.is_empty() && !gate::is_enough(self.members, &survey) => self.shortfall(&survey),
             Some(barrier) => {
@@ -185,8 +189,10 @@ impl<M: Machine> Node<M> {
     }
 
     fn shortfall(&self, survey: &[Report]) -> Health {
-        let (members, needed) = (self.members, gate::needed(self.members, survey));
-        let absent = (0..members).filter(|&seat| survey.iter().all(|report| report.seat != seat)).collect();
-        if needed > members { Health::Unformatted } else { Health::Waiting { members, absent, needed } }
+        if gate::is_mostly_wiped(self.members, survey) {
+            return Health::Unformatted;
+        }
+        let absent = (0..self.members).filter(|&seat| survey.iter().all(|report| report.seat != seat));
+        Health::Waiting { absent: absent.collect(), can_force: gate::can_elect(self.members, survey) }
     }
 }

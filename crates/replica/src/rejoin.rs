@@ -17,8 +17,6 @@ use crate::{
 
 const RETRY: Duration = Duration::from_millis(100);
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A full roll survives two old disks of five, and a short one only one. So wait this long for the last member.
-const LATECOMER_GRACE: Duration = Duration::from_secs(3);
 
 /// If more disks were rolled back than a roll survives, an absent member may have seen the next term already, with
 /// other entries. A term drawn by lot is almost surely a new one, so that member will see the fork and stop.
@@ -57,14 +55,13 @@ impl<M: Machine> Node<M> {
     }
 
     async fn seek_roll(&self) {
-        let (mut last_closed, mut short_since) = (Instant::now(), None);
+        let mut last_closed = Instant::now();
         loop {
             if self.gate.borrow().ticket().is_some() {
                 let reports = self.take_survey().await;
-                let roll = Roll::call(self.members, &reports).filter(|roll| roll.convener == self.seat);
-                short_since = roll.as_ref().map(|_| short_since.unwrap_or_else(Instant::now));
-                let waited = short_since.is_some_and(|since| since.elapsed() >= LATECOMER_GRACE);
-                if let Some(roll) = roll.filter(|roll| waited || roll.present.len() == self.members) {
+                if let Some(roll) =
+                    Roll::call(self.members, &reports).filter(|roll| roll.convener == self.seat)
+                {
                     self.convene(roll).await;
                 }
                 last_closed = Instant::now();
@@ -74,7 +71,6 @@ impl<M: Machine> Node<M> {
                 }
             } else {
                 self.survey.lock().unwrap().clear();
-                short_since = None;
             }
             sleep(RETRY).await;
         }

@@ -11,7 +11,7 @@ use crate::{
     Machine,
     gate::{Ballot, Gate, Position, Ticket},
     node::{FORKED, Node},
-    types::{Batch, Types, position},
+    types::{Batch, LogId, Types, position},
     wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
 
@@ -43,30 +43,31 @@ impl<M: Machine> Node<M> {
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Reply> {
         let term = request.vote.leader_id.term;
         self.replicates(term)?;
-        if self.has_forked(&request).await? {
-            self.stop(FORKED.into());
-            return None;
-        }
+        let entries = request.entries.iter().map(|entry| entry.log_id);
+        self.stop_if_forked(term, request.prev_log_id.into_iter().chain(entries)).await?;
         let result = self.raft.append_entries(request).await.ok()?;
         self.replicates(term)?;
         Some(Reply::Appended(result.into()))
     }
 
-    /// Whether the leader's log contradicts what we have applied. That takes a restore or a forced recovery that
-    /// lost commits while we were away, and Raft, which never looks below a commit, would let both histories go on.
-    async fn has_forked(&self, request: &AppendEntriesRequest<Types>) -> Option<bool> {
-        let Some(ours) = *self.published.applied().borrow() else { return Some(false) };
+    /// Stops this member, and returns `None`, if the entries `shown` by the leader of `term` contradict what we have
+    /// applied. That takes a restore or a forced recovery that lost commits while we were away, and Raft, which never
+    /// looks below a commit, would let both histories go on.
+    async fn stop_if_forked(&self, term: u64, shown: impl IntoIterator<Item = LogId>) -> Option<()> {
+        let Some(ours) = *self.published.applied().borrow() else { return Some(()) };
         let contradicts = |theirs: Position| {
             theirs.index <= ours.index && theirs.term > ours.term
                 || theirs.index >= ours.index && theirs.term < ours.term
         };
-        let shown = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
-        if !shown.map(position).any(contradicts) {
-            return Some(false);
+        if !shown.into_iter().map(position).any(contradicts) {
+            return Some(());
         }
         // A deposed leader may contradict anything.
-        let term = self.raft.with_raft_state(|state| state.vote_ref().leader_id.term).await.ok()?;
-        Some(request.vote.leader_id.term >= term)
+        if term < self.raft.with_raft_state(|state| state.vote_ref().leader_id.term).await.ok()? {
+            return Some(());
+        }
+        self.stop(FORKED.into());
+        None
     }
 
     async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<Reply> {
@@ -93,6 +94,7 @@ impl<M: Machine> Node<M> {
         let saved = saved.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
         let Some(snapshot) = saved.ok()? else { return Some(Reply::ChunkSaved) };
         self.replicates(vote.leader_id.term)?;
+        self.stop_if_forked(vote.leader_id.term, snapshot.meta.last_log_id).await?;
         let response = self.raft.install_full_snapshot(vote, snapshot).await.ok()?;
         self.replicates(vote.leader_id.term)?;
         Some(Reply::Installed(response))

@@ -275,13 +275,6 @@ impl State {
 
     fn call_roll(&mut self, absent: u8) -> Option<()> {
         let is_absent = |seat: &Seat| absent >> seat & 1 == 1;
-        // The one case that the gate does not cover: two disks have lost something, they are not both plainly
-        // empty, and a third member is absent. That is three failures of five.
-        let forgetful: Vec<_> = (0..MEMBERS).filter(|&seat| self.members[seat].forgetful).collect();
-        let hidden = forgetful.iter().any(|&seat| self.members[seat].disk.whole);
-        let third = (0..MEMBERS).any(|seat| is_absent(&seat) && !forgetful.contains(&seat));
-        require(!(forgetful.len() == 2 && hidden && third))?;
-
         let present: Vec<_> = (0..MEMBERS).filter(|seat| !is_absent(seat)).collect();
         for &seat in &present {
             self.step_down(seat);
@@ -450,6 +443,12 @@ fn admissions_survive_crashes_during_a_rejoin() {
 #[test]
 fn a_roll_survives_crashes_and_a_late_admission() {
     exhaust(Budget { writes: 1, crashes: 2, admissions: 1, rolls: 1, ..NOTHING });
+}
+
+/// A write on three disks, two of them rolled back, and a roll without the third.
+#[test]
+fn a_roll_survives_two_old_disks_whoever_is_absent() {
+    exhaust(Budget { writes: 1, crashes: 2, rolls: 1, ..NOTHING });
 }
 
 #[test]

@@ -5,6 +5,7 @@
 #![cfg(feature = "lab")]
 
 mod client;
+mod coordinators;
 mod dashboard;
 mod input;
 mod jobs;

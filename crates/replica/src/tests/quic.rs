@@ -63,6 +63,6 @@ async fn a_new_host_takes_over_a_seat_and_the_old_key_is_locked_out() {
     assert_eq!(read(&replicas[2]).await[0], 7);
 
     let ghost = old.start(&old_members).await.unwrap();
-    let alone = Health::Waiting { members: 3, absent: vec![0, 1], needed: 3 };
+    let alone = Health::Waiting { absent: vec![0, 1], can_force: false };
     eventually("nobody answers the old key", || ghost.health() == alone).await;
 }

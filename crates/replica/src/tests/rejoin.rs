@@ -60,10 +60,7 @@ async fn with_the_gate_the_cluster_waits_and_keeps_it() {
     for (loss, downtime) in [(Loss::Wiped, 0), (Loss::Wiped, 1), (Loss::Restored, 0), (Loss::Restored, 1)] {
         let (cluster, dead, forgetful) = leave_the_write_on_the_dead_leader_alone(true, loss, downtime).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Err(Unavailable::NoMajority));
-        assert_eq!(
-            cluster.at(forgetful).health(),
-            Health::Waiting { members: 3, absent: vec![dead], needed: 3 }
-        );
+        assert_eq!(cluster.at(forgetful).health(), Health::Waiting { absent: vec![dead], can_force: true });
         cluster.start([dead]).await;
         cluster.settle(0..3).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Ok(vec![7]));
@@ -78,15 +75,43 @@ async fn stopped_after_a_write(members: usize) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-async fn five_recover_with_four_but_not_with_three() {
+async fn five_that_stopped_together_need_all_five() {
     let cluster = stopped_after_a_write(5).await;
-    cluster.start(0..3).await;
+    for (started, absent, can_force) in [(0..2, vec![2, 3, 4], false), (2..4, vec![4], true)] {
+        cluster.start(started).await;
+        wait(30).await;
+        assert_eq!(cluster.at(0).health(), Health::Waiting { absent, can_force });
+    }
+    cluster.wipe(4);
+    cluster.start([4]).await;
+    cluster.settle(0..5).await;
+    assert_eq!(cluster.at(4).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
+    let cluster: Cluster = Cluster::ready(5).await;
+    let [leader, old_a, old_b, behind_a, behind_b] = cluster.roles().await;
+    cluster.stop([old_a, old_b]).await;
+    let backups = [old_a, old_b].map(|seat| (seat, cluster.back_up(seat)));
+    cluster.start([old_a, old_b]).await;
+    assert_eq!(cluster.settle(0..5).await, leader);
+
+    cluster.isolate(behind_a);
+    cluster.isolate(behind_b);
+    cluster.at(leader).propose(7).await.unwrap();
+    cluster.stop([old_a, old_b]).await;
+    backups.iter().for_each(|(seat, backup)| cluster.restore(*seat, backup));
+    cluster.heal();
+    cluster.isolate(leader);
+    cluster.start([old_a, old_b]).await;
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), Health::Waiting { members: 5, absent: vec![3, 4], needed: 4 });
-    cluster.wipe(3);
-    cluster.start([3]).await;
-    cluster.settle(0..4).await;
-    assert_eq!(cluster.at(3).read(values).await, Ok(vec![7]));
+    for seat in [old_a, behind_a] {
+        assert_eq!(cluster.at(seat).health(), Health::Waiting { absent: vec![leader], can_force: true });
+    }
+    cluster.heal();
+    cluster.settle(0..5).await;
+    assert_eq!(cluster.at(old_a).read(values).await, Ok(vec![7]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,7 +121,7 @@ async fn two_wiped_of_five_need_everybody() {
     cluster.wipe(1);
     cluster.start(0..4).await;
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), Health::Waiting { members: 5, absent: vec![4], needed: 5 });
+    assert_eq!(cluster.at(0).health(), Health::Waiting { absent: vec![4], can_force: true });
     cluster.start([4]).await;
     cluster.settle(0..5).await;
     assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
@@ -209,6 +234,7 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
         cluster.stop(0..5).await;
         (0..5).for_each(|seat| cluster.restore(seat, &backups[seat]));
         cluster.start(0..4).await;
+        cluster.at(0).force_recovery();
         wait(10).await;
         let write = async |count| {
             for value in 0..count {
@@ -245,6 +271,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
         cluster.stop(0..5).await;
         (0..4).for_each(|seat| cluster.restore(seat, &backups[seat]));
         cluster.start(0..4).await;
+        cluster.at(0).force_recovery();
         wait(10).await;
         cluster.at(cluster.settle(0..4).await).propose(200).await.unwrap();
         cluster.start([4]).await;

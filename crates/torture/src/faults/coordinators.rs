@@ -3,10 +3,12 @@
 //! Any number may be killed, paused or cut off, but only a minority may lose their disks, and that counts until they
 //! have caught up. So each episode ends by waiting for all to be ready.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::future::{join_all, select_all};
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Faults, Harm, Wound, linger, ports, rules};
 use crate::{
@@ -15,6 +17,9 @@ use crate::{
     network::Rule,
     record::{Event, Recovery},
 };
+
+/// Ample for coordinators to give up their leader and elect another.
+const TIME_TO_ELECT: Duration = Duration::from_secs(8);
 
 impl Faults<'_> {
     pub(super) async fn harm_coordinators(&self, end: Instant, mut rng: StdRng) -> Result<bool> {
@@ -27,10 +32,11 @@ impl Faults<'_> {
             if let Some(leader) = self.grid.leader(seats[0]).await.filter(|_| rng.random_bool(0.7)) {
                 seats.sort_by_key(|seat| *seat != leader);
             }
-            match rng.random_range(0..12) {
+            match rng.random_range(0..13) {
                 0 => self.lose_majority(nodes, &seats, rng).await?,
                 1 => self.lose_all(nodes, &seats, rng).await?,
                 2 | 3 if self.network.is_some() => self.split(nodes, &seats, rng).await?,
+                12 => self.hide_the_last_copy(nodes, &seats, rng).await?,
                 _ => self.lose_minority(nodes, &seats, rng).await?,
             }
             nodes.iter_mut().try_for_each(|node| self.revive(node))?;
@@ -111,6 +117,36 @@ impl Faults<'_> {
         linger(rng, 2.0).await;
         self.grid.record.since(start, Event::NoMajority);
         self.heal(nodes, wounds, rng).await
+    }
+
+    /// One minority misses a job, and another forgets it. The only coordinator that still has it is out of reach for
+    /// long enough that the rest could elect a leader, which they must not.
+    async fn hide_the_last_copy(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let (keeper, (forgetful, behind)) = (seats[0], seats[1..].split_at((seats.len() - 1) / 2));
+        let out_of_reach = |harm| matches!(harm, Harm::Kill | Harm::Pause | Harm::Isolate);
+        let mut wounds = Vec::new();
+        for &seat in behind.iter().take(forgetful.len()) {
+            let harm = self.any_harm(rng, out_of_reach);
+            wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
+        }
+        self.expect_failover(&[keeper]).await;
+        let order = self.clients.order(rng);
+        let job = self.clients.try_submit(&order, keeper, COMMAND_WAIT_MAX).await;
+        self.refused.borrow_mut().push(order);
+
+        let harm = self.any_harm(rng, out_of_reach);
+        let hidden = self.inflict(&mut nodes[keeper], harm, rng).await?;
+        for &seat in forgetful {
+            let harm = if rng.random_bool(0.8) { Harm::Restore } else { Harm::Wipe };
+            wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
+        }
+        self.note("last copy hidden", [&nodes[keeper]]);
+        self.heal(nodes, wounds, rng).await?;
+        sleep(TIME_TO_ELECT).await;
+        if let Some(job) = job {
+            self.grid.status(forgetful[0], &job).await;
+        }
+        hidden.heal(&mut nodes[keeper]).await
     }
 
     async fn expect_failover(&self, survivors: &[usize]) {

@@ -1,0 +1,79 @@
+//! Coordinators that come back on old disks may make the grid wait, but never make it forget.
+
+use std::{fs, path::Path, thread::sleep, time::Duration};
+
+use assay_api::{NodeState, Phase};
+use assay_lab::{
+    Cluster, Role,
+    waiting::{block_on, until},
+};
+use tempfile::TempDir;
+
+use crate::{Reads, cluster, files_in};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Several times what coordinators need to give up a leader and elect another.
+const TIME_TO_ELECT: Duration = Duration::from_secs(10);
+
+/// The names of five coordinators, the leader first.
+fn roles(cluster: &Cluster) -> [String; 5] {
+    let (leader, mut names) = (cluster.leader().unwrap(), cluster.names(Role::Coordinator));
+    names.sort_by_key(|name| *name != leader);
+    names.try_into().unwrap()
+}
+
+fn copy(from: &Path, to: &Path) {
+    for file in files_in(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+}
+
+fn back_up(cluster: &mut Cluster, name: &str) -> TempDir {
+    let backup = tempfile::tempdir().unwrap();
+    cluster.kill(name);
+    copy(&cluster.node(name).unwrap().dir, backup.path());
+    cluster.restart(name).unwrap();
+    cluster.await_trusted().unwrap();
+    backup
+}
+
+/// Why a coordinator is not ready, as `cluster status` shows it.
+fn complaint(cluster: &Cluster, name: &str) -> Option<String> {
+    let node =
+        block_on(cluster.client().cluster()).ok()?.coordinators.into_iter().find(|node| node.name == name)?;
+    node.detail.filter(|_| node.state == NodeState::NotReady)
+}
+
+/// The job is on three disks. Two of them are rolled back, and the third is out of reach.
+#[test]
+fn two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth() {
+    let (mut cluster, reads) = (cluster("--coordinators 5 --workers 2"), Reads::new("200k", 1));
+    let [leader, old_a, old_b, behind_a, behind_b] = roles(&cluster);
+    let backups = [&old_a, &old_b].map(|name| (name, back_up(&mut cluster, name)));
+
+    [&behind_a, &behind_b].iter().for_each(|name| cluster.pause(name).unwrap());
+    let job = reads.submit(&cluster, "");
+    reads.expect_result(&cluster, job);
+
+    cluster.pause(&leader).unwrap();
+    for (name, backup) in &backups {
+        cluster.destroy(name).unwrap();
+        copy(backup.path(), &cluster.node(name).unwrap().dir);
+        cluster.restart(name).unwrap();
+    }
+    [&behind_a, &behind_b].iter().for_each(|name| cluster.resume(name).unwrap());
+    sleep(TIME_TO_ELECT);
+
+    let seen = cluster.status(job).map(|status| status.phase).map_err(|error| error.to_string());
+    assert!(seen.as_ref().is_err_and(|error| !error.contains("no job")), "{seen:?}");
+    for name in [&old_a, &behind_a] {
+        let offer = || Ok(complaint(&cluster, name).filter(|why| why.contains("force recovery")));
+        until("the override to be offered", PATIENCE, offer).unwrap();
+    }
+
+    cluster.resume(&leader).unwrap();
+    cluster.await_trusted().unwrap();
+    assert_eq!(cluster.status(job).unwrap().phase, Phase::Finalized);
+}
