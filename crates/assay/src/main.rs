@@ -1,6 +1,7 @@
 //! The one binary. Every role and every tool is a subcommand, and lives in its own crate.
 //!
-//! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage.
+//! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage,
+//! and 3 a wait that timed out.
 
 mod catalog;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -10,7 +11,7 @@ mod self_test;
 
 use std::{io, process::ExitCode, sync::Arc};
 
-use assay_client::cli::Usage;
+use assay_client::cli::{TimedOut, Usage};
 use assay_kernel::Catalog;
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -121,5 +122,9 @@ fn report(error: anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     eprintln!("error: {error:#}");
-    if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
+    match error {
+        error if error.is::<Usage>() => ExitCode::from(2),
+        error if error.is::<TimedOut>() => ExitCode::from(3),
+        _ => ExitCode::FAILURE,
+    }
 }

@@ -13,6 +13,7 @@ mod submit;
 
 use std::sync::Arc;
 
+use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use connect::Remote;
 
@@ -41,6 +42,11 @@ pub enum Command {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Usage(pub String);
+
+/// `job wait --timeout` ran out before the job ended. The exit code is 3.
+#[derive(Debug, thiserror::Error)]
+#[error("job {0} has not ended yet. To go on waiting: assay job wait {0}")]
+pub struct TimedOut(JobId);
 
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {

@@ -69,22 +69,20 @@ impl Client {
     }
 
     /// Returns the job's last status, finalized or failed. `watch` sees each one before it, and each outage:
-    /// jobs outlast outages, and so does this, unless no coordinator was ever heard from.
+    /// jobs outlast outages, and so does this, even one that began before it did.
     pub async fn wait(
         &self,
         job: JobId,
         mut watch: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<JobStatus, Error> {
         let path = format!("/v1/jobs/{job}?wait_ms={}", POLL.as_millis());
-        let mut heard = false;
         loop {
             match self.call::<JobStatus>(Method::GET, &path, Bytes::new(), POLL).await {
                 Ok(status) if status.phase.is_final() => return Ok(status),
                 Ok(status) => watch(Ok(&status)),
-                Err(Error::Unavailable(outage)) if heard || outage.heard => watch(Err(&outage.into())),
+                Err(outage @ Error::Unavailable(_)) => watch(Err(&outage)),
                 Err(error) => return Err(error),
             }
-            heard = true;
         }
     }
 

@@ -15,23 +15,28 @@ pub enum Error {
     Settings(String),
 }
 
+impl Error {
+    /// Whether time, or an operator who frees some space, can mend it.
+    pub(crate) fn is_transient(&self) -> bool {
+        match self {
+            Self::Unavailable(_) => true,
+            Self::Refused(problem) => problem.cause == Cause::Full,
+            Self::Settings(_) => false,
+        }
+    }
+}
+
 /// The last word from each node that was tried.
 #[derive(Debug, thiserror::Error)]
 #[error("{summary}{}", .nodes.iter().map(|(url, why)| format!("\n  {url}: {why}")).collect::<String>())]
 pub struct Outage {
     pub summary: &'static str,
     pub nodes: Vec<(String, String)>,
-    /// Whether any node answered at all, if only to say that it could not serve.
-    pub heard: bool,
 }
 
 impl Outage {
     pub(crate) fn of(summary: &'static str, urls: &[String]) -> Self {
-        Self {
-            summary,
-            nodes: urls.iter().map(|url| (url.clone(), "no answer".into())).collect(),
-            heard: false,
-        }
+        Self { summary, nodes: urls.iter().map(|url| (url.clone(), "no answer".into())).collect() }
     }
 }
 

@@ -68,10 +68,7 @@ impl Failover {
             };
             outage.nodes[node].1 = match reply {
                 Err(Miss::Silence(why)) => why,
-                Err(Miss::Problem(problem)) if problem.cause == Cause::Unavailable => {
-                    outage.heard = true;
-                    problem.message
-                }
+                Err(Miss::Problem(problem)) if problem.cause == Cause::Unavailable => problem.message,
                 Err(Miss::Problem(problem)) => return Err(problem.into()),
                 Ok(answer) => {
                     self.preferred.store(node, Relaxed);

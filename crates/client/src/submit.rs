@@ -87,11 +87,11 @@ impl Client {
             return Ok(());
         }
 
-        let uploader = Uploader::new(self, upload);
+        let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments()).await?;
         let (parts, inputs) = match input {
             Input::Files(files) => uploader.send(cutter(files)).await?,
-            Input::Bucket(urls) => uploader.import(urls, part_bytes, progress).await?,
+            Input::Bucket(urls) => uploader.import(urls, part_bytes).await?,
         };
         let sizes: Vec<u64> = parts.iter().map(|slip| slip.body.piece.bytes).collect();
         let pipeline = valid(plan.finish(&upload.draft, &sizes))?;
@@ -108,7 +108,7 @@ impl Client {
         let draft = valid(plan.draft(&[], Fleet::default()))?;
         let scout = NewUpload { key: JobRequest::fresh_key(), fingerprint: Hash::of(&[]), draft };
         let scout = self.open_upload(&scout).await?;
-        let uploader = Uploader::new(self, &scout);
+        let uploader = Uploader::new(self, &scout, &ProgressBar::hidden());
         let bytes =
             async { uploader.attach(plan.attachments()).await.and(uploader.measure(urls).await) }.await;
         self.abandon_upload(scout.id).await?;

@@ -3,7 +3,14 @@
 //! One thread cuts while several parts travel, each to the next notary in turn. Memory is bounded by the parts in
 //! flight, whatever the size of the input.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use assay_api::{
     Cause, Upload,
@@ -17,7 +24,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
-use tokio::{sync::mpsc, task::JoinHandle};
+use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
 use tokio_util::{
     codec::{FramedRead, LinesCodec},
     io::StreamReader,
@@ -38,6 +45,8 @@ const PARTS_IN_FLIGHT_MAX: usize = 16;
 const ASK_FIRST_BYTES: u64 = 256 << 10;
 /// The last line of an import describes every file.
 const NEWS_BYTES_MAX: usize = 64 << 20;
+/// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 type Slip = Signed<Saved>;
 
@@ -81,12 +90,18 @@ impl Cutter {
 pub(crate) struct Uploader {
     job: JobId,
     notaries: Notaries,
+    progress: ProgressBar,
+    /// Whether any of the input is in the store. From then on there is something to lose by giving up.
+    has_begun: AtomicBool,
+    /// Whether the user has been told of the present outage.
+    is_waiting: AtomicBool,
 }
 
 impl Uploader {
-    pub fn new(client: &Client, upload: &Upload) -> Self {
+    pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = Notaries::new(client, upload.id, Direction::Upload, upload.admission.clone());
-        Self { job: upload.id, notaries }
+        let (has_begun, is_waiting) = Default::default();
+        Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
     }
 
     pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<Slip>> {
@@ -119,7 +134,29 @@ impl Uploader {
             }
             put(notary, &path, bytes.clone()).await
         };
-        self.notaries.run(save).await
+        self.outlasting_outages(|| self.notaries.run(save)).await
+    }
+
+    /// Repeats `transfer` for as long as the notaries are down or full, unless nothing has been saved yet.
+    async fn outlasting_outages<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        transfer: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            let error = match transfer().await {
+                Ok(done) => {
+                    self.has_begun.store(true, Relaxed);
+                    self.is_waiting.store(false, Relaxed);
+                    return Ok(done);
+                }
+                Err(error) if error.is_transient() && self.has_begun.load(Relaxed) => error,
+                Err(error) => return Err(error),
+            };
+            if !self.is_waiting.swap(true, Relaxed) {
+                self.progress.suspend(|| eprintln!("{error}\nWhat was uploaded is safe. Waiting to go on."));
+            }
+            sleep(OUTAGE_RETRY_DELAY).await;
+        }
     }
 
     /// Has a notary cut objects in a bucket. If it dies, the next skips the parts that were saved.
@@ -127,22 +164,24 @@ impl Uploader {
         &self,
         urls: &[String],
         part_bytes: usize,
-        progress: &ProgressBar,
     ) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
         let import = Import { urls: urls.into(), part_bytes: part_bytes as u64 };
         let follow = |notary| async {
             let (mut news, mut slips) = (self.start_import(notary, &import).await?, Vec::new());
             loop {
                 match next_news(&mut news).await? {
-                    Imported::Progress { read_bytes, .. } => progress.set_position(read_bytes),
-                    Imported::Warning(warning) => warn(progress, &warning),
-                    Imported::Part(slip) => slips.push(slip),
+                    Imported::Warning(warning) => warn(&self.progress, &warning),
+                    Imported::Progress { read_bytes, .. } => self.progress.set_position(read_bytes),
+                    Imported::Part(slip) => {
+                        self.has_begun.store(true, Relaxed);
+                        slips.push(slip);
+                    }
                     Imported::Done(inputs) => return Ok((slips, inputs)),
                     Imported::Failed { error, retry } => return Err(failed_import(error, retry)),
                 }
             }
         };
-        Ok(self.notaries.run(follow).await?)
+        Ok(self.outlasting_outages(|| self.notaries.run(follow)).await?)
     }
 
     /// The size of objects in a bucket. It is the first news of an import, which stops when we hang up.

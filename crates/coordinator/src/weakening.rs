@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use assay_dataflow::{Cover, Pipeline};
 use assay_ledger::AuditPolicy;
+use assay_schedule::Scheduler;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub struct Weakening {
     pub assurance: Assurance,
     /// Audit every task with this chance, whoever made it.
     pub audit_rate: Option<f64>,
+    /// Fail a job once notaries have failed this often at one task, in a way that waiting cannot mend.
+    pub failures_max: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +34,13 @@ pub enum Assurance {
 impl Weakening {
     pub(crate) fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub(crate) fn configure(&self, mut scheduler: Scheduler) -> Scheduler {
+        if let Some(failures) = self.failures_max {
+            scheduler.set_failures_max(failures);
+        }
+        scheduler
     }
 
     pub(crate) fn apply(&self, pipeline: &mut Pipeline) -> AuditPolicy {

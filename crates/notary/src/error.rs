@@ -5,6 +5,7 @@ use std::{io, sync::Arc};
 use assay_api::{Cause, Problem};
 use assay_dataflow::JobId;
 use assay_kernel::Fault;
+use assay_protocol::{AttemptError, FailureKind};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -18,6 +19,9 @@ pub(crate) enum Error {
     /// This notary cannot, now. It says nothing about the job or its workers.
     #[error("{0}")]
     Local(String),
+    /// A step of an attempt, or this machine, failed.
+    #[error(transparent)]
+    Attempt(AttemptError),
 }
 
 impl From<Fault> for Error {
@@ -31,9 +35,9 @@ impl From<Fault> for Error {
 
 impl From<io::Error> for Error {
     fn from(cause: io::Error) -> Self {
-        match cause.kind() {
-            io::ErrorKind::StorageFull => Self::Store(assay_store::Error::Full),
-            _ => Self::Local(cause.to_string()),
+        match cause.downcast::<assay_store::Error>() {
+            Ok(error) => Self::Store(error),
+            Err(cause) => Self::Attempt(cause.into()),
         }
     }
 }
@@ -53,18 +57,29 @@ impl From<Arc<Self>> for Error {
 
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
-        Self::other(error)
+        let kind = match &error {
+            Error::Attempt(error) => error.kind,
+            Error::Invalid(_) => FailureKind::Program,
+            Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
+                FailureKind::InputsLost
+            }
+            Error::Store(_) | Error::Phase { .. } | Error::Local(_) => FailureKind::Unavailable,
+        };
+        kind.because(error).into()
     }
 }
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let cause = match &error {
+            Error::Attempt(AttemptError { kind: FailureKind::DiskFull, .. }) => {
+                return Error::Store(assay_store::Error::Full).into();
+            }
             Error::Invalid(_) => Cause::Invalid,
             Error::Phase { .. } => Cause::Conflict,
             Error::Store(assay_store::Error::Full) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,
-            Error::Store(_) | Error::Local(_) => Cause::Unavailable,
+            Error::Store(_) | Error::Local(_) | Error::Attempt(_) => Cause::Unavailable,
         };
         cause.because(error)
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use assay_commit::{Piece, PieceRef};
 use assay_dataflow::{Cover, Pipeline, TaskId};
 use assay_kernel::{Program, Seal, Tally};
+use assay_protocol::FailureKind;
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
@@ -102,9 +103,9 @@ impl Notary {
         let load = async {
             let key = Kind::Tally.key(vault.job, vault.name(Subject::Implied(task)));
             let stored = self.store.load(key).await.map_err(|why| match why {
-                assay_store::Error::Missing(_) => Error::Local(format!(
+                assay_store::Error::Missing(_) => Error::Attempt(FailureKind::InputsLost.because(format!(
                     "no tallies of task {task:?} are stored: do all notaries have the same tally_secret?"
-                )),
+                ))),
                 other => other.into(),
             })?;
             let tallies = vault.decrypt(Subject::Implied(task), &stored);

@@ -6,19 +6,21 @@
 mod answer;
 mod ask;
 mod assignment;
+mod failure;
 mod grid;
 mod session;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
 pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved};
 pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
+pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use session::{
     COMPLAINT_HOLDERS_MAX, Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome,
 };
 
 /// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// Names of the protocols that a coordinator accepts.
 pub mod alpn {

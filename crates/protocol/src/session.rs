@@ -9,7 +9,7 @@ use assay_commit::{Hash, NodeId, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Assignment, AttemptId, Finding, Peer, Roster, Source, Ticket};
+use crate::{Answer, Assignment, AttemptError, AttemptId, Finding, Peer, Roster, Source, Ticket};
 
 pub const COMPLAINT_HOLDERS_MAX: usize = 16;
 
@@ -60,10 +60,10 @@ pub enum Report {
         attempt: AttemptId,
         root: Root,
     },
-    /// A local fault ended the attempt. Nothing is signed.
+    /// The attempt ended without an outcome. Nothing is signed.
     GaveUp {
         attempt: AttemptId,
-        why: String,
+        error: AttemptError,
     },
     /// The attempt is stuck: these holders, and no other known, fail to serve what it needs. It keeps trying.
     /// Sent at most once in several beats for an attempt. It steers work, and convicts nobody.

@@ -10,7 +10,9 @@ use std::{
 
 use assay_commit::Signed;
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Assignment, AttemptId, Duty, Inventory, Peer, Report, Source, Ticket, ToCoordinator};
+use assay_protocol::{
+    Assignment, AttemptId, Duty, FailureKind, Inventory, Peer, Report, Source, Ticket, ToCoordinator,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -197,5 +199,5 @@ impl State {
 }
 
 fn paused(attempt: AttemptId) -> Report {
-    Report::GaveUp { attempt, why: "the worker is paused".into() }
+    Report::GaveUp { attempt, error: FailureKind::Machine.because("the worker is paused") }
 }

@@ -80,7 +80,7 @@ impl Attempt {
                 let Assignment { job, task, duty, .. } = *self.assignment;
                 tracing::warn!(%job, ?task, ?duty, %error, "gave up an attempt");
                 self.look_for_rot().await;
-                Report::GaveUp { attempt, why: error.to_string() }
+                Report::GaveUp { attempt, error: error.into() }
             }
         };
         #[cfg(feature = "lab")]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Scheduler, board::Board};
+use crate::{Outage, Scheduler, board::Board};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
@@ -25,6 +25,8 @@ pub struct JobActivity {
     pub queued_for_workers: u32,
     pub queued_for_notaries: u32,
     pub stages: Vec<StageActivity>,
+    /// What the job is waiting out, if anything.
+    pub outage: Option<Outage>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl Board {
         JobActivity {
             queued_for_workers: narrow + gather,
             queued_for_notaries: notary,
+            outage: self.outage.clone(),
             stages: stages
                 .map(|s| StageActivity { running: s.running, hedged: s.hedged, held: s.available })
                 .collect(),

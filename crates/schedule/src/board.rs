@@ -7,7 +7,10 @@ use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, Duty, Source};
 
-use crate::fleet::{POOLS, Party};
+use crate::{
+    Outage,
+    fleet::{POOLS, Party},
+};
 
 pub(crate) struct Board {
     pub stages: Vec<StageBoard>,
@@ -18,6 +21,7 @@ pub(crate) struct Board {
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
     pub crew: Crew,
+    pub outage: Option<Outage>,
 }
 
 /// The workers that make or read the pieces of a job's shuffles.
@@ -107,7 +111,8 @@ pub(crate) struct Slot {
     pub hedges: u8,
     pub stale_answers: u8,
     pub notary_failures: u8,
-    /// No notary tries again before this time.
+    /// How often it has backed off, and the time before which nobody tries again.
+    pub retries: u8,
     pub retry_at: Duration,
     /// Until when a drawn auditor that is between coordinators is waited for.
     pub auditor_due: Option<Duration>,
@@ -134,6 +139,7 @@ impl Board {
             running: Default::default(),
             closing: None,
             crew: Crew::default(),
+            outage: None,
         }
     }
 

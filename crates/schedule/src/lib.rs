@@ -19,6 +19,7 @@ mod patience;
 mod place;
 mod presence;
 mod reports;
+mod retry;
 mod sources;
 mod spares;
 
@@ -38,6 +39,7 @@ use complaints::Accusations;
 use fleet::Fleet;
 use presence::Takeover;
 use rand::{SeedableRng, rngs::StdRng};
+pub use retry::Outage;
 
 /// Every signature in an event has been checked, and the ledger passed with it is at least as new as it is.
 #[derive(Debug)]
@@ -108,6 +110,7 @@ pub struct Scheduler {
     now: Duration,
     unix_time: UnixTime,
     beat: Duration,
+    failures_max: u8,
     dice: StdRng,
     takeover: Takeover,
     fleet: Fleet,
@@ -137,6 +140,7 @@ impl Scheduler {
             now: Duration::ZERO,
             unix_time: start.unix_time,
             beat: Duration::from_millis(400),
+            failures_max: retry::NOTARY_FAILURES_MAX,
             dice: StdRng::from_seed(start.seed),
             takeover: Takeover::new(ledger, first_attempt),
             fleet: Fleet::default(),

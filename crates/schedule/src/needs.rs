@@ -9,7 +9,7 @@ use crate::{
     attempts::{Attempt, pool_for},
     audits::must_be_audited_first,
     board::{Outlook, Queued},
-    reports::NOTARY_FAILURES_MAX,
+    retry::NOTARY_FAILURES_MAX,
 };
 
 /// After workers have failed at a task this often, by leaving, stalling or losing it, a notary runs it.

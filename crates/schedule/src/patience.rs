@@ -78,7 +78,8 @@ impl Scheduler {
     }
 
     fn is_late(&self, job: &Job, attempt: &Attempt) -> bool {
-        if attempt.is_overdue || attempt.is_reported {
+        let is_excused = attempt.pool != Pool::Notary && self.are_notaries_out(job.id);
+        if attempt.is_overdue || attempt.is_reported || is_excused {
             return false;
         }
         let (stage, task) = (self.boards[&job.id].stage(attempt.task.stage), job.task(attempt.task));
@@ -198,7 +199,7 @@ fn extended(wait: Duration, factor: u32) -> Duration {
 /// How long an attempt's bytes may take: on a poor line, or for a notary, going by those that it has read already.
 fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
     let tasks = job.pipeline.stage(attempt.task.stage).tasks;
-    let credible = CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(tasks) * CLAIMED_SHARES_MAX);
+    let credible = credible_bytes(job, attempt.task.stage);
     let transfer = Duration::from_secs(bytes_read(job, attempt).min(credible) / POOR_LINE_BYTES_PER_S);
     match attempt.duty {
         Duty::SpotCheck | Duty::Seal | Duty::Keep if stage.read * 2 >= tasks => {
@@ -206,6 +207,11 @@ fn time_to_fetch(job: &Job, stage: &StageBoard, attempt: &Attempt) -> Duration {
         }
         _ => transfer,
     }
+}
+
+/// The most that one task of a stage is believed to read or write, whatever workers claim.
+pub(crate) fn credible_bytes(job: &Job, stage: u8) -> u64 {
+    CLAIMED_BYTES_MAX.max(job.input.bytes / u64::from(job.pipeline.stage(stage).tasks) * CLAIMED_SHARES_MAX)
 }
 
 /// About how much an attempt has to fetch, going by its stage's mean.

@@ -3,21 +3,13 @@
 use std::time::Duration;
 
 use assay_commit::NodeId;
-use assay_dataflow::{Cover, TaskId};
-use assay_ledger::{Command, Job, Ledger, Outcome, Silence};
-use assay_protocol::{AttemptId, Duty, Finding, Report, ToRunner};
+use assay_ledger::{Command, Ledger, Outcome, Silence};
+use assay_protocol::{AttemptId, Duty, FailureKind, Finding, Report, ToRunner};
 
-use crate::{
-    Effect, Proposal, Scheduler,
-    fleet::{Party, Pool},
-};
+use crate::{Effect, Proposal, Scheduler, fleet::Pool};
 
 /// Answers overtaken by a change of inputs are nobody's fault, but a worker could also send them on purpose.
 const STALE_ANSWERS_FORGIVEN: u8 = 3;
-/// With the back-off below, notaries try for about ten minutes before a job fails.
-pub(crate) const NOTARY_FAILURES_MAX: u8 = 26;
-const NOTARY_BACK_OFF: Duration = Duration::from_millis(250);
-const NOTARY_BACK_OFF_MAX: Duration = Duration::from_secs(30);
 
 impl Scheduler {
     pub(crate) fn on_report(&mut self, ledger: &Ledger, runner: NodeId, report: Report) {
@@ -48,7 +40,7 @@ impl Scheduler {
                 self.count_failure(job, task, runner);
                 self.end(id);
             }
-            Report::GaveUp { attempt, why } => self.on_gave_up(ledger, runner, attempt, why),
+            Report::GaveUp { attempt, error } => self.on_gave_up(ledger, runner, attempt, error),
             Report::Complaint { attempt, holders } => self.on_complaint(ledger, runner, attempt, holders),
             Report::Dropped { job, task } => {
                 if self.fleet.get(runner).is_some_and(|runner| runner.holdings.contains(&(job, task))) {
@@ -109,6 +101,7 @@ impl Scheduler {
                 let unblocked = attempt.unblocked.map_or(Duration::ZERO, |since| self.now - since);
                 let was_overtaken =
                     ledger.job(job).is_some_and(|job| job.progress.recomputed > attempt.recomputed);
+                self.board(job).outage.take_if(|_| outcome == Some(Outcome::Done));
                 let stage = self.board(job).stage_mut(task.stage);
                 let slot = &mut stage.slots[task.index as usize];
                 match (outcome, duty) {
@@ -128,33 +121,13 @@ impl Scheduler {
                     (Some(_), _) if is_notary && was_overtaken => {}
                     (Some(_), _) if slot.stale_answers < STALE_ANSWERS_FORGIVEN => slot.stale_answers += 1,
                     (Some(_), _) if is_notary => {
-                        return self.on_gave_up(ledger, runner, id, "its finding was refused".into());
+                        let error = FailureKind::Program.because("its finding was refused");
+                        return self.on_gave_up(ledger, runner, id, error);
                     }
                     (Some(_), _) => return self.on_failure(ledger, id),
                 }
                 self.end(id);
             }
-        }
-    }
-
-    fn on_gave_up(&mut self, ledger: &Ledger, runner: NodeId, id: AttemptId, why: String) {
-        let Some(attempt) = self.open_attempt(runner, id) else { return };
-        let (job, task, is_notary, now) = (attempt.job, attempt.task, attempt.pool == Pool::Notary, self.now);
-        self.on_breakdown(ledger, id);
-        if !is_notary {
-            return self.fleet.update(runner, |runner| runner.is_doubtful = true);
-        }
-        let slot = self.board(job).slot_mut(task);
-        slot.avoid = vec![Party::Notary(runner)];
-        slot.retry_at =
-            now + (NOTARY_BACK_OFF * (1 << slot.notary_failures.min(10))).min(NOTARY_BACK_OFF_MAX);
-        slot.notary_failures = slot.notary_failures.saturating_add(1);
-        let is_hopeless = slot.notary_failures >= NOTARY_FAILURES_MAX;
-        if let Some(job) = ledger.running_job(job).filter(|job| is_hopeless && !may_be_cured(job, task)) {
-            let stage = &job.pipeline.stage(task.stage).name;
-            let reason =
-                format!("the notaries cannot finish task {} of stage \"{stage}\": {why}", task.index);
-            self.propose_once(Proposal::Fail(job.id), Command::Fail { job: job.id, reason, at: self.date() });
         }
     }
 
@@ -189,9 +162,4 @@ impl Scheduler {
         }
         self.end(id);
     }
-}
-
-/// Whether the task reads an output that has yet to meet its own cover, and so may be a lie that will be replaced.
-fn may_be_cured(job: &Job, task: TaskId) -> bool {
-    !job.inputs_proven(task) && job.pipeline.stage(task.stage - 1).cover != Cover::NextSeal
 }

@@ -3,8 +3,8 @@
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::Cover;
 use assay_protocol::{
-    Answer, Assignment, AttemptId, Commitment, Deposit, Duty, Finding, Report, Table, manifest,
-    spot_check_pieces,
+    Answer, Assignment, AttemptId, Commitment, Deposit, Duty, FailureKind, Finding, INLINE_PIECES_MAX,
+    Report, Table, manifest, spot_check_pieces,
 };
 use rand::seq::index;
 
@@ -37,13 +37,18 @@ impl Sim {
         let finding = |finding| Report::Finding { attempt: id, finding };
         let report = match attempt.assignment.duty {
             _ if self.nodes[who].conduct == Conduct::GivesUp => {
-                Report::GaveUp { attempt: id, why: "disk full".into() }
+                Report::GaveUp { attempt: id, error: FailureKind::DiskFull.because("disk full") }
+            }
+            _ if self.store_fault.is_some() && writes_to_store(&attempt.assignment) => {
+                let kind = self.store_fault.filter(|_| self.nodes[who].is_notary);
+                let error = kind.unwrap_or(FailureKind::Unavailable).because("nothing can be saved");
+                Report::GaveUp { attempt: id, error }
             }
             Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
             Duty::Copy => Report::Copied { attempt: id, root: self.shelve_fetched(who, &attempt) },
             Duty::Judge => finding(self.judge(who, &attempt)),
             Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
-                Report::GaveUp { attempt: id, why: "it panicked".into() }
+                Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
             }
             Duty::SpotCheck => finding(self.spot_check(&attempt)),
             Duty::Seal => finding(self.seal(who, &attempt)),
@@ -131,5 +136,14 @@ impl Sim {
         let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
         self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));
         Finding::Published { revision: job.revision, root, listing: PieceRef { hash: root, bytes: 0 } }
+    }
+}
+
+/// Notaries save what they seal, keep and publish, and whoever makes an output deposits its table if that is long.
+fn writes_to_store(Assignment { task, duty, pipeline, .. }: &Assignment) -> bool {
+    match duty {
+        Duty::Seal | Duty::Keep | Duty::Publish => true,
+        Duty::Produce | Duty::Judge => pipeline.pieces(*task) > INLINE_PIECES_MAX,
+        _ => false,
     }
 }

@@ -9,6 +9,7 @@ use std::{
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
+use assay_protocol::FailureKind;
 use assay_protocol::{Report, Welcome};
 use assay_schedule::Event;
 use rand::{SeedableRng, rngs::StdRng};
@@ -38,6 +39,7 @@ pub struct Sim {
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) lies_choke_notaries: bool,
+    pub(crate) store_fault: Option<FailureKind>,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     agenda: BinaryHeap<Reverse<(Duration, Due)>>,
@@ -77,6 +79,7 @@ impl Sim {
             met: BTreeSet::new(),
             faulty_tallies: BTreeSet::new(),
             lies_choke_notaries: false,
+            store_fault: None,
             checker: Checker::default(),
             totals: Totals::default(),
             agenda: BinaryHeap::new(),
@@ -179,6 +182,11 @@ impl Sim {
 
     pub fn set_conduct(&mut self, who: NodeIndex, conduct: Conduct) {
         self.nodes[who].conduct = conduct;
+    }
+
+    /// While there is a fault, nothing can be saved, and notaries that try give up with a failure of this kind.
+    pub fn set_store_fault(&mut self, fault: Option<FailureKind>) {
+        self.store_fault = fault;
     }
 
     pub fn corrupt_tally(&mut self, job: JobId, task: TaskId) {

@@ -7,7 +7,7 @@ use std::{
 
 use assay_dataflow::{Cover, JobId, TaskId};
 use assay_ledger::{CaughtBy, Ending};
-use assay_protocol::{AttemptId, Ticket};
+use assay_protocol::{AttemptId, FailureKind, Ticket};
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
@@ -401,4 +401,37 @@ fn while_a_shuffle_ends_under_churn_a_mapper_that_is_down_to_one_holder_gets_ano
         grid.job(job).progress.regenerated - before
     };
     assert!(spares(2) == 0 && spares(10) > 0, "{} and {}", spares(2), spares(10));
+}
+
+/// The fault begins when `stage` has its first commitment, and lasts for six hours.
+fn store_outage(kind: FailureKind, stage: u8) -> (Sim, JobId) {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(500), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
+    (0..8).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    grid.step();
+    let job = grid.submit(tidewater_job(1e9, 60, 20, 20).with_audit_rate(0.0));
+    assert!(grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(stage).committed > 0));
+    grid.set_store_fault(Some(kind));
+    grid.run_for(6 * LONG_ENOUGH);
+    grid.set_store_fault(None);
+    (grid, job)
+}
+
+#[test]
+fn an_outage_of_hours_is_waited_out_and_leaves_no_work_to_the_notaries() {
+    for (kind, stage) in (0..3).flat_map(|at| [(FailureKind::Unavailable, at), (FailureKind::DiskFull, at)]) {
+        let (mut grid, job) = store_outage(kind, stage);
+        assert_eq!(grid.job(job).ending, None, "{kind:?} in stage {stage}");
+        finish(&mut grid, job);
+        assert!(grid.is_right(job));
+        assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
+    }
+}
+
+#[test]
+fn a_failure_that_waiting_cannot_mend_fails_the_job() {
+    for kind in [FailureKind::Program, FailureKind::InputsLost] {
+        let (grid, job) = store_outage(kind, 2);
+        assert!(matches!(grid.job(job).ending, Some(Ending::Failed { .. })), "{kind:?}");
+    }
 }

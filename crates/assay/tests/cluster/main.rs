@@ -13,6 +13,7 @@ mod lab;
 mod liars;
 mod lineage;
 mod machines;
+mod outages;
 mod pipelines;
 mod volunteer;
 

@@ -1,6 +1,9 @@
 //! `assay job`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::anyhow;
 use assay_api::{JobStatus, Phase};
@@ -10,6 +13,7 @@ use indicatif::{HumanBytes, MultiProgress, ProgressBar};
 use serde_json::json;
 
 use super::{
+    TimedOut,
     connect::Grid,
     output::{Output, bar, bytes_bar, interruptible},
     show::{self, count},
@@ -23,8 +27,13 @@ pub enum Command {
     Submit(Submit),
     /// Show how far a job has come
     Status { job: String },
-    /// Wait for a job to end: exit 0 if it is finalized, 1 if it failed
-    Wait { job: String },
+    /// Wait for a job to end: exit 0 if it is finalized, 1 if it failed. An outage of the grid is waited out
+    Wait {
+        job: String,
+        /// Exit 3 if the job has not ended after this long, as in 90s or 2h
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        timeout: Option<Duration>,
+    },
     /// List every job, oldest first
     List,
     /// Download a finalized job's result and receipt, checking every byte
@@ -48,7 +57,12 @@ impl Command {
                 let status = grid.connect()?.status(id(&job)?).await?;
                 output.print(&status, show::status(&status))
             }
-            Self::Wait { job } => wait(&grid.connect()?, id(&job)?, output).await,
+            Self::Wait { job, timeout } => {
+                let (client, job) = (grid.connect()?, id(&job)?);
+                let waiting =
+                    tokio::time::timeout(timeout.unwrap_or(Duration::MAX), wait(&client, job, output));
+                waiting.await.map_err(|_| TimedOut(job))?
+            }
             Self::List => {
                 let jobs = grid.connect()?.jobs().await?;
                 output.print(&jobs, show::jobs(&jobs))
@@ -68,6 +82,11 @@ impl Command {
 
 fn id(text: &str) -> anyhow::Result<JobId> {
     text.parse().map_err(|_| anyhow!("there is no job \"{text}\"; `assay job list` shows those there are"))
+}
+
+/// A bare number is in seconds.
+fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
 async fn wait(client: &Client, job: JobId, output: Output) -> anyhow::Result<()> {
@@ -109,7 +128,9 @@ impl StageBars {
         match news {
             Ok(status) => self.draw(status),
             Err(_) if self.in_outage => {}
-            Err(outage) => self.screen.suspend(|| eprintln!("{outage}\nThe job is safe. Still waiting.")),
+            Err(outage) => {
+                self.screen.suspend(|| eprintln!("{outage}\nAn outage costs a job only time. Still waiting."))
+            }
         }
         self.in_outage = news.is_err();
         // The count is zero for a moment after a failover too, so only a job that never started is told.

@@ -58,7 +58,7 @@ pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -
                 vet_answer(roster, runner, answer)?;
             }
         }
-        Report::GaveUp { why, .. } => tidy(why),
+        Report::GaveUp { error, .. } => tidy(&mut error.message),
         Report::Complaint { holders, .. } => at_most(COMPLAINT_HOLDERS_MAX, holders.len(), "complaints")?,
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Copied { .. } | Report::Dropped { .. } | Report::Leaving => {}

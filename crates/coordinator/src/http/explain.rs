@@ -3,11 +3,13 @@
 //! The reasons mirror the ledger's rule for finalizing: every result file proven and stored, and no audit or
 //! dispute open. They are made from counts alone, so no tally can find its way into one.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_api::{Explanation, StageActivity, StageTaint, Taint};
 use assay_dataflow::{Cover, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+use assay_protocol::FailureKind;
+use assay_schedule::Outage;
 
 use super::report;
 use crate::shared::View;
@@ -45,6 +47,9 @@ fn obstacles(job: &Job, view: &View) -> Vec<String> {
             if runs == 1 { "run waits" } else { "runs wait" }
         ));
     }
+    if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
+        reasons.insert(0, name_outage(outage));
+    }
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
     }
@@ -52,6 +57,23 @@ fn obstacles(job: &Job, view: &View) -> Vec<String> {
         reasons.insert(0, "No worker is online. The job will wait for volunteers; it will not fail.".into());
     }
     reasons
+}
+
+fn name_outage(outage: &Outage) -> String {
+    let runner = if outage.is_from_notary { "notary" } else { "worker" };
+    let awaited = match outage.error.kind {
+        FailureKind::DiskFull => "room on a notary's disk",
+        FailureKind::OutOfMemory => "a notary with more memory",
+        FailureKind::Machine => "a notary's machine to be repaired",
+        FailureKind::InputsUnreachable => "a task's inputs to be reachable",
+        FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
+    };
+    let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
+    format!(
+        "The job is waiting for {awaited}, and has retried for {lasted}. It will not fail, however long that takes. \
+         A {runner} says: {}.",
+        outage.error
+    )
 }
 
 fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {

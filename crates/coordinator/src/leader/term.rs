@@ -42,6 +42,8 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver
     let thread = tokio::task::spawn_blocking(move || {
         let start = Start { term, seed: rand::random(), unix_time: unix_time() };
         let (scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
+        #[cfg(feature = "lab")]
+        let scheduler = ours.config.lab.configure(scheduler);
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
         runtime.block_on(stop.run_until_cancelled(term.lead(arrivals, decisions)))
     });

@@ -35,7 +35,11 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
     let mut nodes = Vec::new();
     for host in &grid.coordinators {
         let mut config = grid.coordinator_config(host);
-        config.lab = Weakening { assurance: spec.assurance, audit_rate: spec.audit_rate };
+        config.lab = Weakening {
+            assurance: spec.assurance,
+            audit_rate: spec.audit_rate,
+            failures_max: spec.failures_max,
+        };
         assay_coordinator::format(&config)?;
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
     }

@@ -46,6 +46,9 @@ pub struct Spec {
     /// sealed, audited:D, sampled or none. Only the first keeps every lie out of a result
     #[arg(long, default_value = "sealed")]
     pub assurance: Assurance,
+    /// Fail a job after this many failures of one task that waiting cannot mend, instead of 26
+    #[arg(long, value_name = "N")]
+    pub failures_max: Option<u8>,
     /// Workers open no UDP socket, and send everything through the grid's relay
     #[arg(long)]
     pub relay_only: bool,

@@ -61,7 +61,7 @@ impl Notary {
         // The ledger takes our word for the listing, and garbage collection spares only what it names.
         let due = pipeline.tasks().filter(|task| pipeline.stage(task.stage).is_kept());
         if !due.eq(outputs.iter().map(|output| output.task)) {
-            return Err(Error::Local(
+            return Err(Error::Invalid(
                 "the ledger did not list one output for each task of the result".into(),
             ));
         }

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use assay_commit::{PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_net::{Error, encode_frame, read_frame_bytes};
-use assay_protocol::{Deposit, Peer};
+use assay_protocol::{Deposit, FailureKind, Peer};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -63,7 +63,7 @@ impl Errand<'_> {
             }
             sleep((FIRST_PAUSE * (1 << round)).mul_f64(0.5 + rand::random::<f64>())).await;
         }
-        Err(io::Error::other(format!("no notary could answer: {why}")))
+        Err(FailureKind::Unavailable.because(format!("no notary could answer: {why}")).into())
     }
 
     /// Each worker has its own order, which spreads the load and keeps it to one connection.

@@ -1,0 +1,94 @@
+//! An outage of the grid's own machines is a wait, for jobs, uploads and `job wait` alike.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    process::{Child, Stdio},
+    time::Duration,
+};
+
+use assay_api::Acknowledged;
+use assay_lab::{Metrics, Role, Run, waiting::until};
+
+use crate::{Reads, cluster};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Reads a command's stderr until it has said `words`.
+#[track_caller]
+fn await_words(command: &mut Child, words: &str) {
+    let lines = BufReader::new(command.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let mut said = String::new();
+    let is_said = lines.inspect(|line| said += line).any(|line| line.contains(words));
+    assert!(is_said, "it ended with: {said}");
+}
+
+/// It takes 15 minutes for a task to fail 26 times. So here the first failure that is counted fails the job.
+#[test]
+fn a_job_waits_out_the_loss_of_two_notaries_and_says_so() {
+    let (mut cluster, reads) = (cluster("--workers 0 --failures-max 1"), Reads::new("100K", 1));
+    let job = reads.submit(&cluster, "--mappers 1 --reducers 1 --graph-tasks 1");
+    let stored = |name| assay_store::inventory(&cluster.node(name).unwrap().dir.join("store"));
+    let names = cluster.names(Role::Notary);
+    let survivor = names.iter().max_by_key(|name| stored(name).len()).unwrap();
+    let victims: Vec<_> = names.iter().filter(|name| *name != survivor).collect();
+    victims.iter().for_each(|name| cluster.kill(name));
+    cluster.add_workers(&[None, None]).unwrap();
+
+    until("a seal to fail twice", PATIENCE, || {
+        assert_eq!(cluster.status(job)?.failure, None);
+        let log = fs::read_to_string(cluster.log(survivor))?;
+        let failures = log.lines().filter(|line| line.contains("gave up") && line.contains("task=1/0"));
+        Ok((failures.count() >= 2).then_some(()))
+    })
+    .unwrap();
+    let explanation = cluster.command(["job", "explain", &job.to_string()]).succeed().unwrap();
+    assert!(explanation.contains("waiting for an outage to end"), "{explanation}");
+
+    victims.iter().for_each(|name| cluster.restart(name).unwrap());
+    assert_eq!(reads.expect_result(&cluster, job).progress.notary_runs, 1, "only summarize is theirs to run");
+}
+
+/// The input is a pipe, which could not be read a second time.
+#[test]
+fn an_upload_outlasts_the_loss_of_every_notary() {
+    let (mut cluster, reads) = (cluster("--workers 2 --notaries 1"), Reads::new("12M", 2));
+    let mut submit = cluster.command(["job", "submit", "--json", "--mappers", "200", "/dev/stdin"]);
+    let mut submit =
+        submit.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (text, mut pipe) = (fs::read(&reads.file).unwrap(), submit.stdin.take().unwrap());
+    let (most, rest) = text.split_at(text.len() - 1000);
+    pipe.write_all(most).unwrap();
+    let url = cluster.roster().notaries[0].url.clone();
+    until("a saved part", PATIENCE, || {
+        Ok((Metrics::scrape(&url)?.get("assay_notary_input_bytes_total")? > 0.0).then_some(()))
+    })
+    .unwrap();
+    // The metric rises just before the slip is sent.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.kill("notary-0");
+    pipe.write_all(rest).unwrap();
+    drop(pipe);
+    await_words(&mut submit, "Waiting to go on");
+
+    cluster.restart("notary-0").unwrap();
+    let job = serde_json::from_slice::<Acknowledged>(&submit.wait_with_output().unwrap().stdout).unwrap().id;
+    reads.expect_result(&cluster, job);
+}
+
+#[test]
+fn a_wait_that_begins_in_an_outage_goes_on_until_the_job_ends_or_its_timeout() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 3));
+    let job = reads.submit(&cluster, "").to_string();
+    cluster.kill("coordinator-0");
+    let mut wait =
+        cluster.command(["job", "wait", &job]).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let impatient = cluster.command(["job", "wait", &job, "--timeout", "1s"]).output().unwrap();
+    assert_eq!(impatient.status.code(), Some(3));
+    await_words(&mut wait, "Still waiting");
+
+    cluster.restart("coordinator-0").unwrap();
+    cluster.await_trusted().unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    assert!(wait.wait_with_output().unwrap().status.success());
+}
