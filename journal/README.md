@@ -16,6 +16,7 @@ Entries record what was true when they were written. Start with the first three.
 | [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
 | [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
+| [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |

@@ -23,9 +23,22 @@ pub trait Seal: Send + Sync {
         room: &Room,
     ) -> Result<Tallied, Fault>;
 
-    /// Tallies one piece that `task`, of the first sealed stage, reads. After a broken seal this finds the
-    /// producer whose piece differs from what its parts imply.
+    /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of
+    /// a broken seal, compares it with what the producer's parts imply, by [`Tally::has_same_runs`].
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault>;
+
+    /// The longest that a piece for `task`, of the first sealed stage, can be if its producer's parts imply this.
+    /// A producer that claims a longer one fails its spot check, so no reader waits for it.
+    fn input_bytes_max(&self, _task: TaskId, _implied: Tally) -> u64 {
+        u64::MAX
+    }
+
+    /// The most bytes that are worth fetching from a worker, for a sealed task whose output should tally to
+    /// `expected`. If it claims more, a notary runs the task instead. That convicts no honest worker, so this limit
+    /// may be one that contrived inputs exceed: they cost time.
+    fn output_bytes_max(&self, _task: TaskId, _expected: Tally) -> u64 {
+        u64::MAX
+    }
 }
 
 pub struct Tallied {

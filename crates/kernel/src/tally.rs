@@ -31,27 +31,68 @@ impl TallyKey {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Tally(u128);
+/// What a multiset of items adds up to. Two tallies are equal if their items are.
+///
+/// Two more sums travel with it. They prove nothing, and serve to refuse a wasteful or respelled output early.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    sum: u128,
+    /// The sum of `weight * value^2` over the runs that the items came in, where a run's value is the sum of its
+    /// items'. The square has a term for each pair of items, so it changes if a run is split, or two are joined.
+    runs: u64,
+    bits: u64,
+}
 
 impl Tally {
-    pub const BYTES: usize = 16;
+    /// The length of a tally's stored form.
+    pub const BYTES: usize = 32;
+
+    /// Whether both have the same items, and had them in the same runs (see [`Tallier::add_lanes`]).
+    pub fn has_same_runs(self, other: Self) -> bool {
+        (self.sum, self.runs) == (other.sum, other.runs)
+    }
+
+    /// Notes how much room the items take in the pieces that carry them. The program says what it counts.
+    pub fn with_bits(self, bits: u64) -> Self {
+        Self { bits, ..self }
+    }
+
+    /// The total of what [`with_bits`](Self::with_bits) noted in all the tallies that were added up to this one.
+    pub fn bits(self) -> u64 {
+        self.bits
+    }
 
     /// For encrypted storage only.
     pub fn to_secret_bytes(self) -> [u8; Self::BYTES] {
-        self.0.to_le_bytes()
+        let halves = [self.sum, u128::from(self.bits) << 64 | u128::from(self.runs)].map(u128::to_le_bytes);
+        *halves.as_flattened().first_chunk().expect("two halves")
     }
 
+    /// The inverse of [`to_secret_bytes`](Self::to_secret_bytes).
     pub fn from_secret_bytes(bytes: [u8; Self::BYTES]) -> Self {
-        Self(u128::from_le_bytes(bytes))
+        let [sum, rest] = [0, 1].map(|half| u128::from_le_bytes(bytes.as_chunks().0[half]));
+        Self { sum, runs: rest as u64, bits: (rest >> 64) as u64 }
     }
 }
+
+impl PartialEq for Tally {
+    fn eq(&self, other: &Self) -> bool {
+        self.sum == other.sum
+    }
+}
+
+impl Eq for Tally {}
 
 impl Add for Tally {
     type Output = Self;
 
+    #[inline(always)]
     fn add(self, other: Self) -> Self {
-        Self(self.0.wrapping_add(other.0))
+        Self {
+            sum: self.sum.wrapping_add(other.sum),
+            runs: self.runs.wrapping_add(other.runs),
+            bits: self.bits.saturating_add(other.bits),
+        }
     }
 }
 
@@ -145,7 +186,9 @@ impl Tallier {
         }
         for lane in 0..std::mem::take(&mut lanes.used).min(LANES) {
             let account = &mut self.accounts[lanes.accounts[lane] as usize];
-            *account = *account + weighed(sums.of(lane), lanes.weights[lane]);
+            let (value, weight) = (sums.of(lane), lanes.weights[lane]);
+            let runs = (value as u64).wrapping_mul(value as u64).wrapping_mul(weight);
+            *account = *account + Tally { runs, ..weighed(value, weight) };
         }
     }
 
@@ -198,7 +241,7 @@ fn put_item(block: &mut Block, kind: u64, name: u64) {
 
 #[inline(always)]
 fn weighed(value: u128, weight: u64) -> Tally {
-    Tally(value.wrapping_mul(weight.into()))
+    Tally { sum: value.wrapping_mul(weight.into()), ..Tally::default() }
 }
 
 #[cfg(test)]
@@ -216,10 +259,7 @@ mod tests {
         // FIPS 197, appendix C.1.
         let mut tallier = Tallier::new(&TallyKey::new(std::array::from_fn(|i| i as u8)), 1);
         tallier.add_each(0, 0xffee_ddcc_bbaa_9988, &[0x7766_5544_3322_1100_u64], &[1]);
-        assert_eq!(
-            tallier.finish()[0].to_secret_bytes(),
-            0x69c4e0d86a7b0430d8cdb78070b4c55a_u128.to_be_bytes()
-        );
+        assert_eq!(tallier.finish()[0].sum, 0x69c4e0d86a7b0430d8cdb78070b4c55a_u128.swap_bytes());
     }
 
     #[test]

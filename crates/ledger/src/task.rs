@@ -32,6 +32,8 @@ pub struct Task {
     pub retries: u8,
     pub spot_check: SpotCheck,
     pub seal: SealState,
+    /// The seal counts as broken only because the output was too long to be fetched on a worker's word.
+    pub(crate) is_oversized: bool,
     /// Its result files are in the store.
     pub stored: bool,
     /// Kept equal to what its stage's cover says of it.

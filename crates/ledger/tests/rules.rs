@@ -155,6 +155,23 @@ impl Grid {
 }
 
 #[test]
+fn an_oversized_output_is_run_by_a_notary_and_convicts_only_if_it_is_false() {
+    for claimed in [TRUTH, LIE] {
+        let (mut grid, root) = (Grid::sealed(), table(claimed).root());
+        grid.answer(0, FIRST, TRUTH);
+        grid.answer(1, LAST, claimed);
+        grid.find(LAST, Finding::Oversized { root });
+        assert_eq!(grid.job().task(LAST).seal, assay_ledger::SealState::Broken);
+        grid.judge(LAST, TRUTH);
+        assert!(!grid.finalizes(), "a notary's run on unproven inputs proves nothing");
+        assert_eq!(grid.find(LAST, Finding::Oversized { root }), Outcome::Stale, "it would never end");
+        grid.seal(TRUTH, true);
+        assert_eq!(grid.convicted(), Vec::from_iter((claimed == LIE).then(|| node(1))));
+        assert!(grid.finalizes());
+    }
+}
+
+#[test]
 fn a_job_finalizes_only_when_proven_stored_and_settled() {
     let mut grid = Grid::new(Cover::NotaryRun, Cover::NotaryRun);
     grid.answer(0, FIRST, TRUTH);

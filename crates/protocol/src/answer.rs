@@ -79,6 +79,8 @@ pub enum Finding {
     /// If the seal holds, the task's result files and the tallies that it implies are in the store, and the
     /// notary holds the pieces that the next stage reads.
     Sealed { root: Root, tally_round: u8, holds: bool },
+    /// In place of `Sealed`: the output claims to be longer than its inputs should make it, and was not fetched.
+    Oversized { root: Root },
     /// The task's result files are in the store, and the notary holds its output.
     Kept { root: Root },
     /// The listing of the kept outputs, as they stood at `revision`, is in the store.

@@ -26,7 +26,7 @@ pub enum Duty {
     Judge,
     /// Notaries only: tally a few random pieces of a mapper's output. Ends in `Finding::SpotChecked`.
     SpotCheck,
-    /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed`.
+    /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed` or `Oversized`.
     Seal,
     /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Kept`.
     Keep,
@@ -63,6 +63,8 @@ pub struct Assignment {
     pub tally_round: u8,
     /// For `Judge`: the seal is broken, so tally each input piece and name the producers at fault.
     pub diagnose: bool,
+    /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
+    pub is_judged: bool,
 }
 
 /// A committed output, and who serves it.

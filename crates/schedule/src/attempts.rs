@@ -63,6 +63,7 @@ impl Scheduler {
             replaces: state.output.as_ref().filter(|_| may_replace).map(|output| output.root),
             tally_round: job.tally_round,
             diagnose: duty == Duty::Judge && state.seal == SealState::Broken,
+            is_judged: state.judged,
         };
         self.effects.push(Effect::Assign { to, assignment });
     }

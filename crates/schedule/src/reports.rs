@@ -76,7 +76,10 @@ impl Scheduler {
             Finding::Sealed { root, holds: true, .. } | Finding::Kept { root } => {
                 self.add_holder(job, task, runner, *root);
             }
-            Finding::SpotChecked { .. } | Finding::Sealed { .. } | Finding::Published { .. } => {}
+            Finding::SpotChecked { .. }
+            | Finding::Sealed { .. }
+            | Finding::Oversized { .. }
+            | Finding::Published { .. } => {}
         }
         self.propose_outcome(id, Command::Finding { job, task, finding, at: self.date() });
     }

@@ -33,6 +33,7 @@ trials! {
     withholding: "withhold@shuffle",
     committing_to_garbage: "malformed@count",
     committing_to_a_huge_output: "huge@graph",
+    padding_a_table: "pad@shuffle",
     claiming_a_rejection: "reject@shuffle",
     lying_and_leaving: "leave@shuffle",
     lying_under_many_identities: "sybil@count",
@@ -76,6 +77,14 @@ fn one_miscount_in_the_graph() {
 #[test]
 fn one_miscount_in_the_summary() {
     one_lie_is_caught_without_audits_and_spoils_an_unchecked_result("summarize");
+}
+
+/// No seal would break, so without the spot check this mapper could confess whenever it cost the most.
+#[test]
+fn a_mapper_that_respells_its_pieces_is_convicted_though_no_seal_breaks() {
+    let (cluster, reads) = (cluster("--workers 4 --liars respell@count=1"), Reads::new("500K", 1));
+    let status = reads.expect_result(&cluster, reads.submit(&cluster, WIDTHS));
+    assert_eq!((status.convicted.len(), cluster.lies().unwrap().len()), (1, 1));
 }
 
 /// At 3%, four or more of eight lies are caught about once in 20,000 runs.

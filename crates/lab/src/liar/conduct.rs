@@ -141,7 +141,9 @@ impl Conduct {
         let produces = duty == Duty::Produce;
         match self.liar.kind {
             Kind::Always | Kind::Sybil => produces,
-            Kind::Once | Kind::Three | Kind::Everywhere | Kind::Leave => produces && is_first,
+            Kind::Once | Kind::Three | Kind::Everywhere | Kind::Respell | Kind::Pad | Kind::Leave => {
+                produces && is_first
+            }
             Kind::Malformed | Kind::Huge | Kind::Reject => produces && is_first,
             Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
             Kind::Accuser => duty == Duty::Audit,

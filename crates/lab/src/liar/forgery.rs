@@ -42,6 +42,8 @@ impl Forgery {
                 piece.push(0);
                 StdRng::seed_from_u64(seed).fill_bytes(piece);
             }),
+            Kind::Respell => well_formed(Lie::Respell),
+            Kind::Pad => well_formed(Lie::Pad),
             Kind::Three => well_formed(Lie::InPieces(3)),
             Kind::Everywhere => well_formed(Lie::InEveryPiece),
             _ => well_formed(Lie::MoveOne).or_else(|| well_formed(Lie::ChangeOne)),

@@ -15,6 +15,10 @@ pub enum Kind {
     Three,
     /// Forges one output, in every piece, and produces nothing in later stages.
     Everywhere,
+    /// As a mapper, writes the true k-mers in other segments, so that no seal breaks.
+    Respell,
+    /// Forges one output that is well-formed and many times too long.
+    Pad,
     /// Behaves until it has some honest runs to its name, then forges one output.
     Sleeper,
     /// Produces honestly, and only repeats its friends' lies when it audits them.

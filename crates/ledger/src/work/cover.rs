@@ -86,8 +86,20 @@ impl Work<'_> {
         let stored = holds && self.job.pipeline.stage(id.stage).is_kept();
         self.update(id, |task| {
             task.seal = if holds { SealState::Holds } else { SealState::Broken };
+            task.is_oversized = false;
             task.stored |= stored;
         });
+        Outcome::Done
+    }
+
+    /// Has a notary run the task, as a broken seal does. If that run agrees, the seal is checked after all.
+    pub fn oversized(&mut self, id: TaskId, root: Root) -> Outcome {
+        let task = self.job.task(id);
+        let is_due = task.seal == SealState::Unchecked && self.job.is_anchored(id);
+        if task.root() != Some(root) || !is_due || task.judged {
+            return Outcome::Stale;
+        }
+        self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, true));
         Outcome::Done
     }
 

@@ -57,6 +57,9 @@ impl Work<'_> {
         self.update(id, |task| {
             task.forget_testimony();
             (task.signers, task.judged) = (honest, judged);
+            if std::mem::take(&mut task.is_oversized) {
+                task.seal = SealState::Unchecked;
+            }
         });
         self.job.progress.notary_runs += 1;
         if !judged || self.job.task(id).seal == SealState::Broken {

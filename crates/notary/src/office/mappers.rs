@@ -22,8 +22,8 @@ use crate::{
 /// A mapper has few parts, so several mappers' tallies are read at once.
 const MAPPERS_AT_ONCE: usize = 8;
 
-/// The largest piece is read too, if it is over this many times the size of all that were drawn. Otherwise a false
-/// piece could be padded to gigabytes, and its reducer kept reading for weeks. Only a piece that is read can serve as
+/// The largest piece is read too, if it is over this many times the size of all that were drawn. A program's own
+/// limit on a piece may be loose, as where the reads repeat themselves, or it may have none. Only a piece that is read can serve as
 /// the measure, since the liar chooses the size of every other.
 const OUTLIER_FACTOR: u64 = 4;
 
@@ -31,11 +31,20 @@ impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
         let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
-        let fetching = async { Ok(attempt.some_of_output(|table| draw(table, &vault)).await?) };
-        let (Fetched { root, places: drawn, pieces, .. }, due) =
-            tokio::try_join!(fetching, self.implied_by_mapper(&job, &vault, task.index))?;
+        let (due, program) =
+            (self.implied_by_mapper(&job, &vault, task.index).await?, attempt.program().await?);
+        let seal = seal_of(&*program)?;
+        // Every piece's length is in the table, so all are held to their limits before any is fetched.
+        let fits = |table: &PieceTable| {
+            let limits =
+                job.pipeline.consumers(task).zip(&due).map(|(to, &due)| seal.input_bytes_max(to, due));
+            table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
+        };
+        let wanted = |table: &PieceTable| if fits(table) { draw(table, &vault) } else { Vec::new() };
+        let Fetched { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
         let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
-        let passed = drawn.iter().zip(found).all(|(&reducer, found)| found == Some(due[reducer as usize]));
+        let passed =
+            fits(&table) && drawn.iter().zip(found).all(|(&at, found)| is_as_due(found, due[at as usize]));
         if !passed {
             tracing::warn!(job = %job.id, ?task, %root, "a spot check failed");
         }
@@ -62,7 +71,7 @@ impl Notary {
             stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
         let found = tally_each(attempt, vault, vec![task.index; mappers.len()], inputs.pieces.clone());
         let (due, found) = tokio::try_join!(due, found)?;
-        Ok(Some(mappers.filter(|&at| found[at as usize] != Some(due[at as usize])).collect()))
+        Ok(Some(mappers.filter(|&at| !is_as_due(found[at as usize], due[at as usize])).collect()))
     }
 
     /// A tally for each reducer.
@@ -70,6 +79,12 @@ impl Notary {
         let parts = job.pipeline.reads(TaskId::new(job.pipeline.input_stage(), mapper)).producers;
         self.implied_by_parts(job, vault, &job.parts[parts.start as usize..parts.end as usize]).await
     }
+}
+
+/// The right items are not enough. Written in another way they would break no seal, so their mapper could keep its
+/// false root until the reducers had finished, and then confess it.
+fn is_as_due(found: Option<Tally>, due: Tally) -> bool {
+    found.is_some_and(|found| found.has_same_runs(due))
 }
 
 /// The pieces that a spot check reads.

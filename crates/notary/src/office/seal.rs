@@ -5,7 +5,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use assay_commit::Piece;
+use assay_commit::{Piece, PieceTable};
 use assay_dataflow::Extra;
 use assay_kernel::{Fault, Tallied};
 use assay_protocol::{Assignment, Finding};
@@ -17,11 +17,18 @@ use crate::{error::Error, notary::Notary, tallies::seal_of, vault::Vault};
 
 impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
-        let Assignment { job, task, tally_round, .. } = *attempt.assignment();
+        let Assignment { job, task, tally_round, is_judged, .. } = *attempt.assignment();
         let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
-        let fetching = async { Ok(attempt.output().await?) };
-        let (Fetched { root, pieces, .. }, expected) =
-            tokio::try_join!(fetching, self.expected(&job, &vault, task))?;
+        let expected = self.expected(&job, &vault, task).await?;
+        let bytes_max = seal_of(&*attempt.program().await?)?.output_bytes_max(task, expected);
+        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_judged;
+        let wanted =
+            |table: &PieceTable| (0..if is_oversized(table) { 0 } else { table.0.len() as u32 }).collect();
+        let Fetched { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;
+        if is_oversized(&table) {
+            tracing::warn!(job = %job.id, ?task, %root, bytes = table.bytes(), bytes_max, "an output is too long");
+            return Ok(Finding::Oversized { root });
+        }
         let proven =
             tally(attempt, &vault, pieces.clone()).await?.filter(|tallied| tallied.tally == expected);
         if let Some(Tallied { implied, .. }) = &proven {

@@ -44,6 +44,7 @@ pub struct Grid {
     pub parts: Vec<PieceRef>,
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
+    pub is_judged: bool,
     notaries: Vec<Option<Process>>,
     workers: Vec<Runner>,
     http: reqwest::Client,
@@ -112,6 +113,7 @@ impl Grid {
             parts: Vec::new(),
             outputs: BTreeMap::new(),
             tally_round: 0,
+            is_judged: false,
             notaries: (0..notaries).map(|_| None).collect(),
             workers: Vec::new(),
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
@@ -221,6 +223,7 @@ impl Grid {
             replaces: self.outputs.get(&task).map(|output| output.root),
             tally_round: self.tally_round,
             diagnose: duty == Duty::Judge,
+            is_judged: self.is_judged,
         }
     }
 

@@ -201,3 +201,21 @@ async fn a_spot_check_passes_an_honest_mapper_and_fails_one_that_spoils_every_pi
         grid.produce(&liar, MAPPER).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
+    const PADDED: Lie = |pieces| pieces[1].resize(toy::BYTES_MAX as usize + 1, u8::MAX);
+    let (mut grid, _) = mapped(1).await;
+    let liar = grid.worker(Some(PADDED)).await;
+    let root = grid.produce(&liar, REDUCER).await.commitment.body.root;
+    grid.is_judged = true;
+    assert!(!grid.seal_holds(0, REDUCER).await, "what a notary's run gave is fetched at any length");
+
+    // With no holder, an attempt that asked for a byte would hang.
+    grid.is_judged = false;
+    grid.outputs.get_mut(&REDUCER).unwrap().holders.clear();
+    assert_eq!(grid.finding(0, Duty::Seal, REDUCER).await, Finding::Oversized { root });
+    let root = grid.produce(&liar, MAPPER).await.commitment.body.root;
+    grid.outputs.get_mut(&MAPPER).unwrap().holders.clear();
+    assert_eq!(grid.finding(0, Duty::SpotCheck, MAPPER).await, Finding::SpotChecked { root, passed: false });
+}

@@ -16,6 +16,8 @@ use assay_kernel::{
 };
 
 pub const REDUCERS: u8 = 6;
+/// Its seal's limit for any piece or output.
+pub const BYTES_MAX: u64 = 16 << 20;
 
 /// Every key that a notary in this process has tallied with, so that tests can look for them on disk.
 pub static KEYS_SEEN: Mutex<BTreeSet<[u8; 16]>> = Mutex::new(BTreeSet::new());
@@ -140,6 +142,14 @@ impl Seal for Toy {
         }
         let implied = canonical.iter().filter(|_| task.stage == 1).map(|half| tally(key, half)).collect();
         Ok(Tallied { tally: tally(key, &items), implied })
+    }
+
+    fn input_bytes_max(&self, _: TaskId, _: Tally) -> u64 {
+        BYTES_MAX
+    }
+
+    fn output_bytes_max(&self, _: TaskId, _: Tally) -> u64 {
+        BYTES_MAX
     }
 
     fn tally_input(&self, key: &TallyKey, _: TaskId, piece: &Piece) -> Result<Tally, Fault> {

@@ -177,6 +177,7 @@ impl Grid {
             replaces: None,
             tally_round: 0,
             diagnose: false,
+            is_judged: false,
         }
     }
 

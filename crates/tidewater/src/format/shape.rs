@@ -11,6 +11,9 @@ use super::{
 };
 use crate::kmer::{Geometry, Kmer, Segment, Side};
 
+/// The length of a shape whose ends both take the long form.
+pub const BITS_MAX: u32 = 14;
+
 #[inline(always)]
 pub fn put(to: &mut BitWriter, Segment { head, more, .. }: Segment, geometry: Geometry) {
     let code = |inset: u32, foreign: bool| {

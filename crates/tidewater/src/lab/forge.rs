@@ -34,7 +34,14 @@ pub enum Lie {
     /// `ChangeOne` in exactly this many of a mapper's pieces. In later stages, in one.
     InPieces(u32),
     InEveryPiece,
+    /// A mapper's true k-mers, with one segment of every piece split in two. In later stages, `ChangeOne`.
+    Respell,
+    /// A mapper's true k-mers, each as a segment of its own. In later stages, the truth and a million invented k-mers.
+    Pad,
 }
+
+/// About 7 MB of a table.
+const PADDING_KMERS: usize = 1 << 20;
 
 /// A false output for `task`. The same seed gives the same lie, so that colluders can agree. `None` if `honest`
 /// is not an output of that task, or has fewer pieces than the lie needs.
@@ -70,7 +77,7 @@ impl Forger<'_> {
         let lies = match self.lie {
             Lie::ChangeOne | Lie::MoveOne => 1,
             Lie::InPieces(pieces) => pieces as usize,
-            Lie::InEveryPiece => honest.len(),
+            Lie::InEveryPiece | Lie::Respell | Lie::Pad => honest.len(),
         };
         let mut reducers: Vec<usize> = (0..honest.len()).collect();
         reducers
@@ -89,7 +96,19 @@ impl Forger<'_> {
             all.push((segment, weight));
             Ok(())
         })?;
-        if let Some(at) = self.pick(&all, |(segment, _)| segment.len() >= 4) {
+        if self.lie == Lie::Pad {
+            let singly = |(segment, weight): (Segment, u64)| {
+                segment.kmers(geometry).map(move |kmer| (alone(segment.bucket, kmer), weight))
+            };
+            all = all.into_iter().flat_map(singly).collect();
+        } else if self.lie == Lie::Respell {
+            if let Some(at) = self.pick(&all, |(segment, _)| segment.more > 0) {
+                let (whole @ Segment { bucket, more, .. }, weight) = all[at];
+                let [second, last] = [1, more].map(|index| whole.kmer(index, geometry));
+                all[at].0 = Segment::between(bucket, second, last, geometry);
+                all.push((alone(bucket, whole.first()), weight));
+            }
+        } else if let Some(at) = self.pick(&all, |(segment, _)| segment.len() >= 4) {
             // One sighting of the segment is taken apart. Its inner k-mers have no other copy to disagree with.
             let segment = all[at].0;
             all[at].1 -= 1;
@@ -112,11 +131,18 @@ impl Forger<'_> {
         let min_count = self.job.params.min_count;
         let is_whole_and_solid =
             |&(_, kmer, count): &(u32, Kmer, u64)| kmer.halves() == 2 && count >= min_count;
+        let buckets = match task.stage {
+            SHUFFLE => self.job.reducer_buckets(task.index),
+            _ => self.job.graph_buckets(task.index),
+        };
+        if self.lie == Lie::Pad {
+            let windows = 1 << (2 * self.job.geometry.flank);
+            return kmers.extend((0..PADDING_KMERS).map(|_| {
+                let bucket = buckets.start + self.random.below(buckets.len() as u64) as u32;
+                (bucket, Kmer::new(1, self.random.below(windows), [false; 2]), min_count)
+            }));
+        }
         let Some(gainer) = self.pick(kmers, is_whole_and_solid) else {
-            let buckets = match task.stage {
-                SHUFFLE => self.job.reducer_buckets(task.index),
-                _ => self.job.graph_buckets(task.index),
-            };
             return kmers.insert(0, (buckets.start, invented(), min_count));
         };
         let gained = kmers[gainer];

@@ -7,6 +7,7 @@ use assay_kernel::{LANES, Lanes, Tallier, Tally, TallyKey};
 
 use crate::{
     cpu,
+    format::segments::segment_bits_max,
     kmer::{Geometry, Kmer, Segment},
 };
 
@@ -15,6 +16,8 @@ pub struct SegmentTallier {
     tallier: Tallier,
     /// One for each length.
     batches: Vec<Batch>,
+    /// For each account, the most that its segments take in a piece.
+    bits: Vec<u64>,
 }
 
 #[derive(Clone)]
@@ -32,11 +35,13 @@ impl SegmentTallier {
             geometry,
             tallier: Tallier::new(key, accounts),
             batches: vec![batch; geometry.flank as usize + 1],
+            bits: vec![0; accounts],
         }
     }
 
     #[inline(always)]
     pub fn add(&mut self, account: u32, segment: Segment, weight: u64) {
+        self.bits[account as usize] += segment_bits_max(segment.more, weight, self.geometry);
         let batch = &mut self.batches[segment.more as usize];
         let lane = batch.lanes.push(account, segment.bucket.into(), weight);
         (batch.heads[lane], batch.tails[lane]) = (segment.head.0, segment.tail);
@@ -47,7 +52,7 @@ impl SegmentTallier {
 
     pub fn finish(mut self) -> Vec<Tally> {
         (0..=self.geometry.flank).for_each(|more| self.settle(more));
-        self.tallier.finish()
+        self.tallier.finish().into_iter().zip(self.bits).map(|(tally, bits)| tally.with_bits(bits)).collect()
     }
 
     #[inline(never)]

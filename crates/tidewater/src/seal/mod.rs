@@ -10,6 +10,7 @@
 
 mod batches;
 mod form;
+mod limits;
 mod links;
 
 use std::{
@@ -63,11 +64,20 @@ impl Seal for Job {
 
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
         let mut tallier = SegmentTallier::new(key, 1, self.geometry);
-        segments::read(piece, self.reducer_buckets(task.index), self.geometry, |segment, weight| {
-            tallier.add(0, segment, weight);
-            Ok(())
-        })?;
+        let each = |segment, weight| tallier.add(0, segment, weight);
+        segments::read_canonical(piece, self.reducer_buckets(task.index), self.geometry, each)?;
         Ok(tallier.finish()[0])
+    }
+
+    fn input_bytes_max(&self, task: TaskId, implied: Tally) -> u64 {
+        limits::piece_bytes_max(self, task.index, implied.bits())
+    }
+
+    fn output_bytes_max(&self, task: TaskId, expected: Tally) -> u64 {
+        match task.stage {
+            SHUFFLE => limits::table_bytes_max(self, task.index, expected.bits()),
+            _ => limits::shard_bytes_max(expected.bits()),
+        }
     }
 
     fn tally_output(
@@ -116,7 +126,9 @@ impl Job {
         weak.finish()?;
         let accounts = tallier.finish();
         let (kmers, spectra) = accounts.split_at(output.len());
-        let implied = kmers.iter().zip(spectra).map(|(&kmers, &spectrum)| kmers + spectrum).collect();
+        let implied = (kmers.iter().zip(spectra).zip(pieces))
+            .map(|((&kmers, &spectrum), piece)| (kmers + spectrum).with_bits(8 * piece.name().bytes))
+            .collect();
         Ok(Tallied { tally: kmers.iter().copied().sum(), implied })
     }
 

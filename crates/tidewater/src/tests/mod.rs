@@ -5,6 +5,7 @@ mod forms;
 mod hostile;
 mod hostile_numbers;
 mod input;
+mod limits;
 mod naive;
 mod peers;
 mod plans;
