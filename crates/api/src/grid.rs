@@ -24,6 +24,37 @@ pub struct Cluster {
     pub coordinators: Vec<NodeHealth>,
     pub notaries: Vec<NodeHealth>,
     pub fleet: Fleet,
+    /// The notaries' shares, added up. A coordinator leaves it out, and the client asks each notary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreHealth>,
+}
+
+/// Whether the store, or one notary's share of it, holds what it should.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreHealth {
+    /// True only if it is known that every object that is not lost has all its copies. A disk may be taken away
+    /// only while this holds of the whole store.
+    pub all_copies: bool,
+    /// How many copies are known to be missing, and can still be restored from another.
+    pub missing_objects: u64,
+    /// Their size in all.
+    pub missing_bytes: u64,
+    /// How many jobs have input or result files of which no copy is left.
+    pub lost_jobs: u64,
+}
+
+impl StoreHealth {
+    /// The whole store, from each notary's share. `None` stands for a notary that did not answer.
+    pub fn sum(shares: impl IntoIterator<Item = Option<Self>>) -> Self {
+        let add = |sum: Self, share: Self| Self {
+            all_copies: sum.all_copies && share.all_copies,
+            missing_objects: sum.missing_objects + share.missing_objects,
+            missing_bytes: sum.missing_bytes + share.missing_bytes,
+            // Each notary that should hold a lost object reports the same job.
+            lost_jobs: sum.lost_jobs.max(share.lost_jobs),
+        };
+        shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -33,6 +64,9 @@ pub struct NodeHealth {
     pub state: NodeState,
     /// What a node that is not ready is waiting for.
     pub detail: Option<String>,
+    /// A notary's share of the store, if it was asked and has answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreHealth>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

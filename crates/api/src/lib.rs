@@ -19,7 +19,7 @@ pub use admin::{
     InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope, TokenInfo,
 };
 pub use explain::{Explanation, StageTaint, Taint};
-pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState};
+pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState, StoreHealth};
 pub use problem::{Cause, Problem};
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
 pub use status::{Activity, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery};

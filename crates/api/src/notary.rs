@@ -14,6 +14,7 @@
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
 //! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
 //! | `GET` [`TRAFFIC_PATH`] | none | [`Traffic`] |
+//! | `GET` [`HEALTH_PATH`] | none | [`Health`] |
 //! | `GET /metrics`, `GET /healthz` | none | |
 
 use assay_commit::{PieceRef, Signed};
@@ -23,10 +24,14 @@ use assay_protocol::{Pass, Saved};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
+use crate::StoreHealth;
+
 /// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
 pub const PART_BYTES_MAX: u64 = 128 << 20;
 /// The most files in one batch. A result of 400,000 shards takes 100 requests.
 pub const BATCH_FILES_MAX: usize = 4096;
+/// Where a notary tells its [`Health`], with status 200 whatever that is.
+pub const HEALTH_PATH: &str = "/v1/health";
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 
 pub fn part_path(job: JobId, piece: PieceRef) -> String {
@@ -81,6 +86,15 @@ pub enum Imported {
     Done(Vec<InputSummary>),
     /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
     Failed { error: String, retry: bool },
+}
+
+/// What `/healthz` says, with the figures behind it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Why the notary is not ready, if it is not.
+    pub not_ready: Option<String>,
+    /// Its own share of the store.
+    pub store: StoreHealth,
 }
 
 /// Payload bytes between this notary and workers, since it started.

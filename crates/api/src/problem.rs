@@ -24,6 +24,8 @@ pub enum Cause {
     NotFound,
     /// The request contradicts what has already happened.
     Conflict,
+    /// What was asked for was saved once, and no copy of it is left.
+    Lost,
     /// The store has no room.
     Full,
     /// This node cannot answer now. Another may, and every request is safe to send again.
@@ -38,6 +40,7 @@ impl Cause {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::Conflict => 409,
+            Self::Lost => 410,
             Self::Unavailable => 503,
             Self::Full => 507,
         }
@@ -49,6 +52,7 @@ impl Cause {
             403 => Self::Forbidden,
             404 => Self::NotFound,
             409 => Self::Conflict,
+            410 => Self::Lost,
             507 => Self::Full,
             408 | 429 | 500.. => Self::Unavailable,
             _ => Self::Invalid,

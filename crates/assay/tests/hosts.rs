@@ -40,6 +40,11 @@ fn the_runbook_works() {
 }
 
 #[test]
+fn replacing_every_disk_in_turn_over_slow_links_loses_nothing_and_a_real_loss_is_reported() {
+    play("replace-disks.sh");
+}
+
+#[test]
 fn a_worker_keeps_to_its_rates_on_the_wire() {
     play("rates.sh");
 }

@@ -5,7 +5,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use assay_api::{
     Account, Acknowledged, Admission, Cluster, Conviction, Explanation, Fleet, InvitationInfo,
     IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
-    Pardon, Scope, SignedReceipt, Submission, TokenInfo, Upload,
+    Pardon, Scope, SignedReceipt, StoreHealth, Submission, TokenInfo, Upload,
+    notary::{HEALTH_PATH, Health},
 };
 use assay_commit::Hash;
 use assay_dataflow::JobId;
@@ -126,12 +127,26 @@ impl Client {
     /// The grid's own machines, each asked how it is.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         let mut cluster: Cluster = self.get("/v1/cluster").await?;
-        let nodes = cluster.coordinators.iter_mut().chain(&mut cluster.notaries);
-        join_all(nodes.map(|node| self.check_health(node))).await;
+        tokio::join!(
+            join_all(cluster.coordinators.iter_mut().map(|node| self.check_coordinator(node))),
+            join_all(cluster.notaries.iter_mut().map(|node| self.check_notary(node))),
+        );
+        cluster.store = Some(StoreHealth::sum(cluster.notaries.iter().map(|node| node.store)));
         Ok(cluster)
     }
 
-    async fn check_health(&self, node: &mut NodeHealth) {
+    async fn check_notary(&self, node: &mut NodeHealth) {
+        let request = self.http.get(format!("{}{HEALTH_PATH}", node.url)).timeout(HEALTH_TIMEOUT);
+        let asking = async { Ok::<Health, Miss>(send(request).await?.json().await?) };
+        (node.state, node.detail, node.store) = match asking.await {
+            Ok(Health { not_ready: None, store }) => (NodeState::Ready, None, Some(store)),
+            Ok(Health { not_ready, store }) => (NodeState::NotReady, not_ready, Some(store)),
+            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
+            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why), None),
+        };
+    }
+
+    async fn check_coordinator(&self, node: &mut NodeHealth) {
         let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
         (node.state, node.detail) = match send(request).await {
             Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),

@@ -69,6 +69,9 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
     Ok(match (asker, ask) {
         (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.job_state(job)).await?),
         (Asker::Notary, Ask::Kept { job, skip }) => replica.read(|ledger| kept(ledger, job, skip)).await?,
+        (Asker::Notary, Ask::StoredJobs) => {
+            Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
+        }
         (Asker::Relay, Ask::Admits { node, invitation }) => {
             Reply::Admits(admits(shared, node, invitation).await?)
         }

@@ -65,6 +65,15 @@ impl Ledger {
         }
     }
 
+    /// Every upload and job that the store must hold something for, with its listing if it is finalized.
+    pub fn stored_jobs(&self) -> impl Iterator<Item = (JobId, Option<PieceRef>)> {
+        self.uploads.keys().chain(self.jobs.keys()).filter_map(|&id| match self.job_state(id) {
+            JobState::Uploading { .. } | JobState::Running { .. } => Some((id, None)),
+            JobState::Finalized { listing } => Some((id, Some(listing))),
+            JobState::Unknown | JobState::Discarded => None,
+        })
+    }
+
     pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
         if let Some(&id) = self.keys.get(&upload.key) {
             let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);

@@ -14,6 +14,11 @@ pub(crate) enum Error {
     Invalid(String),
     #[error("job {job} is not {expected}")]
     Phase { job: JobId, expected: &'static str },
+    /// Something that was confirmed as saved is on no notary any more.
+    #[error(
+        "DATA IS LOST: no notary has a good copy of {0}. Restore a notary from a backup, or submit the job again"
+    )]
+    Lost(assay_store::Key),
     #[error(transparent)]
     Store(#[from] assay_store::Error),
     /// This notary cannot, now. It says nothing about the job or its workers.
@@ -60,7 +65,7 @@ impl From<Error> for io::Error {
         let kind = match &error {
             Error::Attempt(error) => error.kind,
             Error::Invalid(_) => FailureKind::Program,
-            Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
+            Error::Lost(_) | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
                 FailureKind::InputsLost
             }
             Error::Store(_) | Error::Phase { .. } | Error::Local(_) => FailureKind::Unavailable,
@@ -77,6 +82,7 @@ impl From<Error> for Problem {
             }
             Error::Invalid(_) => Cause::Invalid,
             Error::Phase { .. } => Cause::Conflict,
+            Error::Lost(_) => Cause::Lost,
             Error::Store(assay_store::Error::Full) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,
             Error::Store(_) | Error::Local(_) | Error::Attempt(_) => Cause::Unavailable,

@@ -13,7 +13,7 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{TRAFFIC_PATH, Traffic, parse_bearer},
+    notary::{HEALTH_PATH, Health, TRAFFIC_PATH, Traffic, parse_bearer},
 };
 use assay_commit::{Hash, NodeId, PieceRef};
 use assay_dataflow::JobId;
@@ -56,7 +56,8 @@ pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) ->
         .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
         .route(TRAFFIC_PATH, get(traffic))
         .route("/metrics", get(metrics))
-        .route("/healthz", get(health))
+        .route(HEALTH_PATH, get(health))
+        .route("/healthz", get(is_ready))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
         .with_state(Arc::new(Api { notary, grid_key, buckets, hall, imports }))
 }
@@ -67,15 +68,18 @@ async fn traffic(State(api): State<Arc<Api>>) -> Json<Traffic> {
 
 async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], api.notary.metrics.render(&api.notary.store))
+    (
+        [(header::CONTENT_TYPE, content_type)],
+        api.notary.metrics.render(&api.notary.store, api.notary.health()),
+    )
 }
 
-async fn health(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
-    let (answering, needed) = api.notary.store.reach();
-    if answering < needed {
-        return Err(Cause::Unavailable.because("no other notary answers, so nothing can be saved: start one"));
-    }
-    Ok("ok\n")
+async fn health(State(api): State<Arc<Api>>) -> Json<Health> {
+    Json(api.notary.health())
+}
+
+async fn is_ready(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+    api.notary.health().not_ready.map_or(Ok("ok\n"), |why| Err(Cause::Unavailable.because(why)))
 }
 
 /// The job in the path, once the request has shown a pass to upload to it.

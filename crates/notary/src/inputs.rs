@@ -38,7 +38,7 @@ impl Notary {
 
     async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {
         let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
-        let mut chunks = self.store.read(key).await?.chunks;
+        let mut chunks = self.store.read(key).await.map_err(|error| self.lost_or(error))?.chunks;
         while let Some(chunk) = chunks.try_next().await? {
             writer = blocking(move || Ok(writer.write_all(&chunk).map(|()| writer)?)).await?;
         }

@@ -15,7 +15,7 @@ impl Notary {
     async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
         match self.asker.ask(&Ask::Job(job)).await? {
             Reply::Job(state) => Ok(state),
-            _ => Err(Error::Local("a coordinator answered another question than was asked".into())),
+            _ => Err(off_topic()),
         }
     }
 
@@ -42,12 +42,25 @@ impl Notary {
             let JobState::Finalized { listing } = self.job_state(job).await? else {
                 return Err(Error::Phase { job, expected: "finalized" });
             };
-            let bytes = self.store.load(Kind::Result.key(job, listing.hash)).await?;
+            let loaded = self.store.load(Kind::Result.key(job, listing.hash)).await;
+            let bytes = loaded.map_err(|error| self.lost_or(error))?;
             let garbled =
                 || Error::Local("the result's listing is in a form that this build cannot read".into());
             self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
         };
         self.caches.listings.get(job, (), load).await
+    }
+
+    /// Makes an error of a failure to read something that the ledger relies on. The store calls an object missing or
+    /// rotten only when every notary has answered, so either means that it is lost.
+    pub fn lost_or(&self, error: assay_store::Error) -> Error {
+        match error {
+            assay_store::Error::Missing(key) | assay_store::Error::Rotten(key) => {
+                self.store.survey_soon();
+                Error::Lost(key)
+            }
+            other => other.into(),
+        }
     }
 
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
@@ -68,7 +81,6 @@ impl Notary {
 impl Needs for Notary {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
-            let unanswered = |why: Error| assay_store::Error::Unavailable(why.to_string());
             let needed = match self.job_state(job).await.map_err(unanswered)? {
                 JobState::Unknown | JobState::Uploading { .. } | JobState::Running { .. } => {
                     return Ok(Needed::Everything);
@@ -80,4 +92,32 @@ impl Needs for Notary {
             Ok(needed)
         })
     }
+
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, assay_store::Error>> {
+        Box::pin(async move {
+            let Reply::StoredJobs(jobs) = self.asker.ask(&Ask::StoredJobs).await.map_err(unanswered)? else {
+                return Err(unanswered(off_topic()));
+            };
+            let needed =
+                |listing: Option<_>| listing.map_or(Needed::Everything, |listing| Needed::Result { listing });
+            Ok(jobs.into_iter().map(|(job, listing)| (job, needed(listing))).collect())
+        })
+    }
+
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
+        Box::pin(async move {
+            Ok(match self.job_state(job).await.map_err(unanswered)? {
+                JobState::Running { pipeline, parts } => [&parts[..], &pipeline.program.attachments].concat(),
+                _ => Vec::new(),
+            })
+        })
+    }
+}
+
+fn off_topic() -> Error {
+    Error::Local("a coordinator answered another question than was asked".into())
+}
+
+fn unanswered(why: impl ToString) -> assay_store::Error {
+    assay_store::Error::Unavailable(why.to_string())
 }

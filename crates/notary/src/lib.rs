@@ -9,6 +9,7 @@ mod caches;
 pub mod cli;
 mod config;
 mod error;
+mod health;
 mod http;
 mod inputs;
 mod intake;

@@ -1,6 +1,6 @@
 //! What a notary counts. Nothing here depends on a tally's value.
 
-use assay_api::notary::Traffic;
+use assay_api::notary::{Health, Traffic};
 use assay_net::Limiter;
 use assay_store::Store;
 use prometheus_client::{
@@ -37,7 +37,7 @@ impl Metrics {
     }
 
     /// In Prometheus's text format.
-    pub fn render(&self, store: &Store) -> String {
+    pub fn render(&self, store: &Store, health: Health) -> String {
         let mut registry = Registry::with_prefix("assay_notary");
         for (name, help, count) in [
             ("to_workers_bytes", "Payload sent to workers", self.to_workers.bytes()),
@@ -53,16 +53,18 @@ impl Metrics {
             registry.register(name, help, ConstCounter::new(count));
         }
         let (answering, needed) = store.reach();
-        registry.register(
-            "volumes_answering",
-            "Store volumes within reach",
-            ConstGauge::new(answering as i64),
-        );
-        registry.register(
-            "volumes_needed",
-            "Store volumes that a save needs",
-            ConstGauge::new(needed as i64),
-        );
+        let share = health.store;
+        for (name, help, value) in [
+            ("ready", "1 if this notary serves and has caught up", health.not_ready.is_none().into()),
+            ("all_copies", "1 if this notary is sure that it holds its whole share", share.all_copies.into()),
+            ("missing_objects", "Objects that this notary has still to copy", share.missing_objects),
+            ("missing_bytes", "The size of those objects", share.missing_bytes),
+            ("lost_jobs", "Jobs with input or result files of which no copy is left", share.lost_jobs),
+            ("volumes_answering", "Store volumes within reach", answering as u64),
+            ("volumes_needed", "Store volumes that a save needs", needed as u64),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string cannot fail");
         text

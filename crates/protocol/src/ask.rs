@@ -16,6 +16,8 @@ pub enum Ask {
     Credit,
     /// The relay only: whether this node is a member, or could enrol with this invitation's secret.
     Admits { node: NodeId, invitation: Option<Hash> },
+    /// Notaries only: every upload and job that the store must hold something for. Read linearizably.
+    StoredJobs,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub enum Reply {
     Credit(Credit),
     /// If not, why not.
     Admits(Result<(), String>),
+    /// Each with its listing, if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
+    StoredJobs(Vec<(JobId, Option<PieceRef>)>),
 }
 
 /// What the store should hold for a job.

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use assay_commit::{NodeId, Piece};
+use assay_commit::{NodeId, Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, ResultFile};
 use assay_store::{Dial, Duplex, Error, Kind, Needed, Needs, Store};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -32,6 +32,14 @@ struct Ledger(Needed);
 impl Needs for Ledger {
     fn of(&self, _: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
         Box::pin(async { Ok(self.0) })
+    }
+
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
+        Box::pin(async { Ok(vec![(JOB, self.0)]) })
+    }
+
+    fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+        Box::pin(async { Ok(Vec::new()) })
     }
 }
 

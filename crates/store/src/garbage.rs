@@ -1,12 +1,12 @@
 //! Deleting what ended jobs no longer need. Only the ledger's explicit word deletes: silence never does.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use assay_commit::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing};
 use futures::future::BoxFuture;
 
-use crate::{Error, Key, Kind, Store};
+use crate::{Error, Kind, Store};
 
 /// For jobs whose end we were not told of, and for writes that landed after it.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
@@ -24,22 +24,14 @@ pub enum Needed {
 
 /// The ledger, as the store sees it.
 pub trait Needs: Send + Sync {
+    /// What one job needs.
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>>;
-}
 
-/// [`Needed`], with the listing read.
-pub(crate) enum Wanted {
-    Everything,
-    Results(BTreeSet<Hash>),
-}
+    /// Every job and upload that needs anything.
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>>;
 
-impl Wanted {
-    pub fn contains(&self, key: Key) -> bool {
-        match self {
-            Self::Everything => true,
-            Self::Results(names) => key.kind == Kind::Result && names.contains(&key.name),
-        }
-    }
+    /// The parts and attachments of a running job, and nothing for any other.
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>>;
 }
 
 impl Store {
@@ -69,23 +61,23 @@ impl Store {
     }
 
     async fn collect_job(&self, job: JobId, needs: &dyn Needs) -> Result<(), Error> {
-        match self.wanted(job, needs).await? {
-            Wanted::Everything => Ok(()),
-            wanted => self.volume.prune(job, |key| wanted.contains(key)).await,
-        }
+        let kept = match needs.of(job).await? {
+            Needed::Everything => return Ok(()),
+            Needed::Nothing => BTreeMap::new(),
+            Needed::Result { listing } => self.result_files(job, listing).await?,
+        };
+        self.volume.prune(job, |key| key.kind == Kind::Result && kept.contains_key(&key.name)).await
     }
 
-    pub(crate) async fn wanted(&self, job: JobId, needs: &dyn Needs) -> Result<Wanted, Error> {
-        Ok(match needs.of(job).await? {
-            Needed::Everything => Wanted::Everything,
-            Needed::Nothing => Wanted::Results(BTreeSet::new()),
-            Needed::Result { listing } => {
-                let key = Kind::Result.key(job, listing.hash);
-                let files = Listing::decode(&self.load(key).await?).ok_or(Error::Rotten(key))?;
-                Wanted::Results(
-                    files.files().iter().map(|file| file.piece.hash).chain([listing.hash]).collect(),
-                )
-            }
-        })
+    /// The names and sizes of a result's files, and of the listing itself.
+    pub(crate) async fn result_files(
+        &self,
+        job: JobId,
+        listing: PieceRef,
+    ) -> Result<BTreeMap<Hash, u64>, Error> {
+        let key = Kind::Result.key(job, listing.hash);
+        let files = Listing::decode(&self.load(key).await?).ok_or(Error::Rotten(key))?;
+        let names = files.files().iter().map(|file| file.piece).chain([listing]);
+        Ok(names.map(|name| (name.hash, name.bytes)).collect())
     }
 }

@@ -4,6 +4,7 @@
 //!
 //! - Objects never change, and every read is checked against the object's name.
 //! - A save returns once the object would survive a power cut and the loss of any one notary.
+//! - Each notary knows whether it holds its share, and what is lost for good: see [`Health`].
 //! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`].
 //!
 //! The store opens no socket between notaries. It is given a way to [`Dial`] them, and [`Store::answer`]s theirs.
@@ -12,6 +13,7 @@ mod bucket;
 mod error;
 mod folders;
 mod garbage;
+mod health;
 mod inventory;
 mod key;
 mod object;
@@ -21,12 +23,15 @@ mod peer;
 mod placement;
 mod repair;
 mod store;
+mod survey;
 mod volume;
+mod watched;
 mod wire;
 
 pub use bucket::Bucket;
 pub use error::Error;
 pub use garbage::{Needed, Needs};
+pub use health::Health;
 pub use inventory::inventory;
 pub use key::{Key, Kind};
 pub use object::Object;

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use assay_commit::Hash;
+use assay_commit::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use bytes::Bytes;
 
@@ -94,6 +94,10 @@ impl Pack {
 
     pub fn names(&self) -> impl Iterator<Item = Hash> {
         self.places.keys().copied()
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = PieceRef> {
+        self.places.iter().map(|(&hash, place)| PieceRef { hash, bytes: place.bytes.into() })
     }
 
     /// The bytes that now lie where the object was put. The caller checks them.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use assay_commit::Hash;
+use assay_commit::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use bytes::Bytes;
 use tokio::{
@@ -56,8 +56,8 @@ impl Packs {
         self.visit(key.job, key.kind, move |pack| Ok(pack.get(key.name))).await
     }
 
-    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
-        self.visit(job, kind, |pack| Ok(pack.names().collect())).await
+    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        self.visit(job, kind, |pack| Ok(pack.objects().collect())).await
     }
 
     pub async fn remove(&self, job: JobId, kind: Kind, names: BTreeSet<Hash>) -> Result<(), Error> {

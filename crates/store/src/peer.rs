@@ -4,12 +4,12 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use assay_commit::{Hash, NodeId};
+use assay_commit::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use futures::future::BoxFuture;
 use tokio::{
@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     Error, Key, Kind, Object, Store,
     volume::Volume,
+    watched::{MissedPing, Watched},
     wire::{self, Reply, Request},
 };
 
@@ -51,14 +52,21 @@ pub(crate) struct Peer {
     pub id: NodeId,
     dial: Arc<dyn Dial>,
     silent_since: Mutex<Option<Instant>>,
-    /// It missed a write of ours, and has not been told yet.
-    behind: AtomicBool,
+    missed_ping: MissedPing,
+    /// How many writes of ours it has missed, and not been told of yet.
+    missed_writes: AtomicU64,
 }
 
 impl Peer {
     pub fn new(id: NodeId, dial: Arc<dyn Dial>) -> Self {
         // We may have crashed before telling it, so it starts out behind.
-        Self { id, dial, silent_since: Mutex::new(None), behind: AtomicBool::new(true) }
+        Self {
+            id,
+            dial,
+            silent_since: Mutex::new(None),
+            missed_ping: MissedPing::default(),
+            missed_writes: AtomicU64::new(1),
+        }
     }
 
     pub fn is_silent(&self) -> bool {
@@ -70,42 +78,50 @@ impl Peer {
     }
 
     pub fn missed_a_write(&self) {
-        self.behind.store(true, Relaxed);
+        self.missed_writes.fetch_add(1, Relaxed);
+    }
+
+    /// Whether it may lack something, and does not know that yet.
+    pub fn is_behind(&self) -> bool {
+        self.missed_writes.load(Relaxed) > 0
     }
 
     /// Pings for ever, so that no reader or writer has to find out by waiting that this notary is down.
     pub async fn watch(&self, volume: &Volume) {
         let mut was_gone = false;
         loop {
-            let behind = self.behind.swap(false, Relaxed);
-            if let Ok(Ok(_)) = timeout(PING_PATIENCE, self.ask(Request::Ping { behind })).await {
+            let missed = self.missed_writes.load(Relaxed);
+            if let Ok(Ok(_)) = timeout(PING_PATIENCE, self.ask(Request::Ping { behind: missed > 0 })).await {
+                self.missed_writes.fetch_sub(missed, Relaxed);
                 if self.silent_since.lock().unwrap().take().is_some() {
                     tracing::info!(notary = %self.id, "a notary is back");
-                    volume.damaged.notify_one();
+                    volume.damage.look_again();
                 }
             } else {
-                self.behind.fetch_or(behind, Relaxed);
                 self.dial.start_afresh(self.id);
+                *self.missed_ping.lock().unwrap() = Some(Instant::now());
                 self.silent_since.lock().unwrap().get_or_insert_with(|| {
                     tracing::warn!(notary = %self.id, "a notary is silent");
                     Instant::now()
                 });
             }
             if self.is_gone() && !was_gone {
-                volume.damaged.notify_one();
+                volume.damage.report();
             }
             was_gone = self.is_gone();
             sleep(PING_EVERY).await;
         }
     }
 
-    async fn open(&self, request: Request) -> Result<Box<dyn Duplex>, Error> {
+    async fn open(&self, request: Request) -> Result<Watched, Error> {
         // Pings go the usual way, so a notary that misses them is sought that way too.
         let is_bulk = request.is_bulk() && !self.is_silent();
         let dial = if is_bulk { self.dial.dial_for_bulk(self.id) } else { self.dial.dial(self.id) };
-        let dialled = timeout(DIAL_PATIENCE, dial).await.unwrap_or_else(|late| Err(late.into()));
-        let mut stream = dialled
+        let patience = if self.is_silent() { PING_PATIENCE } else { DIAL_PATIENCE };
+        let dialled = timeout(patience, dial).await.unwrap_or_else(|late| Err(late.into()));
+        let stream = dialled
             .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
+        let mut stream = Watched::new(stream, self.missed_ping.clone());
         wire::send(&mut stream, &request).await?;
         Ok(stream)
     }
@@ -143,14 +159,7 @@ impl Peer {
         }
     }
 
-    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
-        match self.ask(Request::Jobs).await? {
-            Reply::Jobs(jobs) => Ok(jobs),
-            other => Err(other.into_error()),
-        }
-    }
-
-    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         match self.ask(Request::Names(job, kind)).await? {
             Reply::Names(names) => Ok(names),
             other => Err(other.into_error()),
@@ -166,7 +175,7 @@ impl Store {
         let reply = match wire::receive(&mut from).await? {
             Request::Ping { behind } => {
                 if behind {
-                    volume.damaged.notify_one();
+                    volume.damage.report();
                 }
                 Ok(Reply::Done)
             }
@@ -181,8 +190,7 @@ impl Store {
                 Err(error) => Err(error),
             },
             Request::Confirm { key, bytes } => volume.confirm(key, bytes).await.map(|()| Reply::Done),
-            Request::Jobs => volume.jobs().await.map(Reply::Jobs),
-            Request::Names(job, kind) => volume.names(job, kind).await.map(Reply::Names),
+            Request::Names(job, kind) => volume.good_copies(job, kind).await.map(Reply::Names),
         };
         wire::send(&mut to, &reply.unwrap_or_else(Reply::Failed)).await
     }

@@ -58,7 +58,7 @@ impl Holder {
     /// Sees to it that this holder goes looking for what it lacks.
     pub fn missed_a_write(&self) {
         match self {
-            Self::Here(volume) => volume.damaged.notify_one(),
+            Self::Here(volume) => volume.damage.report(),
             Self::There(peer) => peer.missed_a_write(),
         }
     }
@@ -77,8 +77,9 @@ impl Store {
         holders
     }
 
-    pub(crate) fn owns(&self, name: Hash) -> bool {
-        self.peers.len() < COPIES || self.ranked(name)[..COPIES].iter().any(|holder| holder.peer().is_none())
+    pub(crate) fn owns(&self, key: Key) -> bool {
+        self.peers.len() < COPIES
+            || self.ranked(key.name)[..COPIES].iter().any(|holder| holder.peer().is_none())
     }
 
     pub(crate) fn quorum(&self) -> usize {

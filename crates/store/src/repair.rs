@@ -1,95 +1,120 @@
-//! Restoring copies. Each notary pulls what it owns and lacks, so an empty disk, an old one, a rotten file and a
-//! missed write are all one case. It copies only what the ledger says is still needed.
+//! Restoring copies. Each notary pulls what it should hold and lacks, so an empty disk, an old one, a rotten file and
+//! a missed write are all one case. It copies only what the ledger says is still needed.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use assay_commit::Hash;
 use assay_dataflow::JobId;
-use futures::{
-    StreamExt,
-    future::{ready, try_join_all},
-    stream,
-};
+use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Key, Kind, Needs, Store, peer::Peer, store::Effort};
+use crate::{Error, Health, Key, Kind, Needs, Store, store::Effort, survey::Survey};
 
-/// Repair starts when damage is noticed. This is for damage that nobody noticed.
-const REPAIR_EVERY: Duration = Duration::from_secs(3600);
-/// A round lists whole folders. Resting for a multiple of its length keeps that to a small share of the time.
-const REST_FACTOR: u32 = 10;
-const REST_MIN: Duration = Duration::from_secs(1);
-const REST_MAX: Duration = Duration::from_secs(60);
-/// Small shards wait mostly for their syncs, which those that are copied at once can share.
-const COPIES_AT_ONCE: usize = 16;
-/// Small jobs wait mostly for round trips. 4 × 16 copies leave half of a connection's streams to running jobs.
-const JOBS_AT_ONCE: usize = 4;
+/// After damage, rounds follow at growing intervals. The early ones find what a save that was under way left short,
+/// and the late ones find damage that nobody noticed.
+const INTERVAL_MIN: Duration = Duration::from_secs(8);
+const INTERVAL_MAX: Duration = Duration::from_secs(3600);
+const INTERVAL_GROWTH: u32 = 8;
+/// A round that failed is tried again after a pause that doubles between these.
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const RETRY_MAX: Duration = Duration::from_secs(16);
+/// A survey lists whole folders, so constant damage must not keep one running. It rests for as long as it took.
+const REST_MIN: Duration = Duration::from_millis(100);
+const REST_MAX: Duration = Duration::from_secs(5);
+/// Small shards wait mostly for their syncs, which those that are copied at once can share. This leaves half of a
+/// connection's streams to running jobs.
+const COPIES_AT_ONCE: usize = 64;
 /// Every copy is read back at start-up, and then this often.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 
 impl Store {
     pub(crate) async fn keep_repairing(&self, needs: &dyn Needs) {
-        let mut backoff = REST_MIN;
-        while !self.peers.is_empty() {
+        let (mut interval, mut retry) = (INTERVAL_MIN, RETRY_MIN);
+        loop {
             let began = Instant::now();
-            if let Err(error) = self.repair(needs).await {
+            let survey = self.survey_and_record(needs).await;
+            let rest = began.elapsed().clamp(REST_MIN, REST_MAX);
+            let pause = if let Err(error) = self.restore(survey).await {
                 tracing::info!(%error, "some copies are not restored yet");
                 // A round that failed was long from waiting for the dead, which earns no rest.
-                sleep(backoff).await;
-                backoff = REST_MAX.min(backoff * 2);
+                sleep(RETRY_MIN).await;
+                retry = RETRY_MAX.min(retry * 2);
+                retry
             } else {
-                backoff = REST_MIN;
-                sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)).await;
-                timeout(REPAIR_EVERY, self.volume.damaged.notified()).await.ok();
-            }
+                sleep(rest).await;
+                retry = RETRY_MIN;
+                interval
+            };
+            interval = match timeout(pause, self.volume.damage.wanted()).await {
+                Ok(()) => INTERVAL_MIN,
+                Err(_) => INTERVAL_MAX.min(pause * INTERVAL_GROWTH),
+            };
         }
     }
 
     /// One round of repair of our own volume. A silent notary's return starts another.
     pub async fn repair(&self, needs: &dyn Needs) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        for peer in self.peers.iter().filter(|peer| !peer.is_silent()) {
-            outcome = outcome.and(self.repair_from(peer, needs).await);
+        self.restore(self.survey_and_record(needs).await).await
+    }
+
+    async fn survey_and_record(&self, needs: &dyn Needs) -> Survey {
+        let all_answer = || self.peers.iter().all(|peer| !peer.is_silent());
+        let (reports, all_answered) = (self.volume.damage.reports(), all_answer());
+        let mut survey = self.survey(needs).await;
+        for (job, objects) in &survey.lost {
+            tracing::error!(%job, objects, "DATA IS LOST: no notary has a good copy; restore one from a backup");
         }
+        let findings = &mut *self.findings.lock().unwrap();
+        if survey.has_blind_spot && !findings.has_seen_all {
+            let why = "a notary that does not answer may hold objects of an unfinished job";
+            survey.failure.get_or_insert(Error::Unavailable(why.into()));
+        }
+        let earlier = std::mem::take(&mut findings.health);
+        let mut lost = survey.lost.clone();
+        let is_whole = survey.failure.is_none();
+        if is_whole {
+            (findings.reports_examined, findings.has_seen_all) = (reports, true);
+        }
+        // A survey that failed may have overlooked what an earlier one found missing.
+        let is_checked = is_whole || earlier.is_caught_up();
+        let is_confirmed = is_whole && all_answered && all_answer() && !survey.has_blind_spot;
+        if !is_confirmed {
+            // Only a survey that heard everybody can show that a loss has been made good.
+            lost.extend(earlier.lost);
+        }
+        findings.health = Health {
+            is_checked,
+            is_confirmed,
+            missing_objects: survey.missing.len() as u64,
+            missing_bytes: survey.missing.values().sum(),
+            lost,
+            obstacle: survey.failure.clone(),
+        };
+        survey
+    }
+
+    /// Copies what is missing, results first, since they alone cannot be had again by submitting the job again.
+    async fn restore(&self, Survey { missing, failure, .. }: Survey) -> Result<(), Error> {
+        let mut missing: Vec<_> = missing.into_iter().collect();
+        if !missing.is_empty() {
+            let bytes: u64 = missing.iter().map(|(_, bytes)| bytes).sum();
+            tracing::info!(objects = missing.len(), bytes, "restoring copies");
+        }
+        missing.sort_by_key(|(key, _)| key.kind != Kind::Result);
+        let outcome = stream::iter(missing)
+            .map(|(key, bytes)| self.restore_one(key, bytes))
+            .buffer_unordered(COPIES_AT_ONCE)
+            .fold(failure.map_or(Ok(()), Err), |outcome, copied| ready(outcome.and(copied)))
+            .await;
+        self.findings.lock().unwrap().health.obstacle = outcome.clone().err();
         outcome
     }
 
-    /// A job that cannot be listed or restored holds up no other. A peer that falls silent is asked no more.
-    async fn repair_from(&self, peer: &Peer, needs: &dyn Needs) -> Result<(), Error> {
-        let repair = |job| async move {
-            let lacking = try_join_all(Kind::ALL.map(|kind| self.lacking(peer, job, kind))).await?.concat();
-            self.restore(lacking, needs).await
-        };
-        stream::iter(peer.jobs().await?)
-            .take_while(|_| ready(!peer.is_silent()))
-            .map(repair)
-            .buffer_unordered(JOBS_AT_ONCE)
-            .fold(Ok(()), |outcome, restored| ready(outcome.and(restored)))
-            .await
-    }
-
-    /// What `peer` has of a job that we should have too.
-    async fn lacking(&self, peer: &Peer, job: JobId, kind: Kind) -> Result<Vec<Key>, Error> {
-        let theirs = peer.names(job, kind).await?;
-        let ours: BTreeSet<Hash> = self.volume.names(job, kind).await?.into_iter().collect();
-        let lacks =
-            |key: &Key| self.volume.is_rotten(*key) || (!ours.contains(&key.name) && self.owns(key.name));
-        Ok(theirs.into_iter().map(|name| kind.key(job, name)).filter(lacks).collect())
-    }
-
-    async fn restore(&self, mut keys: Vec<Key>, needs: &dyn Needs) -> Result<(), Error> {
-        let Some(&Key { job, .. }) = keys.first() else { return Ok(()) };
-        let wanted = self.wanted(job, needs).await?;
-        keys.retain(|&key| wanted.contains(key));
-        if keys.is_empty() {
-            return Ok(());
-        }
-        tracing::info!(%job, objects = keys.len(), "restoring copies");
-        stream::iter(keys)
-            .map(|key| self.first_good(key, Effort::Brief, move |object| self.volume.put(key, object)))
-            .buffer_unordered(COPIES_AT_ONCE)
-            .fold(Ok(()), |outcome, copied| async { outcome.and(copied) })
-            .await
+    async fn restore_one(&self, key: Key, bytes: u64) -> Result<(), Error> {
+        self.first_good(key, Effort::Brief, |object| self.volume.put(key, object)).await?;
+        let health = &mut self.findings.lock().unwrap().health;
+        health.missing_objects = health.missing_objects.saturating_sub(1);
+        health.missing_bytes = health.missing_bytes.saturating_sub(bytes);
+        Ok(())
     }
 
     pub(crate) async fn keep_scrubbing(&self) {
@@ -115,7 +140,7 @@ impl Store {
 
     async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         for name in self.volume.names(job, kind).await? {
-            let key = kind.key(job, name);
+            let key = kind.key(job, name.hash);
             match self.volume.get(key).await {
                 // The volume takes note of a failure.
                 Ok(object) => drop(object.drain().await),

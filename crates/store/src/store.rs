@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Bucket, Dial, Error, Key, Kind, Needs, Object,
+    health::Findings,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::Peer,
     placement::{COPIES, Canvass, Holder},
@@ -36,6 +37,7 @@ pub struct Store {
     pub(crate) volume: Arc<Volume>,
     pub(crate) peers: Vec<Arc<Peer>>,
     pub(crate) job_ended: Notify,
+    pub(crate) findings: Mutex<Findings>,
     trailing_kib: Arc<Semaphore>,
 }
 
@@ -57,7 +59,14 @@ impl Store {
 
     fn new(me: NodeId, volume: Volume, peers: Vec<Arc<Peer>>) -> Self {
         let trailing_kib = Arc::new(Semaphore::new(TRAILING_KIB_MAX as usize));
-        Self { me, volume: Arc::new(volume), peers, job_ended: Notify::new(), trailing_kib }
+        Self {
+            me,
+            volume: Arc::new(volume),
+            peers,
+            job_ended: Notify::new(),
+            findings: Mutex::default(),
+            trailing_kib,
+        }
     }
 
     /// Watches the other notaries, restores copies and collects garbage. It never returns.
@@ -147,6 +156,11 @@ impl Store {
     /// Where our own copy would be, unless it is packed, for a caller that checks what it reads and reports to [`Store::distrust`].
     pub fn file(&self, key: Key) -> Option<PathBuf> {
         self.volume.file(key).filter(|_| !self.volume.is_rotten(key))
+    }
+
+    /// Brings the next round of repair forward, as when something that should be here could not be found.
+    pub fn survey_soon(&self) {
+        self.volume.damage.look_again();
     }
 
     pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {

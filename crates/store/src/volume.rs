@@ -9,17 +9,18 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_commit::Hash;
+use assay_commit::PieceRef;
 use assay_dataflow::JobId;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
     GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
 };
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::{
     Error, Key, Kind, Object,
     folders::{remove_unfinished, sync_folders},
+    health::Damage,
     pack::PACKED_BYTES_MAX,
     packs::Packs,
 };
@@ -44,8 +45,7 @@ pub(crate) struct Volume {
     tidy: Mutex<BTreeSet<JobId>>,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
-    /// Rung when this volume is found to lack something that it should hold.
-    pub damaged: Notify,
+    pub damage: Damage,
 }
 
 impl Volume {
@@ -65,7 +65,7 @@ impl Volume {
     }
 
     pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
-        let (rotten, tidy, synced, damaged) = Default::default();
+        let (rotten, tidy, synced, damage) = Default::default();
         Self {
             objects,
             dir: None,
@@ -74,7 +74,7 @@ impl Volume {
             rotten,
             tidy,
             synced,
-            damaged,
+            damage,
         }
     }
 
@@ -193,7 +193,7 @@ impl Volume {
     pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
         if self.rotten.lock().unwrap().insert(key) {
             tracing::warn!(%key, %cause, "a stored copy is bad");
-            self.damaged.notify_one();
+            self.damage.report();
         }
     }
 
@@ -210,7 +210,7 @@ impl Volume {
         Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
     }
 
-    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         let mut names = self.names_alone(job, kind).await?;
         if let Some(packs) = &self.packs {
             names.extend(packs.names(job, kind).await?);
@@ -218,10 +218,19 @@ impl Volume {
         Ok(names)
     }
 
-    async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<Hash>, Error> {
+    /// Like [`names`](Self::names), without the copies that are known to be rotten.
+    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        let mut names = self.names(job, kind).await?;
+        let rotten = self.rotten.lock().unwrap();
+        names.retain(|name| !rotten.contains(&kind.key(job, name.hash)));
+        Ok(names)
+    }
+
+    async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         let listed = self.objects.list(Some(&kind.prefix(job)));
         let names = listed.try_filter_map(|meta| {
-            future::ok(meta.location.filename().and_then(|name| name.parse::<Hash>().ok()))
+            let hash = meta.location.filename().and_then(|name| name.parse().ok());
+            future::ok(hash.map(|hash| PieceRef { hash, bytes: meta.size }))
         });
         Ok(names.try_collect().await?)
     }
@@ -242,7 +251,7 @@ impl Volume {
     }
 
     async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
-        let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name));
+        let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash));
         let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
         let mut deletions =
             self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
@@ -253,7 +262,7 @@ impl Volume {
             }
         }
         if let Some(packs) = &self.packs {
-            let names = packs.names(job, kind).await?.into_iter();
+            let names = packs.names(job, kind).await?.into_iter().map(|name| name.hash);
             packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
         }
         Ok(())

@@ -4,7 +4,7 @@
 
 use std::{io, time::Duration};
 
-use assay_commit::Hash;
+use assay_commit::PieceRef;
 use assay_dataflow::JobId;
 use bytes::{BufMut, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,7 @@ use crate::{Error, Key, Kind, Object, object::CHUNK_BYTES};
 
 /// Long enough for a busy disk to sync a part, or to list 400,000 files.
 const STALL_MAX: Duration = Duration::from_secs(30);
-/// The names of eight million objects, twice the tasks that a job may have.
+/// The names and sizes of seven million objects, well above the tasks that a job may have.
 const MESSAGE_BYTES_MAX: u32 = 256 << 20;
 /// About what costs as much CPU to send over QUIC as a new connection does to make.
 const BULK_BYTES_MIN: u64 = 256 << 10;
@@ -36,7 +36,7 @@ pub(crate) enum Request {
         key: Key,
         bytes: u64,
     },
-    Jobs,
+    /// The good copies that the receiver holds.
     Names(JobId, Kind),
 }
 
@@ -54,8 +54,7 @@ pub(crate) enum Reply {
     Object {
         bytes: u64,
     },
-    Jobs(Vec<JobId>),
-    Names(Vec<Hash>),
+    Names(Vec<PieceRef>),
     Failed(Error),
 }
 

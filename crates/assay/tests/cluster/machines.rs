@@ -169,12 +169,18 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
 fn every_metric_that_an_operator_is_told_to_watch_is_there_without_a_token() {
     let (cluster, guide) = (cluster("--workers 1"), include_str!("../../../../docs/operating.md"));
     let names: Vec<_> = guide.split('`').filter(|quoted| quoted.starts_with("assay_")).collect();
-    assert!(!names.is_empty());
+    let (of_notaries, names): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|name| name.starts_with("assay_notary_"));
+    assert!(!names.is_empty() && !of_notaries.is_empty());
     for url in &cluster.manifest().api {
         let metrics = Metrics::scrape(url).unwrap();
         names.iter().for_each(|name| _ = metrics.get(name).unwrap());
     }
     for notary in &cluster.roster().notaries {
-        Metrics::scrape(&notary.url).unwrap().get("assay_notary_seals_held_total").unwrap();
+        let metrics = Metrics::scrape(&notary.url).unwrap();
+        of_notaries
+            .iter()
+            .chain(&["assay_notary_seals_held_total"])
+            .for_each(|name| _ = metrics.get(name).unwrap());
     }
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use assay_api::{
     Account, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobStatus, NodeHealth,
-    NodeState, SignedReceipt, TokenInfo,
+    NodeState, SignedReceipt, StoreHealth, TokenInfo,
 };
 use indicatif::{HumanBytes, HumanCount};
 
@@ -100,7 +100,7 @@ pub fn receipt(SignedReceipt { receipt, grid_key, files, .. }: &SignedReceipt) -
     )
 }
 
-pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet }: &Cluster) -> String {
+pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet, store }: &Cluster) -> String {
     let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
     let nodes = table("NODE\tURL\tSTATE", &nodes, "", |node| {
         let state = match node.state {
@@ -115,7 +115,33 @@ pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet }: &Cluster) ->
     });
     let [workers, cores, accounts] =
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
-    format!("{nodes}\n\n{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}")
+    let store = store.map_or(String::new(), store_health);
+    format!("{nodes}\n\n{store}{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}")
+}
+
+fn store_health(
+    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs }: StoreHealth,
+) -> String {
+    let mut lines = String::new();
+    if lost_jobs > 0 {
+        let jobs = count(lost_jobs, "job");
+        lines += &format!(
+            "DATA IS LOST: no copy is left of some files of {jobs}. The notaries' logs say which.\n"
+        );
+    }
+    if all_copies {
+        lines += if lost_jobs > 0 {
+            "Every other object has all its copies.\n"
+        } else {
+            "Every object has all its copies.\n"
+        };
+    } else if missing_objects > 0 {
+        let (objects, bytes) = (count(missing_objects, "object"), HumanBytes(missing_bytes));
+        lines += &format!("Copies of {objects} ({bytes}) are missing. Take no disk away.\n");
+    } else {
+        lines += "Not every notary has confirmed its copies. Take no disk away.\n";
+    }
+    lines
 }
 
 /// A single invitation stands alone, so that a script can capture it.

@@ -32,7 +32,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
         coordinators[leader.seat].state = NodeState::Leader;
     }
     let notaries = nodes(&roster.notaries, &view.notaries);
-    Ok(Json(Cluster { grid_key: roster.grid_key, coordinators, notaries, fleet: view.fleet }))
+    Ok(Json(Cluster { grid_key: roster.grid_key, coordinators, notaries, fleet: view.fleet, store: None }))
 }
 
 fn nodes(members: &[Member], online: &[usize]) -> Vec<NodeHealth> {
@@ -41,6 +41,7 @@ fn nodes(members: &[Member], online: &[usize]) -> Vec<NodeHealth> {
         url: member.url.clone(),
         state: if online.contains(&place) { NodeState::Ready } else { NodeState::Unknown },
         detail: None,
+        store: None,
     };
     members.iter().enumerate().map(node).collect()
 }

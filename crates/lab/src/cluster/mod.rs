@@ -205,14 +205,15 @@ impl Cluster {
         latest.is_some_and(|(_, process)| process.poll().is_none())
     }
 
-    /// Waits until every coordinator and notary is ready.
+    /// Waits until every coordinator and notary is ready, and every object has all its copies.
     pub fn await_trusted(&mut self) -> Result<()> {
         until("the coordinators and notaries to be ready", START_PATIENCE, || {
             self.check_running(|node| node.role != Role::Worker)?;
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
             let mut states = grid.coordinators.iter().chain(&grid.notaries).map(|node| node.state);
             let all_ready = states.all(|state| matches!(state, NodeState::Leader | NodeState::Ready));
-            Ok((all_ready && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
+            let all_copies = grid.store.is_some_and(|store| store.all_copies);
+            Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })
     }
 

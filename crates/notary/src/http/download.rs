@@ -5,7 +5,7 @@ use std::sync::Arc;
 use assay_api::{Cause, Problem, notary::BATCH_FILES_MAX};
 use assay_commit::PieceRef;
 use assay_dataflow::JobId;
-use assay_store::{Kind, Object, Store};
+use assay_store::{Kind, Object};
 use axum::{
     Json,
     body::Body,
@@ -20,7 +20,7 @@ use futures::{
 };
 
 use super::{Api, Downloading, Named, invalid};
-use crate::error::Error;
+use crate::{error::Error, notary::Notary};
 
 /// Small files are read ahead, since their cost is all waiting. That holds 1 MiB for each download.
 const READ_AHEAD_FILES: usize = 16;
@@ -58,9 +58,10 @@ pub async fn by_path(
 }
 
 async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
-    let store = api.notary.store.clone();
+    let notary = api.notary.clone();
+    check_for_loss(&notary, job, &names).await?;
     let mut files = stream::iter(names)
-        .map(move |name| prepare(store.clone(), job, name))
+        .map(move |name| prepare(notary.clone(), job, name))
         .buffered(READ_AHEAD_FILES)
         .then(|opening| opening)
         .boxed();
@@ -72,13 +73,42 @@ async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, P
 }
 
 /// Reads a small file now, and leaves a large one to be opened when its turn comes.
-async fn prepare(store: Arc<Store>, job: JobId, name: PieceRef) -> BoxFuture<'static, Result<Object, Error>> {
-    let open = async move {
-        let file = store.read(Kind::Result.key(job, name.hash)).await?;
+async fn prepare(
+    notary: Arc<Notary>,
+    job: JobId,
+    name: PieceRef,
+) -> BoxFuture<'static, Result<Object, Error>> {
+    let opening = async move {
+        let file = open(&notary, job, name).await?;
         if file.bytes != name.bytes {
             return Err(Error::Invalid(format!("file {} has {} bytes", name.hash, file.bytes)));
         }
         Ok(file)
     };
-    if name.bytes <= SMALL_BYTES_MAX { future::ready(open.await).boxed() } else { open.boxed() }
+    if name.bytes <= SMALL_BYTES_MAX { future::ready(opening.await).boxed() } else { opening.boxed() }
+}
+
+/// A client may ask for any name, so a file that nobody has is lost only if the listing names it.
+async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Error> {
+    let error = match notary.store.read(Kind::Result.key(job, name.hash)).await {
+        Ok(file) => return Ok(file),
+        Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Rotten(_))) => error,
+        Err(error) => return Err(error.into()),
+    };
+    match notary.listing(job).await {
+        Ok(listing) if listing.files().iter().any(|file| file.piece == name) => Err(notary.lost_or(error)),
+        Err(lost @ Error::Lost(_)) => Err(lost),
+        _ => Err(error.into()),
+    }
+}
+
+/// A failure in mid-answer can only cut the connection. So where a job is known to have lost something, every file
+/// is looked for first, and the client is told which is lost.
+async fn check_for_loss(notary: &Notary, job: JobId, names: &[PieceRef]) -> Result<(), Error> {
+    if notary.store.health().lost.contains_key(&job) {
+        for &name in names {
+            open(notary, job, name).await?;
+        }
+    }
+    Ok(())
 }

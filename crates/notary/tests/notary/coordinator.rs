@@ -47,6 +47,14 @@ impl Coordinator {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();
                 Reply::Kept { revision: 1, outputs }
             }
+            Ask::StoredJobs => {
+                let stored = self.jobs.iter().filter_map(|(&job, state)| match state {
+                    JobState::Finalized { listing } => Some((job, Some(*listing))),
+                    JobState::Uploading { .. } | JobState::Running { .. } => Some((job, None)),
+                    JobState::Unknown | JobState::Discarded => None,
+                });
+                Reply::StoredJobs(stored.collect())
+            }
             _ => Reply::Unavailable("notaries do not ask that".into()),
         }
     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use assay_commit::{Hash, NodeId, Piece};
+use assay_commit::{Hash, NodeId, Piece, PieceRef};
 use assay_dataflow::JobId;
 use assay_store::{Dial, Duplex, Error, Key, Kind, Needed, Needs, Store};
 use futures::{FutureExt, future::BoxFuture};
@@ -30,6 +30,10 @@ pub struct World {
     links: Mutex<BTreeMap<NodeId, Link>>,
     /// What the ledger says of `JOB`. `None` while it cannot be reached.
     pub needed: Mutex<Option<Needed>>,
+    /// The parts of `JOB`, once it runs.
+    pub input: Mutex<Vec<PieceRef>>,
+    /// Uploads that the ledger knows beside `JOB`.
+    pub uploads: Mutex<Vec<JobId>>,
     /// How many streams have been opened to frozen nodes. They are held open, and never read.
     pub frozen_streams: Mutex<Vec<tokio::io::DuplexStream>>,
 }
@@ -58,6 +62,16 @@ impl Needs for World {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
         let needed = if job == JOB { *self.needed.lock().unwrap() } else { Some(Needed::Everything) };
         async move { needed.ok_or(Error::Unavailable("no majority".into())) }.boxed()
+    }
+
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
+        let uploads = self.uploads.lock().unwrap().clone().into_iter().map(|job| (job, Needed::Everything));
+        self.of(JOB).map(|needed| Ok(uploads.chain([(JOB, needed?)]).collect())).boxed()
+    }
+
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+        let input = if job == JOB { self.input.lock().unwrap().clone() } else { Vec::new() };
+        async { Ok(input) }.boxed()
     }
 }
 

@@ -1,6 +1,7 @@
 //! The store on notaries' disks, while notaries die, freeze, and come back with bad disks.
 
 mod cluster;
+mod health;
 
 use std::fs;
 
@@ -155,6 +156,7 @@ async fn a_pack_that_cannot_be_opened_hides_no_file_and_holds_up_no_other_job() 
     cluster.stop(2);
     let others: Vec<_> = (0..20).map(|job| Kind::Input.key(JobId(100 + job), key.name)).collect();
     for other in &others {
+        cluster.world.uploads.lock().unwrap().push(other.job);
         cluster.node(0).save(other.job, Kind::Input, &part).await.unwrap();
     }
     let pack = cluster.path(2, key).with_file_name("pack");

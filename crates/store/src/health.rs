@@ -1,0 +1,94 @@
+//! Whether this notary holds its share of the store, as far as it knows.
+//!
+//! Each notary answers for its own share alone. Every object has all its copies exactly when each of them says that
+//! its share is complete, so that is what an operator waits for before taking another disk away.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use assay_dataflow::JobId;
+use tokio::sync::Notify;
+
+use crate::{Error, Store};
+
+/// The state of one notary's share.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// Whether it has compared its volume with the ledger and the other notaries since it started, and since it last
+    /// had reason to suspect damage. Until then the figures below may be too low.
+    pub is_checked: bool,
+    /// Whether, besides, every other notary was heard, still answers, and knows of each write that it missed.
+    pub is_confirmed: bool,
+    /// How many objects it should hold, and has still to copy.
+    pub missing_objects: u64,
+    /// Their size in all.
+    pub missing_bytes: u64,
+    /// For each job, how many objects of its input or result no notary has any more.
+    pub lost: BTreeMap<JobId, u64>,
+    /// Why the last round of repair did not finish.
+    pub obstacle: Option<Error>,
+}
+
+impl Health {
+    /// Whether the notary holds all of its share that still exists.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_checked && self.missing_objects == 0
+    }
+
+    /// Whether it has caught up, and no other notary could know better.
+    pub fn is_complete(&self) -> bool {
+        self.is_caught_up() && self.is_confirmed
+    }
+}
+
+/// What the rounds of repair have found so far.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub health: Health,
+    /// [`Damage::reports`] when the last survey began.
+    pub reports_examined: u64,
+    /// Whether any survey since the start has seen all that this notary should hold. From then on its disk has not
+    /// been swapped, and whoever finds that it missed a write says so.
+    pub has_seen_all: bool,
+}
+
+/// Reasons to run a round of repair.
+#[derive(Default)]
+pub(crate) struct Damage {
+    reports: AtomicU64,
+    wake: Notify,
+}
+
+impl Damage {
+    /// The volume lacks something. It does not count as checked until a survey has begun after this.
+    pub fn report(&self) {
+        self.reports.fetch_add(1, SeqCst);
+        self.look_again();
+    }
+
+    /// Nothing is known to be wrong here, but a survey might now find more than the last one did.
+    pub fn look_again(&self) {
+        self.wake.notify_one();
+    }
+
+    pub fn reports(&self) -> u64 {
+        self.reports.load(SeqCst)
+    }
+
+    pub async fn wanted(&self) {
+        self.wake.notified().await;
+    }
+}
+
+impl Store {
+    /// How this notary's share stands now. It costs no I/O.
+    pub fn health(&self) -> Health {
+        let findings = self.findings.lock().unwrap();
+        let mut health = findings.health.clone();
+        health.is_checked &= findings.reports_examined == self.volume.damage.reports();
+        health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.is_behind());
+        health
+    }
+}

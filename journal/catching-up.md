@@ -1,0 +1,51 @@
+# When a notary is ready, and when a result is lost
+
+- **Problem.** A notary on an empty disk called itself ready at once. An operator who replaced each disk in turn, going
+  on at "ready" as the runbook said, destroyed every result, and nothing said so.
+- **Decision.** Each notary surveys its own share against the ledger and the other notaries' volumes. It is ready only
+  when nothing that it should hold is missing. What the ledger relies on and no notary has is reported as lost.
+- **Result.** The same procedure over 4 Mbit/s links loses nothing. Status and metrics give the missing objects and bytes.
+- **Status.** Current.
+
+## How we knew
+
+An independent check ran the runbook with hosts 50 Mbit/s apart: each notary was ready with 0 of 36 MB copied. Every test
+of ours had run on loopback, where copying is over before anyone can look, and the one test that replaced all disks
+waited by reading the disks, which no operator does. `hosts/replace-disks.sh` now slows the links and trusts only
+`assay cluster status`. On the old build it stops at the first host: "h1 was ready with 729 of 1487389 bytes".
+
+## What a notary compares itself with
+
+Repair used to copy what the other notaries listed. That can never notice a loss: once the last copy is gone, the
+lists agree. So the survey starts from the ledger, which names every job, each running job's parts, and each result's
+listing. The other notaries' lists add what the ledger does not know: piece tables, tallies, and uploads in progress.
+
+It also made the usual round cheaper. A notary that holds its share of a finalized result asks nobody about it.
+
+## Who says that every object has all its copies
+
+| Option | Why not, or why |
+|---|---|
+| Each notary counts every object's copies | Each lists every volume for every job, and the count is stale the moment another disk is swapped. |
+| The ledger records copies | A Raft entry for each of 400,000 shards, about disks that can change without telling it. |
+| Each notary answers for its own share, and the client adds up (chosen) | The notary whose disk was swapped is the one that has just restarted, so it cannot give a stale "yes". |
+
+Three things could still make a "yes" stale, and each withdraws it:
+
+- A notary missed a write and has not heard so. The writer knows, and says "not confirmed" until it has told it. From
+  then on the other is unchecked until a new survey has finished.
+- A notary was silent during the survey. Its objects of unfinished jobs may be known to nobody else, so a notary that
+  has just started is not ready until that one answers, or is written off after ten minutes. With only finalized jobs the
+  ledger says all, and it need not wait.
+- The survey failed. The first version then reported the empty list that it had, and became ready when the coordinators
+  went away. `a_notary_that_cannot_ask_the_ledger_does_not_claim_to_have_caught_up` guards that.
+
+A notary that is catching up still serves, from the others' copies. Readiness is a word to the operator, and taking a
+third of the notaries out of service for hours of copying would help nobody.
+
+## Lost means that everybody answered
+
+An object is lost only if every notary has answered that it has no good copy, and the ledger still needs it afterwards
+(or the job merely ended, and was cleaned up). Otherwise it is missing, however long a notary stays silent. A loss does
+not keep a notary from being ready, or nothing would ever be ready again. It is not written to the ledger either: a
+backup can undo it, and the next survey then clears it.
