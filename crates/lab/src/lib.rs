@@ -19,6 +19,7 @@ pub mod cli;
 mod cluster;
 mod demo;
 mod liar;
+mod reads;
 mod traffic;
 pub mod waiting;
 mod worker;

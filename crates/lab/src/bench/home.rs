@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{Assay, Churn, ChurnRate, Cluster, Link, Metrics, Spec, traffic::Traffic};
 
+pub const LIARS: &str = "always=1,once@count=1,once@shuffle=1,once@graph=1";
 const LINK: Link = Link { down_mbit: 10.0, up_mbit: 2.0 };
 /// The notaries have 1 Mbit/s each way for each worker: 200 in all.
 const NOTARY_MBIT_PER_WORKER: f64 = 1.0;
@@ -34,7 +35,7 @@ pub struct Options {
     /// Run the sealed leg once more, and kill the leader when half of the mappers have committed
     #[arg(long)]
     kill_leader: bool,
-    #[arg(long, default_value = "always=1,once@count=1,once@shuffle=1,once@graph=1")]
+    #[arg(long, default_value = LIARS)]
     liars: String,
     /// The percentage of the workers that is replaced in each `T`
     #[arg(long, default_value_t = 20.0)]

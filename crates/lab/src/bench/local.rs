@@ -1,8 +1,9 @@
 //! `local`: what the grid costs where it has no advantage, against the best counter for one machine.
 
-use std::process::Command;
+use std::{fs, process::Command};
 
 use anyhow::{Context, Result};
+use assay_tidewater::lab::Shape;
 use serde_json::{Value, json};
 
 use super::{
@@ -10,7 +11,10 @@ use super::{
     timed::{Timed, Widths},
     workload::{Cost, Workload},
 };
-use crate::{Assay, Cluster, Spec};
+use crate::{
+    Assay, Cluster, Scratch, Spec,
+    reads::{Bases, Recipe, Share},
+};
 
 const CORES: usize = 8;
 
@@ -19,14 +23,63 @@ pub struct Options {
     #[arg(long, default_value = "450M")]
     bases: String,
     /// With `hot`, even reads are run as well, for `time_vs_even`
-    #[arg(long, default_value = "genome", value_parser = ["genome", "metagenome", "hot"])]
+    #[arg(long, default_value = "genome", value_parser = ["genome", "metagenome", "hot", "natural"])]
     shape: String,
+    /// The size of the natural reads on which `trusted_share` is measured
+    #[arg(long, default_value = "2G")]
+    share_bases: Bases,
+    /// Measure only one of the two
+    #[arg(long)]
+    only: Option<Part>,
     #[command(flatten)]
     widths: Widths,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Part {
+    /// The whole grid against KMC
+    Kmc,
+    /// The trusted machines and the client against `assay reference`
+    TrustedShare,
+}
+
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let cores = confine(CORES)?;
+    let mut figures = match options.only {
+        Some(Part::TrustedShare) => json!({"profile": "local", "correct": true, "simulated": false}),
+        _ => against_kmc(assay, seed, options)?,
+    };
+    figures["cores"] = cores.into();
+    if options.only != Some(Part::Kmc) {
+        let [plain, gzip] = ["reads.fq", "reads.fq.gz"].map(|name| trusted_share(assay, seed, options, name));
+        let (plain, gzip) = (plain?, gzip?);
+        figures["correct"] = [&figures, &plain, &gzip].iter().all(|part| part["correct"] == true).into();
+        let shares = [&plain, &gzip].map(|part| part["trusted_share"].as_f64());
+        figures["trusted_share"] = shares.into_iter().flatten().reduce(f64::max).into();
+        (figures["plain"], figures["gzip"]) = (plain, gzip);
+    }
+    Ok(figures)
+}
+
+/// The CPU of all that is not a volunteer's, over that of computing the answer without them. At 1, they save nothing.
+fn trusted_share(assay: &Assay, seed: u64, options: &Options, name: &str) -> Result<Value> {
+    let scratch = Scratch::new(assay)?;
+    let reads = scratch.path().join(name);
+    let recipe = Recipe { bases: options.share_bases, seed, shape: Shape::Natural };
+    recipe.write(Share::WHOLE, std::slice::from_ref(&reads), false)?;
+    let workload = Workload::of(assay, reads, scratch)?;
+    let grid = on_the_grid(assay, seed, &workload, &options.widths)?;
+    let Cost { wall, cpu } = workload.reference;
+    Ok(json!({
+        "correct": grid.gives(&workload),
+        "trusted_share": (grid.cpu.trusted() + grid.cpu.client) / cpu.as_secs_f64(),
+        "file_bytes": fs::metadata(&workload.reads)?.len(),
+        "grid": grid.figures(),
+        "reference": {"seconds": wall.as_secs_f64(), "cpu_seconds": cpu.as_secs_f64()},
+    }))
+}
+
+fn against_kmc(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let workload = Workload::make(assay, &options.bases, &options.shape, seed)?;
     let kmc = kmc(&workload).context("KMC is needed for this profile; Debian's package is `kmc`")?;
     let grid = on_the_grid(assay, seed, &workload, &options.widths)?;
@@ -41,7 +94,6 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         "trusted_cpu_vs_kmc": grid.cpu.trusted() / kmc_cpu,
         "reference_cpu_vs_kmc": reference.cpu.as_secs_f64() / kmc_cpu,
         "seconds": grid.seconds,
-        "cores": cores,
         "grid": grid.figures(),
         "kmc": {"seconds": kmc_wall, "cpu_seconds": kmc_cpu},
         "reference": {"seconds": reference.wall.as_secs_f64(), "cpu_seconds": reference.cpu.as_secs_f64()},

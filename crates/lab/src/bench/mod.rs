@@ -3,20 +3,26 @@
 //! Every run makes new reads from its seed, and holds every root against the reference's. CPU figures count
 //! every process, the killed ones and the client too, from the start of `job submit` until the job is final.
 
+mod dataset;
 mod dispatch;
 pub mod empty;
 mod footprint;
+mod gauges;
 mod home;
 pub(crate) mod host;
+mod leg;
 mod local;
 mod pieces;
 mod simulated;
 mod swarm;
 mod timed;
 mod timeline;
+mod volume;
 mod workload;
 
-use anyhow::{Result, ensure};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use crate::{Assay, cluster::cores::confine};
@@ -31,12 +37,21 @@ pub struct Args {
     /// Print the figures on one line
     #[arg(long, global = true)]
     json: bool,
+    /// Measure another build: its nodes, client and reference. It must read this build's configuration files
+    #[arg(long, global = true, value_name = "FILE")]
+    binary: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
 enum Profile {
     /// The whole checked grid on 8 cores, against KMC on the same 8
     Local(local::Options),
+    /// A young grid, short of uplink: 6 Gbases on 60 uneven lines, unchecked, calm, and with liars and churn
+    Pilot(volume::Options),
+    /// The full-size job's proportions, short of the notaries' link: 4 Gbases on 125 uneven lines, in the same legs
+    Miniature(volume::Options),
+    /// 3 Gbases on 40 equal, honest workers, whose uplinks stay full for minutes. Nothing should be regenerated
+    Saturated(volume::Options),
     /// The price of trust: 200 workers on slow links, with liars and churn, against no checks at all
     Home(home::Options),
     /// How many empty tasks a second are assigned, signed and replicated, on 8 cores
@@ -58,9 +73,14 @@ enum Profile {
     HomeSimulated,
 }
 
-pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
+pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<()> {
+    let find = |path: PathBuf| path.canonicalize().with_context(|| format!("there is no {}", path.display()));
+    let assay = &binary.map(find).transpose()?.map_or_else(|| assay.clone(), Assay::at);
     let mut figures = match profile {
         Profile::Local(options) => local::run(assay, seed, &options),
+        Profile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
+        Profile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
+        Profile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
         Profile::Home(options) => home::run(assay, seed, &options),
         Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
         Profile::Swarm(options) => swarm::run(assay, seed, &options),
@@ -74,7 +94,10 @@ pub fn run(assay: &Assay, Args { profile, seed, json }: Args) -> Result<()> {
     figures["seed"] = seed.into();
     round(&mut figures);
     println!("{}", if json { figures.to_string() } else { format!("{figures:#}") });
-    ensure!(figures["correct"] == true, "a root differs from the reference's, so the figures are void");
+    ensure!(
+        figures["correct"] == true,
+        "a job did not end with the reference's root, so the figures are void"
+    );
     Ok(())
 }
 

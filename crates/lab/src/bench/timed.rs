@@ -1,7 +1,7 @@
 //! One job against the clock, from the start of `job submit` until `job wait` returns.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -46,6 +46,14 @@ impl Widths {
     }
 }
 
+/// A job to be timed.
+pub struct Submission<'a> {
+    /// Marks its lines on stderr, where several jobs run at once.
+    pub label: &'a str,
+    pub files: &'a [PathBuf],
+    pub widths: &'a Widths,
+}
+
 pub struct Timed {
     pub status: JobStatus,
     pub seconds: f64,
@@ -75,20 +83,30 @@ impl Cpu {
 }
 
 impl Timed {
-    /// Runs the job. `meddle` is called often, with the job's status from its acknowledgement on.
+    /// [`Timed::of`] a job with one file.
     pub fn run(
         cluster: &mut Cluster,
         reads: &Path,
         widths: &Widths,
+        meddle: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
+    ) -> Result<Self> {
+        Self::of(cluster, &Submission { label: "", files: &[reads.into()], widths }, meddle)
+    }
+
+    /// Runs the job until it is finalized or has failed. `meddle` is called often, with the job's status from its
+    /// acknowledgement on.
+    pub fn of(
+        cluster: &mut Cluster,
+        &Submission { label, files, widths }: &Submission,
         mut meddle: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
         let roles = [Role::Coordinator, Role::Notary, Role::Worker];
         let census = Census::of(cluster.dir()).flag();
         let (mut submit, mut wait) = (cluster.command(["job", "submit"]), cluster.command(["job", "wait"]));
-        submit.args(widths.flags()).arg("--json").arg(reads).args(&census);
+        submit.args(widths.flags()).arg("--json").args(files).args(&census);
         wait.args(&census);
         let (before, dir) = (roles.map(|role| cluster.cpu(role)), cluster.dir().to_owned());
-        let mut timeline = Timeline::begin();
+        let mut timeline = Timeline::begin(label);
 
         // The client has a thread to itself, so that nothing below can delay the reading of the clock.
         let (began, (acknowledge, acknowledged)) = (timeline.began, std::sync::mpsc::channel());
@@ -96,8 +114,8 @@ impl Timed {
             let (upload, printed) = Cost::of(&mut submit, &dir)?;
             let job = serde_json::from_str::<Acknowledged>(&printed)?.id;
             acknowledge.send(job)?;
-            let (waiting, _) = Cost::of(wait.arg(job.to_string()), &dir)?;
-            Ok((job, began.elapsed(), upload.wall, upload.cpu + waiting.cpu))
+            let waiting = Cost::of(wait.arg(job.to_string()), &dir);
+            Ok((job, began.elapsed(), upload, waiting))
         });
         let (mut job, mut latencies) = (None::<JobId>, Vec::new());
         while !client.is_finished() {
@@ -111,9 +129,14 @@ impl Timed {
         }
         let spent = |at: usize| (cluster.cpu(roles[at]) - before[at]).as_secs_f64();
         let (coordinators, notaries, workers) = (spent(0), spent(1), spent(2));
-        let (job, wall, upload, client) = client.join().expect("the client's thread does not panic")?;
+        let (job, wall, upload, waiting) = client.join().expect("the client's thread does not panic")?;
 
         let status = cluster.status(job)?;
+        let client = match waiting {
+            Ok((waiting, _)) => upload.cpu + waiting.cpu,
+            Err(_) if status.phase == Phase::Failed => upload.cpu,
+            Err(error) => return Err(error),
+        };
         timeline.see(&status);
         timeline.print(&status);
         let explanation = block_on(cluster.client().explain(job))?;
@@ -127,7 +150,7 @@ impl Timed {
         Ok(Self {
             status,
             seconds: wall.as_secs_f64(),
-            upload_seconds: upload.as_secs_f64(),
+            upload_seconds: upload.wall.as_secs_f64(),
             cpu,
             status_p99_ms,
         })
@@ -144,6 +167,7 @@ impl Timed {
             "upload_seconds": self.upload_seconds,
             "cpu_seconds": self.cpu,
             "status_p99_ms": self.status_p99_ms,
+            "failure": self.status.failure,
             "widths": widths,
             "progress": self.status.progress,
             "convicted": self.status.convicted.len(),

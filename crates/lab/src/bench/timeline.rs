@@ -10,14 +10,16 @@ const MARKS: [f64; 4] = [f64::MIN_POSITIVE, 0.5, 0.95, 1.0];
 /// When each stage's first, middle, 95th-percentile and last task was committed, and when they were proven.
 pub struct Timeline {
     pub began: Instant,
+    label: String,
     told: Instant,
     acknowledged: Option<f64>,
     stages: Vec<[[Option<f64>; MARKS.len()]; 2]>,
 }
 
 impl Timeline {
-    pub fn begin() -> Self {
-        Self { began: Instant::now(), told: Instant::now(), acknowledged: None, stages: Vec::new() }
+    pub fn begin(label: &str) -> Self {
+        let now = Instant::now();
+        Self { began: now, label: label.into(), told: now, acknowledged: None, stages: Vec::new() }
     }
 
     pub fn see(&mut self, status: &JobStatus) {
@@ -39,7 +41,10 @@ impl Timeline {
             let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.standing));
             let (counts, activity) = (counts.collect::<Vec<_>>().join(", "), &status.activity);
             let (running, workers) = (activity.running, activity.workers_online);
-            eprintln!("  {now:5.0} s  proven/standing: {counts}; {running} attempts on {workers} workers");
+            let label = &self.label;
+            eprintln!(
+                "{label}  {now:5.0} s  proven/standing: {counts}; {running} attempts on {workers} workers"
+            );
         }
     }
 
@@ -47,7 +52,8 @@ impl Timeline {
         let times = |row: &[Option<f64>]| -> String {
             row.iter().map(|when| when.map_or(format!("{:>7}", "-"), |when| format!("{when:7.1}"))).collect()
         };
-        eprintln!("  acknowledged at {:.1} s", self.acknowledged.unwrap_or_default());
+        let _whole_table = std::io::stderr().lock();
+        eprintln!("{}  acknowledged at {:.1} s", self.label, self.acknowledged.unwrap_or_default());
         eprintln!(
             "  stage       tasks  redone  committed:  first   half    95%    all  proven:  first   half    95%    all"
         );

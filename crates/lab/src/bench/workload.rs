@@ -24,15 +24,23 @@ pub struct Workload {
 impl Workload {
     pub fn make(assay: &Assay, bases: &str, shape: &str, seed: u64) -> Result<Self> {
         let scratch = Scratch::new(assay)?;
-        let (reads, result) = (scratch.path().join("reads.fq"), scratch.path().join("reference"));
-        assay.reads(bases, shape, seed, &reads)?;
+        let reads = scratch.path().join("reads.fq");
+        // Always by this build, so that another one is measured on the same reads.
+        Assay::current()?.reads(bases, shape, seed, &reads)?;
+        eprintln!("made {bases} bases ({shape})");
+        Self::of(assay, reads, scratch)
+    }
+
+    /// Runs the reference on reads that are in `scratch` already.
+    pub fn of(assay: &Assay, reads: PathBuf, scratch: Scratch) -> Result<Self> {
+        let result = scratch.path().join("reference");
         // Otherwise the kernel writes the file back in the middle of somebody's timing.
         File::open(&reads)?.sync_all()?;
         let mut reference = assay.command(["reference", "--json", "--out"]);
         let (reference, printed) = Cost::of(reference.arg(&result).arg(&reads), scratch.path())?;
         let root = serde_json::from_value(serde_json::from_str::<Value>(&printed)?["root"].take())?;
         fs::remove_dir_all(result)?;
-        eprintln!("made {bases} bases ({shape}); the reference took {:.1} s", reference.wall.as_secs_f64());
+        eprintln!("the reference took {:.1} s", reference.wall.as_secs_f64());
         Ok(Self { reads, root, reference, scratch })
     }
 }

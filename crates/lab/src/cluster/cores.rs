@@ -35,6 +35,33 @@ pub(super) fn apart<T>(role: Role, start: impl FnOnce() -> T) -> Result<T> {
     allow(&all).map(|()| started)
 }
 
+/// The time that this thread's cores have spent since the machine started, in clock ticks.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ticks {
+    all: u64,
+    idle: u64,
+}
+
+impl Ticks {
+    pub fn now() -> Self {
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let names: Vec<_> = allowed().into_iter().flatten().map(|core| format!("cpu{core} ")).collect();
+        let mut sum = Self::default();
+        for line in stat.lines().filter(|line| names.iter().any(|name| line.starts_with(name))) {
+            // User, nice, system, idle, waiting for I/O, hard and soft interrupts, and stolen.
+            let ticks: Vec<u64> = line.split(' ').skip(1).take(8).flat_map(str::parse).collect();
+            sum.all += ticks.iter().sum::<u64>();
+            sum.idle += ticks.iter().skip(3).take(2).sum::<u64>();
+        }
+        sum
+    }
+
+    pub fn busy_share_since(self, earlier: Self) -> f64 {
+        1.0 - self.idle.saturating_sub(earlier.idle) as f64
+            / self.all.saturating_sub(earlier.all).max(1) as f64
+    }
+}
+
 fn allowed() -> Result<Vec<usize>> {
     let allowed = sched_getaffinity(THIS_THREAD)?;
     Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())

@@ -14,7 +14,7 @@ use assay_setup::Grid;
 use serde::Serialize;
 
 use super::{Census, Manifest, Node, Ports, Role, Spec};
-use crate::{Assay, liar::Cabal};
+use crate::{Assay, Run, liar::Cabal};
 
 /// Returns a manifest of nodes that are yet to be started.
 pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<(Roster, Manifest)> {
@@ -40,8 +40,9 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
             audit_rate: spec.audit_rate,
             failures_max: spec.failures_max,
         };
-        assay_coordinator::format(&config)?;
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
+        // By the binary that will read the folder, which need not be this one.
+        assay.command(["coordinator", "format", "--config"]).arg(config_file(lab, &host.name)).succeed()?;
     }
     for host in &grid.notaries {
         let mut config = grid.notary_config(host);
@@ -62,7 +63,7 @@ fn install(
     host: &assay_setup::Node,
     config: &impl Serialize,
 ) -> Result<Node> {
-    let file = lab.join("config").join(format!("{}.toml", host.name));
+    let file = config_file(lab, &host.name);
     fs::write(&file, toml::to_string(config)?)?;
     fs::create_dir_all(&host.dir)?;
     let argv = argv(assay, lab, [role.name().into(), "run".into(), "--config".into(), file.into()])?;
@@ -74,7 +75,12 @@ fn install(
         dir: host.dir.clone(),
         argv,
         liar: None,
+        link: None,
     })
+}
+
+fn config_file(lab: &Path, name: &str) -> PathBuf {
+    lab.join("config").join(format!("{name}.toml"))
 }
 
 pub(super) fn disk(lab: &Path, name: &str) -> PathBuf {

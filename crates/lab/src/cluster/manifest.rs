@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use assay_commit::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Liar;
+use crate::{Liar, Link};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -30,6 +30,8 @@ pub struct Node {
     /// Starts it, whatever `dir` holds.
     pub argv: Vec<String>,
     pub liar: Option<Liar>,
+    /// A worker's line, if it is limited.
+    pub link: Option<Link>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

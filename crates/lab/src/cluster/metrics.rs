@@ -19,6 +19,13 @@ impl Metrics {
         Ok(Self(samples.filter_map(|(name, value)| Some((name.into(), value.parse().ok()?))).collect()))
     }
 
+    /// The metrics whose names have this prefix and this suffix, by what is left of the name.
+    pub fn between(&self, prefix: &str, suffix: &str) -> impl Iterator<Item = (&str, f64)> {
+        self.0
+            .iter()
+            .filter_map(move |(name, &value)| Some((name.strip_prefix(prefix)?.strip_suffix(suffix)?, value)))
+    }
+
     pub fn get(&self, name: &str) -> Result<f64> {
         self.0.get(name).copied().with_context(|| format!("the node has no metric {name}"))
     }

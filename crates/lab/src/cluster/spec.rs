@@ -4,8 +4,11 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use assay_client::cli::Usage;
+use assay_commit::Hash;
 use assay_coordinator::Assurance;
+use bytesize::ByteSize;
 use clap::Parser;
+use serde::{Deserialize, Serialize};
 
 use super::ChurnRate;
 use crate::{Liar, Liars};
@@ -37,6 +40,12 @@ pub struct Spec {
     /// Each worker's link, in Mbit/s
     #[arg(long, value_name = "DOWN/UP")]
     pub link: Option<Link>,
+    /// Make the lines log-normal around --link, with this standard deviation of their logarithm
+    #[arg(long, value_name = "SIGMA", value_parser = sigma)]
+    pub link_spread: Option<f64>,
+    /// Each worker's limit on disk, as in 500MB
+    #[arg(long, value_name = "SIZE")]
+    pub disk: Option<ByteSize>,
     /// The link of all notaries together, in Mbit/s each way
     #[arg(long, value_name = "MBIT", value_parser = |text: &str| positive(text).ok_or("expected Mbit/s"))]
     pub notary_link: Option<f64>,
@@ -68,9 +77,27 @@ impl Spec {
             liars <= self.workers,
             Usage(format!("{liars} liars do not fit among {} workers", self.workers))
         );
+        ensure!(
+            self.link.is_some() || self.link_spread.is_none(),
+            Usage("--link-spread needs --link".into())
+        );
         let mut roles = vec![None; self.workers - liars];
         roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));
         Ok(roles)
+    }
+
+    /// The line of the worker with this number. It depends on the seed alone, so every run of a seed has the same.
+    pub fn line(&self, worker: u64) -> Option<Link> {
+        let [first, second] = ["radius", "angle"].map(|what| self.draw(what, worker));
+        // The Box-Muller transform.
+        let normal = (-2.0 * first.ln()).sqrt() * (std::f64::consts::TAU * second).cos();
+        Some(self.link?.scaled((self.link_spread.unwrap_or(0.0) * normal).exp()))
+    }
+
+    /// A number above 0 and up to 1, fixed by the seed, the purpose and the worker.
+    fn draw(&self, what: &str, worker: u64) -> f64 {
+        let bytes = Hash::of_value("assay lab line", &(self.seed, what, worker)).0;
+        (f64::from(u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]])) + 1.0) / 2f64.powi(32)
     }
 }
 
@@ -82,10 +109,25 @@ impl FromStr for Spec {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// A worker's line.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
     pub down_mbit: f64,
     pub up_mbit: f64,
+}
+
+impl Link {
+    /// The slowest line that a worker accepts.
+    const SLOWEST: Self = Self { down_mbit: 1.0, up_mbit: 0.1 };
+
+    /// Faster or slower by one factor both ways, to the nearest kbit/s.
+    pub fn scaled(self, factor: f64) -> Self {
+        let scale = |mbit: f64, least: f64| ((mbit * factor * 1e3).round() / 1e3).max(least.min(mbit));
+        Self {
+            down_mbit: scale(self.down_mbit, Self::SLOWEST.down_mbit),
+            up_mbit: scale(self.up_mbit, Self::SLOWEST.up_mbit),
+        }
+    }
 }
 
 impl FromStr for Link {
@@ -112,4 +154,25 @@ fn positive(text: &str) -> Option<f64> {
 
 fn fraction(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|rate| (0.0..=1.0).contains(rate)).ok_or("expected a number from 0 to 1")
+}
+
+fn sigma(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|sigma| (0.0..=3.0).contains(sigma)).ok_or("expected a number from 0 to 3")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_are_log_normal_around_the_link() {
+        let spec: Spec = "--link 100/20 --link-spread 0.5".parse().unwrap();
+        let mut ups: Vec<_> = (0..10_000).map(|worker| spec.line(worker).unwrap().up_mbit).collect();
+        ups.sort_by(f64::total_cmp);
+        // The median, and one standard deviation either side of it.
+        for (rank, sigmas) in [(1_587, -1.0), (5_000, 0.0), (8_413, 1.0)] {
+            assert!(((ups[rank] / 20.0).ln() - 0.5 * sigmas).abs() < 0.03, "{} at {rank}", ups[rank]);
+        }
+        assert_eq!("--link 100/20".parse::<Spec>().unwrap().line(7), "100/20".parse().ok());
+    }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use assay_commit::{Hash, SecretKey};
 use rand::seq::SliceRandom;
 
-use super::{Census, Cluster, Node, Role, founding};
+use super::{Census, Cluster, Link, Node, Role, bytes_per_second, founding};
 use crate::{Liar, waiting::block_on};
 
 impl Cluster {
@@ -46,24 +46,31 @@ impl Cluster {
         };
         args.extend(["--dir".into(), (&dir).into(), "--key-file".into(), key_file.into()]);
         args.extend(["--invitation", invitation].map(OsString::from));
-        args.extend(self.worker_flags(liar.as_ref()).split_whitespace().map(OsString::from));
+        let link = self.spec.line(number);
+        args.extend(self.worker_flags(liar.as_ref(), link).split_whitespace().map(OsString::from));
         let (argv, id) =
             (founding::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
-        Ok(Node { name, role: Role::Worker, id, pid: 0, dir, argv, liar })
+        Ok(Node { name, role: Role::Worker, id, pid: 0, dir, argv, liar, link })
     }
 
-    fn worker_flags(&self, liar: Option<&Liar>) -> String {
+    fn worker_flags(&self, liar: Option<&Liar>, link: Option<Link>) -> String {
         let spec = &self.spec;
         let rate = |mbit: Option<f64>| mbit.map_or("unlimited".into(), |mbit| mbit.to_string());
-        let (down, up) =
-            (rate(spec.link.map(|link| link.down_mbit)), rate(spec.link.map(|link| link.up_mbit)));
+        let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
         let flags = [
             Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
             liar.map(|liar| format!("--liar {liar}")),
+            spec.disk.map(|disk| format!("--disk {}", disk.0)),
             spec.relay_only.then(|| "--relay-only".into()),
             spec.hooked.then(|| "--metered".into()),
         ];
         flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    /// The sum of the workers' uplinks, in bytes a second.
+    pub fn uplinks(&self) -> f64 {
+        let uplink = |node: &Node| node.link.map_or(f64::INFINITY, |link| bytes_per_second(link.up_mbit));
+        self.nodes(Role::Worker).map(uplink).sum()
     }
 
     /// So many of the honest workers that are running, drawn by the cluster's seed. Liars have a reason to stay.

@@ -1,7 +1,10 @@
 //! For tests and benchmarks only: synthetic reads, and lies.
 
 pub(crate) mod forge;
+mod natural;
 pub(crate) mod reads;
+mod stream;
 
 pub use forge::{Lie, forge};
-pub use reads::{Shape, write_reads};
+pub use reads::{Read, Reads, Shape};
+pub use stream::{Encoding, write_reads};

@@ -1,25 +1,19 @@
-//! Synthetic reads: 150 bases from either strand, with 0.5% substitutions, as FASTQ.
+//! Synthetic reads: 150 bases from either strand, with 0.5% substitutions.
 //!
 //! The bytes depend on the shape, the size and the seed alone. Genomes are functions of position and are never
 //! held in memory, so any size can be made.
 
-use std::{
-    io::{self, Write},
-    num::NonZero,
-    ops::Range,
-    str::FromStr,
-    thread,
-};
+use std::{ops::Range, str::FromStr};
 
-const READ_BASES: usize = 150;
+use super::natural::Community;
+
+pub(super) const READ_BASES: usize = 150;
 const BASES_PER_ERROR: u64 = 200;
-/// The mean depth, in every shape.
+/// The mean depth, in every shape but the natural one.
 const COVERAGE: u64 = 30;
 const SPECIES: u64 = 100;
-/// About 5 MB of FASTQ.
-const BATCH_READS: u64 = 16_384;
-const THREADS_MAX: usize = 8;
 
+/// What kind of sample the reads come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Shape {
     /// One random genome, evenly covered.
@@ -29,6 +23,8 @@ pub enum Shape {
     Metagenome,
     /// A genome, but every third read is all `A`, so that one k-mer is a third of the data.
     Hot,
+    /// A metagenome with the unevenness of a real one: AT-rich, with repeats, poly-G tails, and 8x to 2,000x.
+    Natural,
 }
 
 impl FromStr for Shape {
@@ -39,30 +35,68 @@ impl FromStr for Shape {
             "genome" => Ok(Self::Genome),
             "metagenome" => Ok(Self::Metagenome),
             "hot" => Ok(Self::Hot),
-            _ => Err(format!("\"{name}\" is not a shape; try genome, metagenome or hot")),
+            "natural" => Ok(Self::Natural),
+            _ => Err(format!("\"{name}\" is not a shape; try genome, metagenome, hot or natural")),
         }
     }
 }
 
-/// Writes `bases` bases, rounded up to whole reads.
-pub fn write_reads(shape: Shape, bases: u64, seed: u64, to: &mut dyn Write) -> io::Result<()> {
-    let sample = &Sample::new(shape, bases, seed);
-    let reads = bases.div_ceil(READ_BASES as u64);
-    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(THREADS_MAX);
-    let mut batches =
-        (0..reads).step_by(BATCH_READS as usize).map(|at| at..reads.min(at + BATCH_READS)).peekable();
-    while batches.peek().is_some() {
-        thread::scope(|scope| {
-            let start = |batch| scope.spawn(move || sample.fastq(batch));
-            let round: Vec<_> = batches.by_ref().take(threads).map(start).collect();
-            round
-                .into_iter()
-                .try_for_each(|batch| to.write_all(&batch.join().expect("making reads cannot fail")))
-        })?;
-    }
-    to.flush()
+/// A set of reads, any one of which can be made without the others.
+pub struct Reads {
+    count: u64,
+    source: Source,
 }
 
+enum Source {
+    Uniform(Sample),
+    Natural(Community),
+}
+
+/// One read, in the letters of FASTQ.
+pub struct Read {
+    pub bases: [u8; READ_BASES],
+    pub quality: [u8; READ_BASES],
+}
+
+impl Reads {
+    /// `bases` bases, rounded up to whole reads.
+    pub fn new(shape: Shape, bases: u64, seed: u64) -> Self {
+        let source = match shape {
+            Shape::Genome => Source::Uniform(Sample::new(shape, 1, bases, seed)),
+            Shape::Metagenome => Source::Uniform(Sample::new(shape, SPECIES, bases, seed)),
+            Shape::Hot => Source::Uniform(Sample::new(shape, 1, bases / 3 * 2, seed)),
+            Shape::Natural => Source::Natural(Community::new(bases, seed)),
+        };
+        Self { count: bases.div_ceil(READ_BASES as u64), source }
+    }
+
+    /// The numbers of the reads in the `index`th of `shares` even shares, counting from 0.
+    pub fn share(&self, index: u64, shares: u64) -> Range<u64> {
+        let bound = |index| (u128::from(self.count) * u128::from(index) / u128::from(shares)) as u64;
+        bound(index)..bound(index + 1)
+    }
+
+    /// Makes the read with this number.
+    pub fn get(&self, index: u64) -> Read {
+        match &self.source {
+            Source::Natural(community) => community.read(index),
+            Source::Uniform(sample) => {
+                Read { bases: sample.read(index).map(|base| b"ACGT"[usize::from(base)]), quality: [b'I'; _] }
+            }
+        }
+    }
+}
+
+/// The running total of 1, 1/2, 1/3 and so on, in fixed point.
+pub(super) fn harmonic_totals(terms: u64) -> Vec<u64> {
+    let add = |total: &mut u64, rank: u64| {
+        *total += (1 << 32) / rank;
+        Some(*total)
+    };
+    (1..=terms).scan(0, add).collect()
+}
+
+/// Genomes of uniformly random bases.
 struct Sample {
     shape: Shape,
     genome_seed: u64,
@@ -73,36 +107,15 @@ struct Sample {
 }
 
 impl Sample {
-    fn new(shape: Shape, bases: u64, seed: u64) -> Self {
-        let (species, sequenced) = match shape {
-            Shape::Genome => (1, bases),
-            Shape::Metagenome => (SPECIES, bases),
-            Shape::Hot => (1, bases / 3 * 2),
-        };
-        let add = |total: &mut u64, rank: u64| {
-            *total += (1 << 32) / rank;
-            Some(*total)
-        };
+    fn new(shape: Shape, species: u64, sequenced: u64, seed: u64) -> Self {
         let mut random = Random(seed);
         Self {
             shape,
             genome_seed: random.next(),
             read_seed: random.next(),
             species_bases: (sequenced / COVERAGE / species).max(2 * READ_BASES as u64),
-            abundance: (1..=species).scan(0, add).collect(),
+            abundance: harmonic_totals(species),
         }
-    }
-
-    fn fastq(&self, reads: Range<u64>) -> Vec<u8> {
-        let mut text = Vec::new();
-        for index in reads {
-            text.extend(format!("@r{index}\n").bytes());
-            text.extend(self.read(index).map(|base| b"ACGT"[usize::from(base)]));
-            text.extend(b"\n+\n");
-            text.extend([b'I'; READ_BASES]);
-            text.push(b'\n');
-        }
-        text
     }
 
     fn read(&self, index: u64) -> [u8; READ_BASES] {
@@ -110,8 +123,7 @@ impl Sample {
             return [0; READ_BASES];
         }
         let mut random = Random(Random::at(self.read_seed, index));
-        let ticket = random.below(self.abundance[self.abundance.len() - 1]);
-        let species = self.abundance.partition_point(|&total| total <= ticket) as u64;
+        let species = random.weighted(&self.abundance);
         let start = species * self.species_bases + random.below(self.species_bases - READ_BASES as u64 + 1);
         let mut read = std::array::from_fn(|i| self.base(start + i as u64));
         if random.below(2) == 1 {
@@ -137,11 +149,11 @@ pub(crate) struct Random(pub u64);
 impl Random {
     const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
-    fn at(seed: u64, index: u64) -> u64 {
+    pub fn at(seed: u64, index: u64) -> u64 {
         Self(seed.wrapping_add(index.wrapping_mul(Self::STEP))).next()
     }
 
-    fn next(&mut self) -> u64 {
+    pub fn next(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(Self::STEP);
         let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -150,5 +162,11 @@ impl Random {
 
     pub fn below(&mut self, bound: u64) -> u64 {
         ((u128::from(self.next()) * u128::from(bound)) >> 64) as u64
+    }
+
+    /// An index, drawn by weights whose running total is given.
+    pub fn weighted(&mut self, totals: &[u64]) -> u64 {
+        let ticket = self.below(totals[totals.len() - 1]);
+        totals.partition_point(|&total| total <= ticket) as u64
     }
 }

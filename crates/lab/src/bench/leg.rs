@@ -1,0 +1,249 @@
+//! One job of minutes on a fresh grid with slow links, held against the least time that those links allow.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use assay_api::JobStatus;
+use serde_json::{Value, json};
+
+use super::{
+    dataset::Dataset,
+    gauges::{Gauges, notary_bytes},
+    timed::{Submission, Timed, Widths},
+    workload::Workload,
+};
+use crate::{Assay, Churn, Cluster, Run, Spec, cluster::bytes_per_second, waiting::block_on};
+
+/// 1 MB of FASTQ.
+const SMALL_JOB_BASES: &str = "480K";
+
+/// Everything about one run.
+pub struct Leg<'a> {
+    pub name: &'a str,
+    pub assay: &'a Assay,
+    pub spec: Spec,
+    pub dataset: &'a Dataset,
+    pub widths: &'a Widths,
+    /// Submit a small job so long after the large one was acknowledged, and time it.
+    pub small_job_after: Option<Duration>,
+    /// Cancel the job after this long.
+    pub limit: Option<Duration>,
+    /// Copy the nodes' logs to a folder in this one.
+    pub logs: Option<&'a Path>,
+}
+
+/// The payload that a job cannot help moving, in bytes.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct Payload {
+    pub input: f64,
+    pub shuffle: f64,
+    pub tables: f64,
+    pub result: f64,
+}
+
+pub struct Outcome {
+    pub timed: Timed,
+    /// `None` if the job was cancelled at its limit, and so has no root to judge.
+    pub is_correct: Option<bool>,
+    pub floor_seconds: f64,
+    pub small_job_seconds: Option<f64>,
+    payload: Payload,
+    notary_bytes: BTreeMap<String, f64>,
+    gauges: Gauges,
+    given_up: GivenUp,
+    lies: usize,
+    workers_replaced: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct GivenUp {
+    attempts: usize,
+    for_disk: usize,
+}
+
+impl Payload {
+    /// What `natural` reads come to, as measured at 6 Gbases. Runs are planned by this, and never judged by it.
+    pub fn estimate(bases: u64) -> Self {
+        let [input, shuffle, tables, result] = [0.26, 0.65, 0.12, 0.045].map(|each| each * bases as f64);
+        Self { input, shuffle, tables, result }
+    }
+
+    /// The input comes down while the shuffle goes across, and only then can the result go up. Links are in bytes a
+    /// second.
+    pub fn floor_seconds(self, uplinks: f64, notary_link: f64) -> f64 {
+        (self.input / notary_link).max(self.shuffle / uplinks) + self.result / notary_link.min(uplinks)
+    }
+
+    /// Takes the size of each stage at the last moment when all of its outputs stood.
+    fn see(&mut self, status: &JobStatus) {
+        let stages = status.stages.iter().zip(&status.activity.stages);
+        for ((stage, now), bytes) in stages.zip([&mut self.shuffle, &mut self.tables, &mut self.result]) {
+            let seen = now.bytes as f64;
+            *bytes = if now.standing == stage.tasks && seen > 0.0 { seen } else { bytes.max(seen) };
+        }
+    }
+}
+
+impl Leg<'_> {
+    pub fn run(&self) -> Result<Outcome> {
+        let small = self
+            .small_job_after
+            .map(|_| Workload::make(self.assay, SMALL_JOB_BASES, "genome", self.spec.seed));
+        let small = small.transpose()?;
+        let mut cluster = Cluster::start(self.assay, &self.spec)?;
+        let mut churn = self.spec.churn.map(|rate| Churn::begin(rate, self.spec.workers));
+        let (mut gauges, mut payload, began) = (Gauges::begin(), Payload::default(), Instant::now());
+        let (mut acknowledged, mut small_job, mut is_cancelled) = (None, None, false);
+
+        let submission = Submission { label: self.name, files: &self.dataset.files, widths: self.widths };
+        let timed = Timed::of(&mut cluster, &submission, |cluster, status| {
+            gauges.tick(cluster, status);
+            churn.as_mut().map_or(Ok(()), |churn| churn.tick(cluster))?;
+            let Some(status) = status else { return Ok(()) };
+            payload.see(status);
+            let running = acknowledged.get_or_insert_with(Instant::now).elapsed();
+            if let Some(small) = &small
+                && self.small_job_after.is_some_and(|after| running >= after)
+            {
+                small_job.get_or_insert_with(|| time_beside(cluster, small.reads.clone()));
+            }
+            if !is_cancelled && self.limit.is_some_and(|limit| began.elapsed() > limit) {
+                is_cancelled = block_on(cluster.client().cancel(status.id)).is_ok();
+            }
+            Ok(())
+        });
+        if let Some(logs) = self.logs {
+            copy_files(&cluster.dir().join("logs"), &logs.join(self.name))?;
+        }
+        let timed = timed?;
+        eprint!("{}, {:.1} s:\n{}", self.name, timed.seconds, gauges.table(&timed.status));
+
+        let small_job =
+            small_job.map(|job| job.join().expect("the client's thread does not panic")).transpose()?;
+        let is_small_right =
+            small_job.as_ref().is_none_or(|(_, status)| status.root == small.map(|it| it.root));
+        let notary_bytes = notary_bytes(&cluster);
+        payload.see(&timed.status);
+        payload.input = notary_bytes.get("input").copied().unwrap_or_default();
+        let uplinks = gauges.mean(|sample| sample.uplinks).unwrap_or_else(|| cluster.uplinks());
+        let notary_link = self.spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
+        let (given_up, lies) = (GivenUp::in_logs(&cluster.dir().join("logs"))?, cluster.lies()?.len());
+        let is_just = cluster.wrongly_convicted()?.is_empty() && cluster.panicked().is_empty();
+        // Checking the root may take a run of the reference, which needs the memory.
+        drop(cluster);
+        let is_correct = match timed.status.root {
+            None if is_cancelled && is_just => None,
+            _ => Some(is_just && is_small_right && self.dataset.is_answered_by(&timed.status)?),
+        };
+        Ok(Outcome {
+            timed,
+            is_correct,
+            floor_seconds: payload.floor_seconds(uplinks, notary_link),
+            small_job_seconds: small_job.map(|(seconds, _)| seconds),
+            payload,
+            notary_bytes,
+            gauges,
+            given_up,
+            lies,
+            workers_replaced: churn.map_or(0, |churn| churn.replaced()),
+        })
+    }
+}
+
+/// Runs another job on a thread of its own. Gives its seconds and its last status.
+fn time_beside(cluster: &Cluster, reads: PathBuf) -> JoinHandle<Result<(f64, JobStatus)>> {
+    let [mut submit, mut wait, mut status] =
+        ["submit", "wait", "status"].map(|verb| cluster.command(["job", verb]));
+    thread::spawn(move || {
+        let began = Instant::now();
+        let job = submit.arg("--json").arg(reads).json::<assay_api::Acknowledged>()?.id.to_string();
+        wait.arg(&job).succeed()?;
+        Ok((began.elapsed().as_secs_f64(), status.args([&job, "--json"]).json()?))
+    })
+}
+
+fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        fs::copy(entry.path(), to.join(entry.file_name()))?;
+    }
+    Ok(())
+}
+
+impl GivenUp {
+    /// The logs have those of workers that have since been killed, which no counter would.
+    fn in_logs(logs: &Path) -> Result<Self> {
+        let mut count = Self::default();
+        for entry in fs::read_dir(logs)? {
+            let log = String::from_utf8_lossy(&fs::read(entry?.path())?).into_owned();
+            for line in log.lines().filter(|line| line.contains("gave up an attempt")) {
+                count.attempts += 1;
+                count.for_disk += usize::from(line.contains("disk"));
+            }
+        }
+        Ok(count)
+    }
+}
+
+impl Outcome {
+    pub fn time_vs_floor(&self) -> f64 {
+        self.timed.seconds / self.floor_seconds
+    }
+
+    pub fn regenerated_share(&self) -> f64 {
+        let progress = self.timed.status.progress;
+        progress.regenerated as f64 / progress.tasks as f64
+    }
+
+    /// All that notaries sent to workers, over one copy of the input.
+    pub fn input_sent_times(&self) -> f64 {
+        self.notary_bytes.get("to_workers").copied().unwrap_or_default() / self.payload.input
+    }
+
+    pub fn figures(&self) -> Value {
+        let whole = |(name, bytes): (&String, &f64)| (name.clone(), *bytes as u64);
+        let disks = self.gauges.samples.iter().map(|sample| sample.fullest_worker_disk_bytes);
+        let Value::Object(mut figures) = self.timed.figures() else { unreachable!("figures have names") };
+        let Value::Object(more) = json!({
+            "correct": self.is_correct,
+            "floor_seconds": self.floor_seconds,
+            "time_vs_floor": self.time_vs_floor(),
+            "regenerated_share": self.regenerated_share(),
+            "input_sent_times": self.input_sent_times(),
+            "attempts_given_up": self.given_up.attempts,
+            "attempts_given_up_for_disk": self.given_up.for_disk,
+            "lies": self.lies,
+            "workers_replaced": self.workers_replaced,
+            "small_job_seconds": self.small_job_seconds,
+            "payload_bytes": self.payload,
+            "operator_bytes": self.notary_bytes.iter().map(whole).collect::<BTreeMap<_, _>>(),
+            "fullest_worker_disk_bytes": disks.max(),
+            "uplinks_used": self.gauges.mean(|sample| sample.uplinks_used),
+            "cores_used": self.gauges.mean(|sample| sample.cores_used),
+        }) else {
+            unreachable!("figures have names")
+        };
+        figures.extend(more);
+        figures.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_floor_is_the_slower_of_input_and_shuffle_and_then_the_result() {
+        let payload = Payload { input: 1_000.0, shuffle: 3_000.0, tables: 500.0, result: 200.0 };
+        assert_eq!(payload.floor_seconds(10.0, 100.0), 300.0 + 20.0);
+        assert_eq!(payload.floor_seconds(100.0, 10.0), 100.0 + 20.0);
+        assert_eq!(payload.floor_seconds(10.0, f64::INFINITY), 300.0 + 20.0);
+    }
+}

@@ -1,0 +1,251 @@
+//! `pilot`, `miniature` and `saturated`: jobs that keep their links full for minutes.
+//!
+//! Each leg is the same job on a fresh fleet with the same lines. Links bound them all, so legs and whole runs can
+//! share a machine, as long as `cores_used` stays well under 1.
+
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use serde_json::{Map, Value, json};
+
+use super::{
+    dataset::Dataset,
+    home::LIARS,
+    leg::{Leg, Outcome, Payload},
+    timed::Widths,
+};
+use crate::{Assay, ChurnRate, Link, Spec, cluster::bytes_per_second, reads::Bases};
+
+/// A young grid, where uplinks are scarce.
+pub const PILOT: Setup = Setup {
+    name: "pilot",
+    workers: 60,
+    link: Link { down_mbit: 10.0, up_mbit: 2.0 },
+    link_spread: 0.5,
+    notary_mbit: Some(200.0),
+    bases: Bases(6_000_000_000),
+    legs: &[Kind::Unchecked, Kind::Calm, Kind::Hostile],
+};
+
+/// The full-size job's proportions, where the notaries' link is scarce.
+pub const MINIATURE: Setup = Setup {
+    name: "miniature",
+    workers: 125,
+    link: Link { down_mbit: 100.0, up_mbit: 20.0 },
+    notary_mbit: Some(50.0),
+    bases: Bases(4_000_000_000),
+    ..PILOT
+};
+
+/// Equal, honest workers that all stay. Whatever is regenerated here was regenerated in vain.
+pub const SATURATED: Setup = Setup {
+    name: "saturated",
+    workers: 40,
+    link: Link { down_mbit: 10.0, up_mbit: 1.0 },
+    link_spread: 0.0,
+    notary_mbit: None,
+    bases: Bases(3_000_000_000),
+    legs: &[Kind::Calm],
+};
+
+/// Where the unchecked leg's time is not known, churn is paced as if it were this many times the estimated floor.
+const ASSUMED_T_VS_FLOOR: f64 = 1.25;
+
+/// A fleet and the size of its job.
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub name: &'static str,
+    pub workers: usize,
+    pub link: Link,
+    pub link_spread: f64,
+    pub notary_mbit: Option<f64>,
+    pub bases: Bases,
+    legs: &'static [Kind],
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only these legs
+    #[arg(long, value_delimiter = ',')]
+    legs: Vec<Kind>,
+    /// Run the legs at once
+    #[arg(long)]
+    side_by_side: bool,
+    /// The unchecked leg's time in an earlier run, which paces the churn. Without that leg before it, or this, the
+    /// hostile leg assumes 1.25 times the floor
+    #[arg(long, value_name = "SECONDS")]
+    t: Option<f64>,
+    /// In the hostile leg
+    #[arg(long, default_value = LIARS)]
+    liars: String,
+    /// The percentage of the workers that the hostile leg replaces in each `T`
+    #[arg(long, default_value_t = 20.0)]
+    churn: f64,
+    /// Give each worker this many times an even share of the job's outputs as its disk
+    #[arg(long, value_name = "TIMES")]
+    disk_factor: Option<f64>,
+    /// In each leg, time a job of 1 MB that is submitted in mid-shuffle
+    #[arg(long)]
+    small_job: bool,
+    /// Cancel a job that has run for this long
+    #[arg(long, value_name = "SECONDS")]
+    limit: Option<u64>,
+    /// Further flags of `lab up` for every leg, as in --with='--notaries 5'
+    #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
+    with: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// The options of every benchmark that runs legs.
+#[derive(clap::Args)]
+pub struct Common {
+    /// Another size of job
+    #[arg(long)]
+    pub bases: Option<Bases>,
+    /// Another size of fleet
+    #[arg(long)]
+    pub workers: Option<usize>,
+    /// Keep the reads and their root in this folder, and use them again
+    #[arg(long, value_name = "DIR")]
+    pub cache: Option<PathBuf>,
+    /// Keep the nodes' logs in this folder
+    #[arg(long, value_name = "DIR")]
+    pub logs: Option<PathBuf>,
+    #[command(flatten)]
+    pub widths: Widths,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Kind {
+    /// No checks, liars or churn. Its time is `T`
+    Unchecked,
+    /// Sealed, with no liars or churn
+    Calm,
+    /// Sealed, with liars and churn
+    Hostile,
+}
+
+pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<Value> {
+    let setup = setup.resized(&options.common);
+    let dataset = Dataset::get(assay, setup.bases, seed, options.common.cache.as_deref())?;
+    let asked = if options.legs.is_empty() { setup.legs } else { &options.legs };
+    let kinds = Kind::value_variants().iter().copied().filter(|kind| asked.contains(kind));
+    let run_leg = |kind: Kind, t: Option<f64>| {
+        let floor_seconds = setup.estimated_floor_seconds();
+        let t = t.or(options.t).unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds);
+        let leg = Leg {
+            name: kind.name(),
+            assay,
+            spec: options.spec(setup, kind, seed, t)?,
+            dataset: &dataset,
+            widths: &options.common.widths,
+            small_job_after: options.small_job.then(|| Duration::from_secs_f64(floor_seconds / 2.0)),
+            limit: options.limit.map(Duration::from_secs),
+            logs: options.common.logs.as_deref(),
+        };
+        anyhow::Ok((kind, leg.run()?))
+    };
+
+    let mut legs = Vec::new();
+    if options.side_by_side {
+        legs = thread::scope(|scope| {
+            let threads: Vec<_> = kinds.map(|kind| scope.spawn(move || run_leg(kind, None))).collect();
+            threads.into_iter().map(|leg| leg.join().expect("a leg does not panic")).collect::<Result<_>>()
+        })?;
+    } else {
+        for kind in kinds {
+            legs.push(run_leg(kind, find(&legs, Kind::Unchecked).map(|leg| leg.timed.seconds))?);
+        }
+    }
+    Ok(figures(setup, &legs, options.t))
+}
+
+fn find(legs: &[(Kind, Outcome)], wanted: Kind) -> Option<&Outcome> {
+    legs.iter().find_map(|(kind, outcome)| (*kind == wanted).then_some(outcome))
+}
+
+fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
+    let [unchecked, calm, hostile] =
+        [Kind::Unchecked, Kind::Calm, Kind::Hostile].map(|kind| find(legs, kind));
+    let seconds = |leg: &Outcome| leg.timed.seconds;
+    let t = unchecked.map(seconds).or(t);
+    let small_jobs = legs.iter().filter_map(|(_, leg)| leg.small_job_seconds);
+    json!({
+        "profile": setup.name,
+        "correct": legs.iter().all(|(_, leg)| leg.is_correct == Some(true)),
+        "simulated": false,
+        "price_of_trust": hostile.zip(t).map(|(leg, t)| seconds(leg) / t),
+        "time_vs_floor": hostile.map(Outcome::time_vs_floor),
+        "calm_time_vs_floor": calm.map(Outcome::time_vs_floor),
+        "t_vs_floor": unchecked.map(Outcome::time_vs_floor),
+        "calm_regenerated_share": calm.map(Outcome::regenerated_share),
+        "input_sent_times": hostile.map(Outcome::input_sent_times),
+        "small_job_seconds": small_jobs.reduce(f64::max),
+        "seconds": hostile.map(seconds),
+        "seconds_calm": calm.map(seconds),
+        "seconds_unchecked": t,
+        "workers": setup.workers,
+        "bases": setup.bases.0,
+        "legs": legs.iter().map(|(kind, leg)| (kind.name().into(), leg.figures())).collect::<Map<_, _>>(),
+    })
+}
+
+impl Options {
+    fn spec(&self, setup: Setup, kind: Kind, seed: u64, t: f64) -> Result<Spec> {
+        let flags = match kind {
+            Kind::Unchecked => "--assurance none".into(),
+            Kind::Hostile if !self.liars.is_empty() => format!("--liars {}", self.liars),
+            Kind::Calm | Kind::Hostile => String::new(),
+        };
+        let mut spec = setup.spec(seed, &format!("{flags} {}", self.with))?;
+        if kind == Kind::Hostile {
+            spec.churn = Some(ChurnRate { percent: self.churn, period: Duration::from_secs_f64(t) });
+        }
+        if let Some(factor) = self.disk_factor {
+            let Payload { shuffle, tables, result, .. } = Payload::estimate(setup.bases.0);
+            spec.disk = Some(ByteSize((factor * (shuffle + tables + result) / setup.workers as f64) as u64));
+        }
+        Ok(spec)
+    }
+}
+
+impl Setup {
+    pub fn resized(self, common: &Common) -> Self {
+        Self {
+            bases: common.bases.unwrap_or(self.bases),
+            workers: common.workers.unwrap_or(self.workers),
+            ..self
+        }
+    }
+
+    /// This fleet, with further `flags` of `lab up`. Those win where they name a link.
+    pub fn spec(self, seed: u64, flags: &str) -> Result<Spec> {
+        let spec: Spec = format!("--workers {} --seed {seed} {flags}", self.workers).parse()?;
+        Ok(Spec {
+            link: spec.link.or(Some(self.link)),
+            link_spread: spec.link_spread.or(Some(self.link_spread)),
+            notary_link: spec.notary_link.or(self.notary_mbit),
+            ..spec
+        })
+    }
+
+    pub fn estimated_floor_seconds(self) -> f64 {
+        let mean_up_mbit = self.link.up_mbit * (self.link_spread.powi(2) / 2.0).exp();
+        let uplinks = bytes_per_second(mean_up_mbit) * self.workers as f64;
+        Payload::estimate(self.bases.0)
+            .floor_seconds(uplinks, self.notary_mbit.map_or(f64::INFINITY, bytes_per_second))
+    }
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Unchecked => "unchecked",
+            Self::Calm => "calm",
+            Self::Hostile => "hostile",
+        }
+    }
+}
