@@ -113,3 +113,18 @@ fn completions_cover_nested_commands() {
         assert!(code == 0 && script.contains("graph-tasks"), "{shell}: {stderr}");
     }
 }
+
+#[test]
+fn reconfigure_refuses_another_grid_key_and_writes_nothing() {
+    let shell = Shell::new();
+    let read = |path| fs::read_to_string(shell.path().join(path)).unwrap();
+    assert_eq!(shell.run("init 192.0.2.1 192.0.2.2 192.0.2.3").0, 0);
+    let (settings, installed) = (read("grid/grid.toml"), read("grid/192.0.2.1/coordinator.toml"));
+    let line = settings.lines().find(|line| line.starts_with("grid_key")).unwrap();
+    shell.write("grid/grid.toml", &settings.replace(line, &format!("grid_key = \"{}\"", "ab".repeat(32))));
+
+    let (code, _, why) = shell.run("reconfigure");
+    assert!(code == 1 && why.contains("grid_key has changed"), "exit {code}: {why}");
+    assert_eq!(read("grid/192.0.2.1/coordinator.toml"), installed);
+    assert_eq!(read("grid/grid.applied.toml"), settings);
+}

@@ -23,7 +23,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Init {
-    /// Public machines, each as NAME, IP or NAME=IP. With five, the grid can restart while one is dead
+    /// Public machines, each as NAME, IP or NAME=IP. With five, any two may fail
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
     /// The folder to write. Keep it safe: it holds every secret of the grid

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! grid.toml, ca.key   every secret and setting of the grid, from which the rest is written
+//! grid.applied.toml   grid.toml as it was last written, to tell what has been edited since
 //! client.toml, ca.crt what the operator's own client needs
 //! HOST/               what to install on that host
 //! ```
@@ -20,9 +21,10 @@ use assay_commit::NodeId;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use crate::{Grid, Node, authority::Authority, host::Host};
+use crate::{Grid, Node, authority::Authority, edits, host::Host};
 
 const CONFIG_DIR: &str = "/etc/assay";
+const APPLIED: &str = "grid.applied.toml";
 const DATA_DIR: &str = "/var/lib/assay";
 
 pub struct Folder(pub PathBuf);
@@ -94,9 +96,6 @@ impl Folder {
     pub fn reconfigure(&self) -> Result<()> {
         let grid = self.read_grid()?;
         ensure_distinct(&grid)?;
-        if let Some(seats) = self.seats().filter(|&seats| seats != grid.coordinators.len()) {
-            bail!("this grid has {seats} coordinators for good. Add notaries, or use `assay replace-host`");
-        }
         for node in grid.nodes() {
             let host: Host =
                 format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
@@ -107,20 +106,20 @@ impl Folder {
         self.write_grid(&grid)
     }
 
-    /// How many coordinators there were when the folder was last written.
-    fn seats(&self) -> Option<usize> {
-        let client: toml::Table = self.read("client.toml").ok()?.parse().ok()?;
-        Some(client.get("api")?.as_array()?.len())
-    }
-
     fn authority(&self) -> Result<Authority> {
         Ok(Authority::from_key(&self.read("ca.key")?)?)
     }
 
+    /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
     fn read_grid(&self) -> Result<Grid> {
         // Only the message: the whole error quotes a line, which may hold a secret.
-        toml::from_str(&self.read("grid.toml")?)
-            .map_err(|why| anyhow!("grid.toml is wrong: {}", why.message()))
+        let parse = |name| {
+            toml::from_str(&self.read(name)?).map_err(|why| anyhow!("{name} is wrong: {}", why.message()))
+        };
+        let (edited, applied): (Grid, Grid) = (parse("grid.toml")?, parse(APPLIED)?);
+        edits::check(&applied, &edited)
+            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
+        Ok(edited)
     }
 
     fn certify(&self, authority: &Authority, host: &Host) -> Result<()> {
@@ -131,7 +130,8 @@ impl Folder {
 
     fn write_grid(&self, grid: &Grid) -> Result<()> {
         grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
-        self.write("grid.toml", &toml::to_string(grid)?)?;
+        let settings = toml::to_string(grid)?;
+        ["grid.toml", APPLIED].into_iter().try_for_each(|name| self.write(name, &settings))?;
         let api = grid.coordinators.iter().map(Node::url).collect();
         let client = ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.grid_key.id() };
         self.write("client.toml", &toml::to_string(&client)?)?;
@@ -261,6 +261,41 @@ mod tests {
 
         grid.coordinators.push(added("coordinator"));
         assert!(edit(&grid).unwrap_err().to_string().contains("3 coordinators for good"));
+    }
+
+    #[test]
+    fn edits_that_would_lock_volunteers_out_are_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let grid = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let edit = |change: fn(&mut Grid)| {
+            let mut grid = grid.clone();
+            change(&mut grid);
+            folder.write("grid.toml", &toml::to_string(&grid).unwrap()).unwrap();
+            folder.reconfigure()
+        };
+        let refuses = |subject: &str, change| {
+            let why = edit(change).unwrap_err().to_string();
+            assert!(why.contains(subject), "{why}");
+            assert!(folder.replace("192.0.2.2", &hosts("192.0.2.4")[0]).is_err());
+        };
+        fn other_key() -> assay_commit::SecretKey {
+            assay_commit::SecretKey::from_bytes([7; 32])
+        }
+        refuses("grid_key", |grid| grid.grid_key = other_key());
+        refuses("tally_secret", |grid| grid.tally_secret.0[0] ^= 1);
+        refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
+        refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
+        refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));
+        refuses("relay", |grid| grid.relay.as_mut().unwrap().key = other_key());
+        refuses("relay", |grid| grid.relay.as_mut().unwrap().host = "b.test".into());
+        refuses("relay", |grid| grid.relay = None);
+        edit(|grid| {
+            grid.root_token += "-new";
+            grid.coordinators[1].address.set_ip([192, 0, 2, 9].into());
+            grid.relay.as_mut().unwrap().address.set_ip([192, 0, 2, 8].into());
+        })
+        .unwrap();
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod authority;
 pub mod cli;
+mod edits;
 mod folder;
 mod grid;
 mod host;
