@@ -1,5 +1,12 @@
 # Coming back with an empty or an old disk
 
+- **Problem:** Raft loses acknowledged writes when a disk is wiped or restored, and a restored disk looks valid.
+- **Decision:** a member that has booted neither votes nor answers until the others have vouched for it. They recover together
+  only if no quorum could consist of absent and forgetful members. One that has long been dead is demoted, so that it is not waited for.
+- **Result:** no loss while a minority of disks have rolled back, whoever else is unreachable. Five restart with one dead, if it died
+  10 s before. If all five stop together they need all five or the operator, and that is provably the best that can be done.
+- **Status:** current.
+
 ## The problem
 
 Raft is safe only if a disk remembers every vote and acknowledgement. Operators wipe folders and restore backups,
@@ -19,7 +26,45 @@ members that no majority could consist of those that are absent and those that m
 else is down or cut off.
 
 **The price:** with three members and one dead, restarting either of the others stops the cluster until the third seat
-is filled, if only by an empty disk, or the operator forces recovery. A cold start of five needs all five.
+is filled, if only by an empty disk, or the operator forces recovery.
+
+## Five, with one dead
+
+Our first rule let any four of five recover, and we wrote down the case that it missed as "three failures of five". We even told
+the model to skip it. But the promise is about disks, and a member that is merely paused has lost nothing. An independent check
+cut two followers off, had jobs finalized, restored the other two from backups, and paused the leader for 10 s. The four elected a leader and
+answered "there is no job", in 3 runs of 3. With its exception deleted, the model finds the same loss in under two seconds.
+
+**It cannot be fixed for free.** Call the members A to E, and compare two histories.
+
+1. The power fails everywhere at time *t*. A to D boot, and E stays dead.
+2. C and D fail at *t*. A, B and E carry on, as they must, and acknowledge a job. Then A and B are restored to their state at *t*, and E dies.
+
+A to D hold the same bytes in both. In the second they must wait for E, so they must in the first. The argument uses only that any three
+carry on and that any two may roll back. So the most that can be had is a restart without a member that the others *knew* to be dead.
+
+| Option | Buys | Costs | |
+|---|---|---|---|
+| Always wait for all five | Safety, in three lines | One dead host blocks every restart, for as long as its repair takes | Landed first, as 8727a5c |
+| Commit on four of five | Any four recover | The grid stops with two down | Breaks a promise |
+| Commit on all that keep up, and log who drops out | Nothing more than the last row | Every write waits for the slowest disk. In history 2 the record of the drop-out is rolled back too | No |
+| Members witness each other's progress | Detects a rollback if a witness saw the later state | C and D saw nothing in history 2 | No |
+| Compare the disks' ages, by clock or heartbeat | Catches nearly every real backup | A backup from just before *t* passes. It would be a likelihood and not a promise | No |
+| Notaries as outside witnesses | Any four recover | They share the hosts, and the backups. Consensus would depend on them | No |
+| Demote a long-silent member in the log | The other four recover without it, even with two old disks | See below | **Chosen** |
+
+**Demotion** (`crates/replica/src/voters.rs`) is an ordinary Raft membership change, from five voters to four and a learner. A quorum
+stays at three, so every write is on three of those four, and one of the three still has it. The same count shows that the four would
+know of a promotion, since joint consensus commits that among them first. Both steps of joint consensus matter. The joint entry proves
+nothing, as it may never have been committed, while the final entry proves that the joint one was.
+
+**Its price** is that a demoted member cannot stand in for others. If E is cut off, then A and B die, and then E returns, the three that
+are up wait for A or B. The argument above shows that they have to: otherwise C and D could be rolled back to when E was demoted. A member
+that had *crashed* never could stand in, so this is new only for one that was paused or cut off. To keep it rare, a member is demoted only after 10 s,
+and only if it alone is silent, so a split of three against two demotes nobody. With three members nobody is demoted, because
+"the leader dies as a cut heals" is the everyday failure there.
+
+The three seconds for which a roll used to wait for latecomers are gone: they only made the loss less likely.
 
 ## Options that failed on paper
 
@@ -43,15 +88,18 @@ convener gets one vote, the voter is restored from a backup, a second roll misse
 term, and a member on both rolls answers the first summons. That made two leaders in one term. Now each pledge replaces the
 ticket that both an admission and a summons must name.
 
-| Writes | Crashes | Admissions | Elections | Rolls | States, all visited |
-|---|---|---|---|---|---|
-| 1 | 2 | 2 | 1 | 0 | 491,728 |
-| 1 | 2 | 1 | 0 | 1 | 2,314,202 |
-| 1 | 1 | 0 | 1 | 1 | 1,646,387 |
-| 0 | 1 | 0 | 0 | 2 | 3,909,020 |
+| Writes | Crashes | Admissions | Elections | Rolls | Changes of voters | States, all visited |
+|---|---|---|---|---|---|---|
+| 1 | 2 | 2 | 1 | 0 | 0 | 0.5 million |
+| 1 | 2 | 1 | 0 | 1 | 0 | 2.3 million |
+| 1 | 1 | 0 | 1 | 1 | 0 | 1.6 million |
+| 0 | 1 | 0 | 0 | 2 | 0 | 3.8 million |
+| 0 | 2 rollbacks, just before the roll | 0 | 1 | 1 | 1 | 0.3 million |
+| 1 | the same | 0 | 0 | 1 | 2, to demote | 0.6 million |
+| 1 | the same | 0 | 0 | 1 | 2, to promote | 0.7 million |
 
 A crash may come at any step, a rejoin included, and keeps, wipes or restores the disk. Larger budgets did not finish in the
-time that we gave them, so they get a million states of random walks instead. The model takes a roll's two passes as one
+time that we gave them, so they get two million states of random walks instead. The model takes a roll's two passes as one
 instant, and has no snapshots and no forced recovery; only the tests with whole members cover those. It checks that recovery
 is possible, not that it is certain.
 
@@ -65,6 +113,8 @@ member was made to apply its old log.
 |---|---|
 | A pledge voids nothing; any summons is accepted | model |
 | A wiped disk counts as a witness | model |
+| Only one of five disks is suspected, as at first | model; `two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth`, with real processes |
+| A joint entry counts as a demotion; either change skips the joint step; the voters are read from the oldest log | model |
 | The convener need not have the newest log | model |
 | A closed member votes; a rejoining one follows any term | model |
 | A bare majority makes a roll | model, and five tests with whole members |
@@ -92,7 +142,7 @@ The gate assumes that a roll has a witness to every commit. Restoring a whole gr
 attack showed what followed. The newest backup, started a few seconds late, was admitted and kept its own snapshot. Raft never
 looks below a commit, so it then answered from a ledger that lacked 9 acknowledged writes and had 10 others.
 
-Three things now stop it. A member compares each append with what it has applied. It refuses an admission whose barrier is
+Three things now stop it. A member compares each append and each snapshot with what it has applied. It refuses an admission whose barrier is
 not beyond that; without this second check, a late backup of a higher term won an election and took the others with it, in 5
 rounds of 80 (now 0). And a convener skips a random number of terms, so that two histories hardly ever share one. The late
 member stops and says why, or is given the others' snapshot. Either way what only it knew is lost, so start the newest first.

@@ -16,6 +16,9 @@
 //!   election. The newest log *convenes*: it stands for election above every reported term, and its term is the
 //!   barrier. Its *summons* to vote names the [`Ticket`] that each member pledged, so a roll cannot be used again
 //!   after a later loss.
+//!
+//! An absent member may hold the only copy of a write, so a roll usually has to wait for it. The exception is a member
+//! that the log had already struck from the [`Voters`].
 
 use std::cmp::Reverse;
 
@@ -43,6 +46,50 @@ pub enum Trust {
     Unproven,
     /// Has been open since this process started.
     Proven,
+}
+
+/// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is always a
+/// [`majority`] of all members; this only says which of them it may include.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Voters {
+    #[default]
+    All,
+    /// Raft's joint configuration, on the way to or from `Without`. No quorum may rely on this member. That proves
+    /// nothing to a roll, since the entry may never have been committed.
+    Joint(Seat),
+    /// This member is a learner. The entry is written only after a `Joint` one is committed, and another `Joint` must
+    /// be committed before the member counts again. So even an uncommitted one shows that the rest have everything.
+    Without(Seat),
+}
+
+impl Voters {
+    /// The member that no quorum may rely on.
+    pub fn left_out(self) -> Option<Seat> {
+        match self {
+            Self::All => None,
+            Self::Joint(seat) | Self::Without(seat) => Some(seat),
+        }
+    }
+
+    /// The next membership entry to write, if `learner` is to be the only member without a vote.
+    pub fn step_toward(self, learner: Option<Seat>) -> Option<Self> {
+        match self {
+            Self::All => learner.map(Self::Joint),
+            Self::Joint(seat) if learner == Some(seat) => Some(Self::Without(seat)),
+            Self::Joint(_) => Some(Self::All),
+            Self::Without(seat) => (learner != Some(seat)).then_some(Self::Joint(seat)),
+        }
+    }
+
+    /// The voters in the newest of these members' logs.
+    pub fn newest(reports: &[Report]) -> Self {
+        reports.iter().max_by_key(|report| report.last).map_or(Self::All, |report| report.voters)
+    }
+
+    /// Whether this member is known to hold nothing that the rest lack.
+    pub fn is_learner(self, seat: Seat) -> bool {
+        self == Self::Without(seat)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -172,9 +219,9 @@ impl Gate {
         self.forced = !self.is_open();
     }
 
-    pub fn report(&self, seat: Seat, term: u64, last: Option<Position>) -> Report {
+    pub fn report(&self, seat: Seat, term: u64, last: Option<Position>, voters: Voters) -> Report {
         let (closed, open) = (self.ticket(), self.is_open());
-        Report { seat, closed, open, trust: self.trust, forced: self.forced, term, last }
+        Report { seat, closed, open, trust: self.trust, forced: self.forced, term, last, voters }
     }
 }
 
@@ -188,6 +235,7 @@ pub struct Report {
     pub forced: bool,
     pub term: u64,
     pub last: Option<Position>,
+    pub voters: Voters,
 }
 
 pub fn majority(members: usize) -> usize {
@@ -199,25 +247,42 @@ pub fn is_mostly_wiped(members: usize, reports: &[Report]) -> bool {
     reports.iter().filter(|report| report.trust == Trust::Wiped).count() >= majority(members)
 }
 
+/// The voters that have not reported.
+pub fn absent(members: usize, reports: &[Report]) -> Vec<Seat> {
+    let voters = Voters::newest(reports);
+    let has_reported = |seat| reports.iter().any(|report| report.seat == seat);
+    (0..members).filter(|&seat| !voters.is_learner(seat) && !has_reported(seat)).collect()
+}
+
 /// Whether these members between them remember everything that was ever committed.
 ///
-/// They do unless a whole majority could consist of members that are absent and members that have forgotten. Any
-/// minority of disks may have been rolled back, and only a [proven](Trust::Proven) one is known not to be among them.
+/// They do unless a whole quorum could consist of voters that are absent and voters that have forgotten. Any minority
+/// of disks may have been rolled back, and only a [proven](Trust::Proven) one is known not to be among them. The same
+/// count shows that the list of voters is current: a change to it would have been committed by such a quorum.
 pub fn is_enough(members: usize, reports: &[Report]) -> bool {
-    let unproven = reports.iter().filter(|report| report.trust != Trust::Proven).count();
-    let (absent, forgetful) = (members - reports.len(), unproven.min((members - 1) / 2));
-    let is_safe = absent + forgetful < majority(members) && !is_mostly_wiped(members, reports);
+    let voters = Voters::newest(reports);
+    let unproven =
+        reports.iter().filter(|report| !voters.is_learner(report.seat) && report.trust != Trust::Proven);
+    let forgetful = unproven.count().min((members - 1) / 2);
+    let is_safe =
+        absent(members, reports).len() + forgetful < majority(members) && !is_mostly_wiped(members, reports);
     (is_safe || reports.iter().any(|report| report.forced)) && can_elect(members, reports)
 }
 
 /// Whether these members could elect a leader, if their disks were taken on trust.
 pub fn can_elect(members: usize, reports: &[Report]) -> bool {
-    reports.len() >= majority(members) && reports.iter().any(|report| report.last.is_some())
+    has_quorum(members, reports, |_| true) && reports.iter().any(|report| report.last.is_some())
 }
 
 /// Whether the members that are not closed should close: they cannot elect a leader, but a roll could.
 pub fn needs_roll(members: usize, reports: &[Report]) -> bool {
-    reports.iter().filter(|report| report.open).count() < majority(members) && is_enough(members, reports)
+    !has_quorum(members, reports, |report| report.open) && is_enough(members, reports)
+}
+
+fn has_quorum(members: usize, reports: &[Report], counts: impl Fn(&Report) -> bool) -> bool {
+    let left_out = Voters::newest(reports).left_out();
+    reports.iter().filter(|report| Some(report.seat) != left_out && counts(report)).count()
+        >= majority(members)
 }
 
 /// Enough members that were closed, and the election that they are to hold.
@@ -234,8 +299,10 @@ impl Roll {
         if !is_enough(members, &closed) {
             return None;
         }
+        let voters = Voters::newest(&closed);
+        let eligible = closed.iter().filter(|report| !voters.is_learner(report.seat));
         Some(Self {
-            convener: closed.iter().max_by_key(|report| (report.last, Reverse(report.seat)))?.seat,
+            convener: eligible.max_by_key(|report| (report.last, Reverse(report.seat)))?.seat,
             // The convener needs the term in between to get there: see `Node::abstain`.
             term: closed.iter().map(|report| report.term).max()?.saturating_add(2),
             present: closed.iter().filter_map(|report| Some((report.seat, report.closed?))).collect(),

@@ -48,7 +48,9 @@ impl fmt::Display for Health {
         match self {
             Self::Ready(Leader { seat, term }) => write!(f, "ready; seat {seat} leads in term {term}"),
             Self::NoLeader => write!(f, "no leader: an election is under way, or no majority can be reached"),
-            Self::Rejoining => write!(f, "restarted, and asking the other members to let it back in"),
+            Self::Rejoining => {
+                write!(f, "was restarted or out of touch, and is asking the other members to let it back in")
+            }
             Self::CatchingUp { applied, needed } => write!(f, "catching up: at entry {applied} of {needed}"),
             Self::Waiting { absent, can_force } => {
                 write!(

@@ -33,6 +33,7 @@ mod tests;
 mod transport;
 mod types;
 mod upkeep;
+mod voters;
 mod wire;
 
 use serde::{Serialize, de::DeserializeOwned};

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::{
     Health, Leader, Machine, Unavailable,
     feed::Published,
-    gate::{self, Gate, Report, Seat},
+    gate::{self, Gate, Report, Seat, Voters},
     incoming::Incoming,
     link::Links,
     storage::{Applier, Log, Snapshots, Storage},
@@ -130,6 +130,12 @@ impl<M: Machine> Node<M> {
         look(&self.raft.metrics().borrow_watched())
     }
 
+    /// Whether a quorum may rely on us, as far as our log says.
+    pub fn is_voter(&self) -> bool {
+        self.metrics(|metrics| Voters::of(metrics.membership_config.membership())).left_out()
+            != Some(self.seat)
+    }
+
     /// How long since we heard from a leader or, if we are one, from a majority. `None` if we have not.
     pub fn silence(&self) -> Option<Duration> {
         self.metrics(|metrics| match metrics.state {
@@ -175,8 +181,13 @@ impl<M: Machine> Node<M> {
         }
         let survey = self.survey.lock().unwrap();
         if gate.is_open() {
-            let is_stuck = gate::can_elect(self.members, &survey) && !gate::is_enough(self.members, &survey);
-            return if is_stuck { self.shortfall(&survey) } else { Health::NoLeader };
+            // A majority that is up and still has no leader is waiting for somebody.
+            let is_stuck =
+                survey.len() >= gate::majority(self.members) && !gate::is_enough(self.members, &survey);
+            if is_stuck {
+                return self.shortfall(&survey);
+            }
+            return if self.is_voter() { Health::NoLeader } else { Health::Rejoining };
         }
         match gate.barrier() {
             _ if !survey.is_empty() && !gate::is_enough(self.members, &survey) => self.shortfall(&survey),
@@ -192,7 +203,9 @@ impl<M: Machine> Node<M> {
         if gate::is_mostly_wiped(self.members, survey) {
             return Health::Unformatted;
         }
-        let absent = (0..self.members).filter(|&seat| survey.iter().all(|report| report.seat != seat));
-        Health::Waiting { absent: absent.collect(), can_force: gate::can_elect(self.members, survey) }
+        Health::Waiting {
+            absent: gate::absent(self.members, survey),
+            can_force: gate::can_elect(self.members, survey),
+        }
     }
 }

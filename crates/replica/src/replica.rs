@@ -78,6 +78,7 @@ impl<M: Machine> Replica<M> {
             tokio::select! {
                 () = node.watch_raft() => {}
                 () = node.rejoin() => {}
+                () = node.manage_voters() => {}
                 () = node.compact(log_bytes_min) => {}
                 () = stop.cancelled() => {}
             }

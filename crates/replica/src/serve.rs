@@ -9,7 +9,7 @@ use openraft::{
 
 use crate::{
     Machine,
-    gate::{Ballot, Gate, Position, Ticket},
+    gate::{Ballot, Gate, Position, Ticket, Voters},
     node::{FORKED, Node},
     types::{Batch, LogId, Types, position},
     wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
@@ -136,10 +136,11 @@ impl<M: Machine> Node<M> {
             first(gate);
             gate.clone()
         });
-        let state = self
-            .raft
-            .with_raft_state(|state| (state.vote_ref().leader_id.term, state.log_ids.last().copied()));
-        let (term, last) = state.await.ok()?;
-        Some(Reply::Report(gate.report(self.seat, term, last.map(position))))
+        let state = self.raft.with_raft_state(|state| {
+            let voters = Voters::of(state.membership_state.effective().membership());
+            (state.vote_ref().leader_id.term, state.log_ids.last().copied(), voters)
+        });
+        let (term, last, voters) = state.await.ok()?;
+        Some(Reply::Report(gate.report(self.seat, term, last.map(position), voters)))
     }
 }

@@ -1,6 +1,6 @@
 //! openraft's vocabulary, fixed for this crate. Commands are opaque bytes until they are applied.
 
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 use bytes::Bytes;
 use openraft::{
@@ -10,7 +10,7 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::gate::Position;
+use crate::gate::{Position, Voters};
 
 pub const MEMBERS_MAX: usize = 9;
 
@@ -25,6 +25,7 @@ openraft::declare_raft_types!(
 
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
+pub type Membership = openraft::Membership<u64, EmptyNode>;
 pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, std::fs::File>;
@@ -67,8 +68,7 @@ pub fn position(id: LogId) -> Position {
 
 /// The first entry of every log. It is the same on every member, so each can be formatted on its own.
 pub fn genesis(members: usize) -> Entry {
-    let seats: BTreeSet<u64> = (0..members as u64).collect();
-    let membership = openraft::Membership::new_with_defaults(vec![seats], []);
+    let membership = Voters::All.membership(members);
     Entry { log_id: LogId::new_term_index(0, 0), payload: EntryPayload::Membership(membership) }
 }
 

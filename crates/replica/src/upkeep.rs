@@ -68,6 +68,8 @@ impl<M: Machine> Node<M> {
         let leader = Leader { seat: vote.leader_id.voted_for as usize, term: vote.leader_id.term };
         let established = vote.is_committed()
             && self.gate.borrow().is_open()
+            // An operator who sees every member ready may take two of them down.
+            && self.is_voter()
             && self.published.applied().borrow().is_some_and(|applied| applied.term == leader.term)
             && self.silence().is_some_and(|silence| silence <= SILENCE_MAX);
         let leader = established.then_some(leader);

@@ -2,39 +2,76 @@
 //!
 //! A vote or an acknowledgement is one step, and stays with whoever received it even when the giver's disk forgets
 //! it. An admission may arrive however late. The two passes of a roll are taken as the one instant that they
-//! establish; its summonses may then arrive however late.
+//! establish; its summonses may then arrive however late. A leader may demote any other member, and promote it again,
+//! at any time that Raft allows. The only limit on faults is the promise's own: no more than two disks at once have
+//! lost something.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{
+    fmt,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher},
+};
 
-use assay_replica::gate::{Ballot, Gate, Position, Report, Roll, Seat, Ticket, Trust};
+use assay_replica::gate::{Ballot, Gate, Position, Report, Roll, Seat, Ticket, Trust, Voters};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use stateright::{Checker, Chooser, Model, Property};
+use stateright::{Checker, Model, Property};
 
 const MEMBERS: usize = 5;
 const MAJORITY: usize = 3;
 const CAMPAIGNS_MAX: usize = 6;
-const LOG_MAX: usize = 16;
+const LOG_MAX: usize = 20;
 const SAFE: &str = "no committed entry is lost";
 
 /// Tells campaigns apart even if a forgetful member uses a term twice.
 type Campaign = u8;
 
-/// For each entry, its term and the campaign whose winner wrote it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+/// Logs speak of a member by name, so that members can be sorted. It is given one when it is first demoted.
+type Name = u8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Entry {
+    term: u8,
+    /// The campaign whose winner wrote it.
+    campaign: Campaign,
+    /// The [`Voters`] from this entry on: who is left out, or 0, and whether that one is a learner yet.
+    left_out: Name,
+    is_learner: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Log {
     len: u8,
-    entries: [(u8, Campaign); LOG_MAX],
+    entries: [Entry; LOG_MAX],
+}
+
+/// Hashing is most of what the checker does, so it gets one word for each entry that is in use.
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u8(self.len);
+        for entry in &self.entries[..usize::from(self.len)] {
+            hasher.write(&[entry.term, entry.campaign, entry.left_out, entry.is_learner.into()]);
+        }
+    }
+}
+
+impl fmt::Debug for Log {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.entries[..usize::from(self.len)].fmt(f)
+    }
 }
 
 impl Log {
-    fn push(&mut self, term: u8, campaign: Campaign) {
-        self.entries[usize::from(self.len)] = (term, campaign);
+    fn push(&mut self, entry: Entry) {
+        self.entries[usize::from(self.len)] = entry;
         self.len += 1;
+    }
+
+    fn last_entry(&self) -> Entry {
+        self.entries[usize::from(self.len.saturating_sub(1))]
     }
 
     fn prefix(&self, len: u8) -> Self {
         let mut prefix = Self { len, ..*self };
-        prefix.entries[usize::from(len)..].fill((0, 0));
+        prefix.entries[usize::from(len)..].fill(Entry::default());
         prefix
     }
 
@@ -44,7 +81,7 @@ impl Log {
 
     fn last(&self) -> Option<Position> {
         let index = self.len.checked_sub(1)?;
-        Some(Position { term: self.entries[usize::from(index)].0.into(), index: index.into() })
+        Some(Position { term: self.last_entry().term.into(), index: index.into() })
     }
 }
 
@@ -65,7 +102,9 @@ enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Member {
+    name: Name,
     disk: Disk,
+    backup: Disk,
     gate: Gate,
     role: Role,
     nonce: u8,
@@ -85,9 +124,15 @@ struct Member {
 struct Budget {
     writes: u8,
     crashes: u8,
+    /// Crashes that leave a backup in place of the disk, and lead straight into a roll: once they begin nothing else is
+    /// spent, before the roll or after it. That is the hardest order, and far cheaper to explore than every order.
+    rollbacks: u8,
     admissions: u8,
     elections: u8,
     rolls: u8,
+    voter_changes: u8,
+    /// Beyond the one that every member has from the start.
+    backups: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -118,13 +163,16 @@ enum Step {
     HearAdmission(Seat),
     HearLateSummons(Seat),
     CallRoll { absent: u8 },
+    ChangeVoters { leader: Seat, learner: Option<Seat> },
+    BackUp(Seat),
 }
 
-/// Every disk, when the story starts: seat 0 leads term 1 and has committed its first entry.
-fn backup() -> Disk {
-    let mut log = Log::default();
-    log.push(1, 0);
-    Disk { term: 1, log, whole: true }
+/// Where a story starts. Seat 0 leads term 1, and every disk has just been backed up.
+#[derive(Clone, Copy, Debug)]
+enum Start {
+    AllVote,
+    /// The last seat has been demoted, and has not heard of it.
+    OneDemoted,
 }
 
 fn open_gate() -> Gate {
@@ -146,7 +194,7 @@ impl State {
     fn write(&mut self, seat: Seat) -> Option<()> {
         let leader = &mut self.members[seat];
         let Role::Leader(campaign) = leader.role else { return None };
-        leader.disk.log.push(leader.disk.term, campaign);
+        leader.disk.log.push(Entry { term: leader.disk.term, campaign, ..leader.disk.log.last_entry() });
         leader.promised[usize::from(campaign)] = leader.disk.log.len;
         Some(())
     }
@@ -166,13 +214,53 @@ impl State {
         }
         follower.promised[usize::from(campaign)] = log.len;
 
-        let mut acknowledged = self.members.each_ref().map(|member| member.promised[usize::from(campaign)]);
-        acknowledged.sort_unstable();
-        let held = log.prefix(acknowledged[MEMBERS - MAJORITY]);
-        if held.last().is_some_and(|last| last.term == u64::from(term)) {
+        if let Some(held) = self.known_committed(from) {
             self.commit(held, term);
             [from, to].into_iter().for_each(|seat| self.members[seat].apply(held));
         }
+        Some(())
+    }
+
+    fn voters(&self, seat: Seat) -> Voters {
+        let Entry { left_out, is_learner, .. } = self.members[seat].disk.log.last_entry();
+        match self.members.iter().position(|member| left_out != 0 && member.name == left_out) {
+            None => Voters::All,
+            Some(seat) if is_learner => Voters::Without(seat),
+            Some(seat) => Voters::Joint(seat),
+        }
+    }
+
+    /// The most that a quorum has promised to the campaign of `seat`, by the voters in its own log.
+    fn promised_by_quorum(&self, seat: Seat, campaign: Campaign) -> u8 {
+        let mut promised = self.members.each_ref().map(|member| member.promised[usize::from(campaign)]);
+        self.voters(seat).left_out().into_iter().for_each(|left_out| promised[left_out] = 0);
+        promised.sort_unstable();
+        promised[MEMBERS - MAJORITY]
+    }
+
+    /// What a leader knows to be committed, once that includes an entry of its own.
+    fn known_committed(&self, seat: Seat) -> Option<Log> {
+        let Member { role: Role::Leader(campaign), disk, .. } = self.members[seat] else { return None };
+        let held = disk.log.prefix(self.promised_by_quorum(seat, campaign));
+        (held.last_entry().term == disk.term).then_some(held)
+    }
+
+    /// As in Raft, the last change must be committed first, and so must an entry of the leader's own term.
+    fn change_voters(&mut self, leader: Seat, learner: Option<Seat>) -> Option<()> {
+        let voters_in = |log: Log| (log.last_entry().left_out, log.last_entry().is_learner);
+        let (held, log) = (self.known_committed(leader)?, self.members[leader].disk.log);
+        require((held.len..=log.len).all(|len| voters_in(log.prefix(len)) == voters_in(log)))?;
+        require(self.members[leader].gate.is_open())?;
+        let next = self.voters(leader).step_toward(learner)?;
+        let unused_name = self.members.iter().map(|member| member.name).max()? + 1;
+        let left_out = next.left_out().map_or(0, |seat| {
+            let name = &mut self.members[seat].name;
+            *name = if *name == 0 { unused_name } else { *name };
+            *name
+        });
+        self.write(leader)?;
+        let entry = &mut self.members[leader].disk.log.entries[usize::from(log.len)];
+        (entry.left_out, entry.is_learner) = (left_out, matches!(next, Voters::Without(_)));
         Some(())
     }
 
@@ -184,7 +272,7 @@ impl State {
     }
 
     fn stand(&mut self, seat: Seat, term: u8) -> Option<()> {
-        require(self.members[seat].gate.campaigns(term.into()))?;
+        require(self.members[seat].gate.campaigns(term.into()) && !self.voters(seat).is_learner(seat))?;
         self.step_down(seat);
         let candidate = &mut self.members[seat];
         (candidate.role, candidate.disk.term) = (Role::Candidate(self.campaigns), term);
@@ -209,8 +297,7 @@ impl State {
         self.step_down(voter);
         self.members[voter].disk.term = term;
         self.members[voter].promised[usize::from(campaign)] = 1;
-        if self.members.iter().filter(|member| member.promised[usize::from(campaign)] > 0).count() >= MAJORITY
-        {
+        if self.promised_by_quorum(seat, campaign) > 0 {
             self.step_down(seat);
             self.members[seat].role = Role::Leader(campaign);
             self.write(seat)?;
@@ -232,7 +319,7 @@ impl State {
         match loss {
             Loss::Nothing => {}
             Loss::Everything => member.disk = Disk::default(),
-            Loss::SinceBackup => member.disk = backup(),
+            Loss::SinceBackup => member.disk = member.backup,
         }
         member.forgetful |= loss != Loss::Nothing;
         member.nonce += 1;
@@ -292,9 +379,11 @@ impl State {
     }
 
     fn reports(&self, seats: &[Seat]) -> Vec<Report> {
-        let report =
-            |seat, member: &Member| member.gate.report(seat, member.disk.term.into(), member.disk.log.last());
-        seats.iter().map(|&seat| report(seat, &self.members[seat])).collect()
+        let report = |&seat: &Seat| {
+            let Member { gate, disk, .. } = &self.members[seat];
+            gate.report(seat, disk.term.into(), disk.log.last(), self.voters(seat))
+        };
+        seats.iter().map(report).collect()
     }
 
     /// Merges states that differ only in spent summonses or in the order of seats, unless a roll names them.
@@ -307,6 +396,11 @@ impl State {
             self.members
                 .sort_by_cached_key(|member| BuildHasherDefault::<DefaultHasher>::new().hash_one(member));
         }
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.left.crashes + self.left.rollbacks == 0
+            && self.members.iter().all(|member| member.gate.is_open())
     }
 
     fn is_safe(&self) -> bool {
@@ -333,6 +427,7 @@ impl Member {
 
 struct Rejoin {
     gated: bool,
+    start: Start,
     budget: Budget,
 }
 
@@ -341,8 +436,13 @@ impl Model for Rejoin {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
+        let mut log = Log::default();
+        log.push(Entry { term: 1, ..Entry::default() });
+        let disk = Disk { term: 1, log, whole: true };
         let mut members = std::array::from_fn(|_| Member {
-            disk: backup(),
+            name: 0,
+            disk,
+            backup: disk,
             gate: open_gate(),
             role: Role::Follower,
             nonce: 0,
@@ -352,8 +452,22 @@ impl Model for Rejoin {
             promised: std::array::from_fn(|campaign| u8::from(campaign == 0)),
         });
         members[0].role = Role::Leader(0);
-        let (committed, left) = (backup().log, self.budget);
-        vec![State { members, committed, committed_in: 1, overwritten: false, campaigns: 1, left }]
+        let mut state = State {
+            members,
+            committed: log,
+            committed_in: 1,
+            overwritten: false,
+            campaigns: 1,
+            left: self.budget,
+        };
+        if let Start::OneDemoted = self.start {
+            for _joint_then_without in 0..2 {
+                state.change_voters(0, Some(MEMBERS - 1)).unwrap();
+                (1..MEMBERS - 1).for_each(|to| state.replicate(0, to).unwrap());
+            }
+            state.members.iter_mut().for_each(|member| member.backup = member.disk);
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -367,10 +481,17 @@ impl Model for Rejoin {
                 Role::Leader(_) => {
                     steps.push(Step::Write(seat));
                     steps.extend(others.clone().map(|to| Step::Replicate { leader: seat, to }));
+                    let learners = others.clone().map(Some).chain([None]);
+                    steps.extend(learners.map(|learner| Step::ChangeVoters { leader: seat, learner }));
                     steps.extend(others.map(|by| Step::AskAdmission { leader: seat, by }));
                 }
             }
-            steps.extend([Step::Stand(seat), Step::HearAdmission(seat), Step::HearLateSummons(seat)]);
+            steps.extend([
+                Step::Stand(seat),
+                Step::BackUp(seat),
+                Step::HearAdmission(seat),
+                Step::HearLateSummons(seat),
+            ]);
             steps.extend(
                 [Loss::Nothing, Loss::Everything, Loss::SinceBackup].map(|loss| Step::Crash(seat, loss)),
             );
@@ -384,9 +505,15 @@ impl Model for Rejoin {
         match step {
             Step::Write(_) => spend(&mut left.writes)?,
             Step::Stand(_) => spend(&mut left.elections)?,
+            Step::Crash(_, Loss::SinceBackup) if left.rollbacks > 0 => {
+                left = Budget { rollbacks: left.rollbacks - 1, rolls: left.rolls, ..NOTHING };
+            }
+            Step::CallRoll { .. } if left.rollbacks > 0 => return None,
             Step::Crash(..) => spend(&mut left.crashes)?,
             Step::AskAdmission { .. } => spend(&mut left.admissions)?,
             Step::CallRoll { .. } => spend(&mut left.rolls)?,
+            Step::ChangeVoters { .. } => spend(&mut left.voter_changes)?,
+            Step::BackUp(_) => spend(&mut left.backups)?,
             Step::Replicate { .. }
             | Step::Canvass { .. }
             | Step::HearAdmission(_)
@@ -403,6 +530,11 @@ impl Model for Rejoin {
             Step::HearAdmission(seat) => state.hear_admission(seat),
             Step::HearLateSummons(seat) => state.hear_late_summons(seat),
             Step::CallRoll { absent } => state.call_roll(absent),
+            Step::ChangeVoters { leader, learner } => state.change_voters(leader, learner),
+            Step::BackUp(seat) => {
+                state.members[seat].backup = state.members[seat].disk;
+                Some(())
+            }
         }?;
         require(state != *before)?;
         state.normalize();
@@ -413,26 +545,41 @@ impl Model for Rejoin {
         vec![
             Property::always(SAFE, |_, state: &State| state.is_safe()),
             // A gate that never opened would be safe too.
-            Property::sometimes("every crash is recovered from", |_, state: &State| {
-                state.left.crashes == 0 && state.members.iter().all(|member| member.gate.is_open())
-            }),
+            Property::sometimes("every crash is recovered from", |_, state: &State| state.has_recovered()),
         ]
     }
 }
 
-const NOTHING: Budget = Budget { writes: 0, crashes: 0, admissions: 0, elections: 0, rolls: 0 };
+const NOTHING: Budget = Budget {
+    writes: 0,
+    crashes: 0,
+    rollbacks: 0,
+    admissions: 0,
+    elections: 0,
+    rolls: 0,
+    voter_changes: 0,
+    backups: 0,
+};
 
 /// Visits every state within the budget.
 fn exhaust(budget: Budget) {
-    let checker = Rejoin { gated: true, budget }.checker().threads(2).spawn_dfs().join();
-    println!("{budget:?}: {} states", checker.unique_state_count());
+    exhaust_from(Start::AllVote, budget);
+}
+
+fn exhaust_from(start: Start, budget: Budget) {
+    let checker = Rejoin { gated: true, start, budget }.checker().threads(2).spawn_dfs().join();
+    println!("{start:?}, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn without_the_gate_one_lost_disk_loses_a_write() {
     let budget = Budget { writes: 1, crashes: 1, elections: 1, ..NOTHING };
-    Rejoin { gated: false, budget }.checker().spawn_bfs().join().assert_any_discovery(SAFE);
+    Rejoin { gated: false, start: Start::AllVote, budget }
+        .checker()
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(SAFE);
 }
 
 #[test]
@@ -461,38 +608,71 @@ fn a_roll_survives_an_earlier_roll() {
     exhaust(Budget { crashes: 1, rolls: 2, ..NOTHING });
 }
 
-/// Picks steps at random, but mostly those that make progress, or a walk would spend its budget at once.
-#[derive(Clone)]
-struct Unhurried;
+#[test]
+fn a_roll_is_not_misled_by_a_demotion_that_never_finished() {
+    exhaust(Budget { rollbacks: 2, elections: 1, rolls: 1, voter_changes: 1, ..NOTHING });
+}
 
-impl Chooser<Rejoin> for Unhurried {
-    type State = StdRng;
+#[test]
+fn a_roll_without_a_demoted_member_misses_nothing() {
+    exhaust(Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING });
+}
 
-    fn new_state(&self, seed: u64) -> StdRng {
-        StdRng::seed_from_u64(seed)
-    }
+#[test]
+fn a_roll_is_not_misled_by_backups_from_before_a_promotion() {
+    exhaust_from(
+        Start::OneDemoted,
+        Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING },
+    );
+}
 
-    fn choose_initial_state(&self, _: &mut StdRng, _: &[State]) -> usize {
-        0
-    }
-
-    fn choose_action(&self, rng: &mut StdRng, _: &State, steps: &[Step]) -> usize {
-        loop {
-            let choice = rng.random_range(0..steps.len());
-            let odds = match steps[choice] {
-                Step::Crash(..) | Step::CallRoll { .. } | Step::Stand(_) => 0.05,
-                _ => 1.0,
-            };
-            if rng.random_bool(odds) {
-                return choice;
-            }
+/// Takes random steps until none is possible, and returns the last state and the way there. Stops early at an unsafe
+/// state. stateright's own simulation records the steps that were refused too, and then cannot replay its paths.
+fn walk(model: &Rejoin, rng: &mut StdRng) -> (State, Vec<Step>) {
+    let (mut state, mut path, mut steps) = (model.init_states().remove(0), Vec::new(), Vec::new());
+    model.actions(&state, &mut steps);
+    while state.is_safe() && !steps.is_empty() {
+        let choice = rng.random_range(0..steps.len());
+        // Mostly steps that make progress, or a walk would spend its budget at once.
+        let is_rare = matches!(
+            steps[choice],
+            Step::Crash(..) | Step::CallRoll { .. } | Step::Stand(_) | Step::BackUp(_)
+        );
+        if is_rare && !rng.random_bool(0.05) {
+            continue;
+        }
+        let step = steps.swap_remove(choice);
+        if let Some(next) = model.next_state(&state, step) {
+            state = next;
+            path.push(step);
+            steps.clear();
+            model.actions(&state, &mut steps);
         }
     }
+    (state, path)
 }
 
 #[test]
 fn longer_stories_are_safe_as_far_as_random_walks_can_tell() {
-    let budget = Budget { writes: 3, crashes: 4, admissions: 4, elections: 2, rolls: 3 };
-    let checker = Rejoin { gated: true, budget }.checker().target_state_count(1_000_000);
-    checker.spawn_simulation(0, Unhurried).join().assert_properties();
+    let budget = Budget {
+        writes: 3,
+        crashes: 4,
+        admissions: 4,
+        elections: 2,
+        rolls: 3,
+        voter_changes: 4,
+        backups: 3,
+        ..NOTHING
+    };
+    for start in [Start::AllVote, Start::OneDemoted] {
+        let (model, mut rng) = (Rejoin { gated: true, start, budget }, StdRng::seed_from_u64(0));
+        let (mut states, mut recoveries) = (0, 0);
+        while states < 1_000_000 {
+            let (end, path) = walk(&model, &mut rng);
+            assert!(end.is_safe(), "a committed entry is lost: {start:?}, {path:?}, {end:?}");
+            states += path.len();
+            recoveries += usize::from(end.has_recovered());
+        }
+        assert!(recoveries > 0, "a gate that never opened would be safe too");
+    }
 }

@@ -73,6 +73,11 @@ impl Harm {
         matches!(self, Self::Wipe | Self::Restore)
     }
 
+    /// Nobody hears from the node, but it keeps its disk.
+    fn puts_out_of_reach(self) -> bool {
+        matches!(self, Self::Kill | Self::Pause | Self::Isolate)
+    }
+
     fn percent_lost(self) -> u32 {
         if self == Self::Lossy { 33 } else { 100 }
     }

@@ -39,6 +39,12 @@ fn back_up(cluster: &mut Cluster, name: &str) -> TempDir {
     backup
 }
 
+fn restore(cluster: &mut Cluster, name: &str, backup: &TempDir) {
+    cluster.destroy(name).unwrap();
+    copy(backup.path(), &cluster.node(name).unwrap().dir);
+    cluster.restart(name).unwrap();
+}
+
 /// Why a coordinator is not ready, as `cluster status` shows it.
 fn complaint(cluster: &Cluster, name: &str) -> Option<String> {
     let node =
@@ -58,11 +64,7 @@ fn two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth() {
     reads.expect_result(&cluster, job);
 
     cluster.pause(&leader).unwrap();
-    for (name, backup) in &backups {
-        cluster.destroy(name).unwrap();
-        copy(backup.path(), &cluster.node(name).unwrap().dir);
-        cluster.restart(name).unwrap();
-    }
+    backups.iter().for_each(|(name, backup)| restore(&mut cluster, name, backup));
     [&behind_a, &behind_b].iter().for_each(|name| cluster.resume(name).unwrap());
     sleep(TIME_TO_ELECT);
 
@@ -76,4 +78,27 @@ fn two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth() {
     cluster.resume(&leader).unwrap();
     cluster.await_trusted().unwrap();
     assert_eq!(cluster.status(job).unwrap().phase, Phase::Finalized);
+}
+
+#[test]
+fn five_restart_without_one_that_has_long_been_dead() {
+    let (mut cluster, reads) = (cluster("--coordinators 5 --workers 2"), Reads::new("200k", 2));
+    let [dead, old, rest @ ..] = roles(&cluster);
+    let backup = back_up(&mut cluster, &old);
+    cluster.kill(&dead);
+    let job = reads.submit(&cluster, "");
+    reads.expect_result(&cluster, job);
+    let has_demoted =
+        |name: &String| fs::read_to_string(cluster.log(name)).unwrap().contains("voters=Without");
+    until("the demotion", PATIENCE, || Ok(rest.iter().chain([&old]).any(has_demoted).then_some(()))).unwrap();
+
+    rest.iter().for_each(|name| cluster.kill(name));
+    restore(&mut cluster, &old, &backup);
+    rest.iter().for_each(|name| cluster.restart(name).unwrap());
+    reads.expect_result(&cluster, job);
+
+    cluster.restart(&dead).unwrap();
+    cluster.await_trusted().unwrap();
+    rest[..2].iter().for_each(|name| cluster.kill(name));
+    reads.expect_result(&cluster, reads.submit(&cluster, "--key another"));
 }

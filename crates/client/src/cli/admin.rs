@@ -17,7 +17,7 @@ pub enum Cluster {
     Status,
     /// After a restart, go on with a bare majority of coordinators rather than wait for the rest
     ///
-    /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for more than a majority.
+    /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
     /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
     /// jobs may be lost, and the absent coordinators must come back on empty disks. It takes the root token.
     Recover {

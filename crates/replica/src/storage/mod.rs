@@ -77,8 +77,7 @@ impl<M: Machine> Storage<M> {
             return Err(failed(damage("its snapshot is older than its log")));
         }
         let first = contents.entries.values().next().and_then(|entry| entry.payload.get_membership());
-        let stored =
-            first.as_ref().unwrap_or(applier.meta().last_membership.membership()).voter_ids().count();
+        let stored = first.as_ref().unwrap_or(applier.meta().last_membership.membership()).nodes().count();
         if stored != 0 && stored != members {
             return Err(StartError::Resized { dir: dir.into(), stored, listed: members });
         }

@@ -21,6 +21,7 @@ use super::harness::{Cluster, values};
 use crate::{
     Health, ProposeError,
     gate::{Seat, majority},
+    voters::DEMOTE_AFTER,
 };
 
 const ROUNDS: usize = 30;
@@ -84,9 +85,18 @@ async fn client(cluster: &Cluster, seat: Seat, history: &RefCell<History>, done:
     }
 }
 
-/// Keeps the members that are unreachable, or whose disks have lost something, to a minority. Anybody may restart.
+/// How far the faults go. Either way anybody may restart, and only a minority of disks have lost something.
+#[derive(Clone, Copy, PartialEq)]
+enum Severity {
+    /// Those disks and the unreachable members are together a minority.
+    Minority,
+    /// Any number are unreachable besides, and for long enough to be demoted.
+    AnyOutage,
+}
+
 struct Nemesis<'a> {
     cluster: &'a Cluster,
+    severity: Severity,
     rng: StdRng,
     unreachable: BTreeSet<Seat>,
     forgetful: BTreeSet<Seat>,
@@ -99,12 +109,13 @@ impl Nemesis<'_> {
         self.forgetful
             .retain(|&seat| !cluster.try_at(seat).is_some_and(|replica| replica.health().is_ready()));
         let seat = self.victim();
-        match self.rng.random_range(0..12) {
+        let fault = self.rng.random_range(0..12);
+        match fault {
             0..=2 => self.heal().await,
             3 => self.restart_many().await,
-            _ if !self.may_fail(seat) => self.heal().await,
+            _ if !self.may_fail(seat, fault <= 7) => self.heal().await,
             4..=7 => self.roll_back(seat).await,
-            fault => {
+            _ => {
                 self.unreachable.insert(seat);
                 match fault {
                     8 => cluster.stop([seat]).await,
@@ -114,7 +125,9 @@ impl Nemesis<'_> {
                 }
             }
         }
-        let pause_ms_max = *[50, 1000, 6000].choose(&mut self.rng).unwrap();
+        let longest =
+            if self.severity == Severity::Minority { 6000 } else { 3 * DEMOTE_AFTER.as_millis() as u64 };
+        let pause_ms_max = *[50, 1000, longest].choose(&mut self.rng).unwrap();
         sleep(Duration::from_millis(self.rng.random_range(0..pause_ms_max))).await;
     }
 
@@ -126,7 +139,10 @@ impl Nemesis<'_> {
         leader.filter(|_| aim).map_or(seat, |leader| leader.seat)
     }
 
-    fn may_fail(&self, seat: Seat) -> bool {
+    fn may_fail(&self, seat: Seat, loses_disk: bool) -> bool {
+        if self.severity == Severity::AnyOutage {
+            return !loses_disk || (&self.forgetful | &[seat].into()).len() < majority(self.cluster.members);
+        }
         let failed: BTreeSet<_> = self.unreachable.iter().chain(&self.forgetful).chain([&seat]).collect();
         failed.len() < majority(self.cluster.members)
     }
@@ -162,7 +178,7 @@ impl Nemesis<'_> {
 }
 
 /// Returns how many commands were acknowledged, and how many snapshots sent.
-async fn torment(members: usize, seed: u64) -> (usize, usize) {
+async fn torment(members: usize, severity: Severity, seed: u64) -> (usize, usize) {
     let cluster: Cluster = Cluster::formatted(members, seed);
     let mut rng = StdRng::seed_from_u64(seed);
     cluster.world.lock().unwrap().loss = *[0.0, 0.01].choose(&mut rng).unwrap();
@@ -172,7 +188,7 @@ async fn torment(members: usize, seed: u64) -> (usize, usize) {
     let (history, done) = (RefCell::default(), Cell::new(false));
     let backups = (0..members).map(|_| Vec::new()).collect();
     let mut nemesis =
-        Nemesis { cluster: &cluster, rng, unreachable: [].into(), forgetful: [].into(), backups };
+        Nemesis { cluster: &cluster, severity, rng, unreachable: [].into(), forgetful: [].into(), backups };
     let faults = async {
         for _ in 0..ROUNDS {
             nemesis.round().await;
@@ -196,14 +212,14 @@ async fn torment(members: usize, seed: u64) -> (usize, usize) {
 }
 
 /// Set `REPLICA_SEEDS` to `FIRST..END` for other seeds than the usual few.
-fn run(members: usize) {
+fn run(members: usize, severity: Severity) {
     let seeds = std::env::var("REPLICA_SEEDS").unwrap_or("0..4".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (mut acknowledged, mut snapshots) = (0, 0);
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("{members} members, seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        let counts = runtime.unwrap().block_on(torment(members, seed));
+        let counts = runtime.unwrap().block_on(torment(members, severity, seed));
         (acknowledged, snapshots) = (acknowledged + counts.0, snapshots + counts.1);
     }
     println!("{members} members: {acknowledged} commands acknowledged, {snapshots} snapshots sent");
@@ -212,10 +228,15 @@ fn run(members: usize) {
 
 #[test]
 fn three_members_keep_every_promise() {
-    run(3);
+    run(3, Severity::Minority);
 }
 
 #[test]
 fn five_members_keep_every_promise() {
-    run(5);
+    run(5, Severity::Minority);
+}
+
+#[test]
+fn five_members_keep_every_promise_whoever_is_unreachable() {
+    run(5, Severity::AnyOutage);
 }

@@ -7,6 +7,7 @@ use crate::{
     Health, Unavailable,
     gate::Seat,
     types::{Batch, LogId, Vote},
+    voters::DEMOTE_AFTER,
     wire::{Chunk, Reply, Request},
 };
 
@@ -112,6 +113,88 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
     cluster.heal();
     cluster.settle(0..5).await;
     assert_eq!(cluster.at(old_a).read(values).await, Ok(vec![7]));
+}
+
+/// Five members, of which the one that is returned first has been cut off for long enough to lose its vote.
+async fn with_one_demoted() -> (Cluster, Seat, [Seat; 4]) {
+    let cluster: Cluster = Cluster::ready(5).await;
+    let [leader, a, b, c, gone] = cluster.roles().await;
+    cluster.isolate(gone);
+    wait(DEMOTE_AFTER.as_secs() + 1).await;
+    (cluster, gone, [leader, a, b, c])
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_restart_without_one_that_was_dead_before_even_if_two_disks_are_lost() {
+    let (cluster, dead, rest @ [leader, a, _, behind]) = with_one_demoted().await;
+    cluster.stop([dead, a]).await;
+    let backup = cluster.back_up(a);
+    cluster.start([a]).await;
+    assert_eq!(cluster.settle(rest).await, leader);
+    cluster.isolate(behind);
+    cluster.at(leader).propose(7).await.unwrap();
+    // Long enough for the record of the demotion to pass from the log into a snapshot.
+    wait(10).await;
+
+    cluster.stop(rest).await;
+    cluster.heal();
+    cluster.wipe(leader);
+    cluster.restore(a, &backup);
+    cluster.start(rest).await;
+    cluster.settle(rest).await;
+    assert_eq!(cluster.at(behind).read(values).await, Ok(vec![7]));
+
+    cluster.start([dead]).await;
+    cluster.settle(0..5).await;
+    cluster.stop([leader, a]).await;
+    cluster.settle((0..5).filter(|seat| ![leader, a].contains(seat))).await;
+    assert_eq!(cluster.at(dead).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_that_call_a_member_demoted_do_not_hide_its_return() {
+    let (cluster, back, rest @ [_, a, b, _]) = with_one_demoted().await;
+    cluster.stop([a, b]).await;
+    let backups = [a, b].map(|seat| (seat, cluster.back_up(seat)));
+    cluster.start([a, b]).await;
+    cluster.heal();
+    cluster.settle(0..5).await;
+
+    cluster.stop(0..5).await;
+    backups.iter().for_each(|(seat, backup)| cluster.restore(*seat, backup));
+    cluster.start(rest).await;
+    wait(30).await;
+    assert_eq!(cluster.at(a).health(), Health::Waiting { absent: vec![back], can_force: true });
+}
+
+/// The price of demotion. Three members were away at once, so there was no majority before the cut healed either.
+#[tokio::test(start_paused = true)]
+async fn a_demoted_member_cannot_stand_in_for_two_that_died_before_it_returned() {
+    let (cluster, demoted, [a, b, c, d]) = with_one_demoted().await;
+    cluster.at(a).propose(7).await.unwrap();
+    cluster.stop([a, b]).await;
+    cluster.heal();
+    wait(30).await;
+    assert_eq!(
+        cluster.at(c).health(),
+        Health::Waiting { absent: vec![a.min(b), a.max(b)], can_force: false }
+    );
+
+    cluster.wipe(a);
+    cluster.start([a]).await;
+    cluster.settle([a, c, d, demoted]).await;
+    assert_eq!(cluster.at(a).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_demotes_nobody_so_any_three_of_five_carry_on() {
+    let cluster: Cluster = Cluster::ready(5).await;
+    let [a, b, c, d, e] = cluster.roles().await;
+    [d, e].into_iter().for_each(|seat| cluster.isolate(seat));
+    wait(3 * DEMOTE_AFTER.as_secs()).await;
+    cluster.stop([a, b]).await;
+    cluster.heal();
+    cluster.settle([c, d, e]).await;
 }
 
 #[tokio::test(start_paused = true)]

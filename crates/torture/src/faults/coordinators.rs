@@ -20,6 +20,8 @@ use crate::{
 
 /// Ample for coordinators to give up their leader and elect another.
 const TIME_TO_ELECT: Duration = Duration::from_secs(8);
+/// Twice the ten seconds after which five coordinators are documented to stop relying on a silent one.
+const TIME_TO_DEMOTE: Duration = Duration::from_secs(20);
 
 impl Faults<'_> {
     pub(super) async fn harm_coordinators(&self, end: Instant, mut rng: StdRng) -> Result<bool> {
@@ -32,11 +34,12 @@ impl Faults<'_> {
             if let Some(leader) = self.grid.leader(seats[0]).await.filter(|_| rng.random_bool(0.7)) {
                 seats.sort_by_key(|seat| *seat != leader);
             }
-            match rng.random_range(0..13) {
+            match rng.random_range(0..14) {
                 0 => self.lose_majority(nodes, &seats, rng).await?,
                 1 => self.lose_all(nodes, &seats, rng).await?,
                 2 | 3 if self.network.is_some() => self.split(nodes, &seats, rng).await?,
                 12 => self.hide_the_last_copy(nodes, &seats, rng).await?,
+                13 if seats.len() >= 5 => self.restart_without_one(nodes, &seats, rng).await?,
                 _ => self.lose_minority(nodes, &seats, rng).await?,
             }
             nodes.iter_mut().try_for_each(|node| self.revive(node))?;
@@ -91,7 +94,7 @@ impl Faults<'_> {
         let victims = &seats[seats.len() / 2..];
         let mut wounds = Vec::new();
         for &seat in victims {
-            let harm = self.any_harm(rng, |harm| matches!(harm, Harm::Kill | Harm::Pause | Harm::Isolate));
+            let harm = self.any_harm(rng, Harm::puts_out_of_reach);
             wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
         }
         self.note("majority lost", victims.iter().map(|&seat| &nodes[seat]));
@@ -104,29 +107,42 @@ impl Faults<'_> {
         self.heal(nodes, wounds, rng).await
     }
 
-    /// Kills all, and a minority may come back without their disks.
+    /// Kills all of `seats`, and a minority may come back without their disks.
     async fn lose_all(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
         let mut wounds = Vec::new();
         for (place, &seat) in seats.iter().enumerate() {
-            let may_lose_disk = place < seats.len() / 2;
+            let may_lose_disk = place < nodes.len() / 2;
             let harm = self.any_harm(rng, |harm| harm == Harm::Kill || may_lose_disk && harm.loses_disk());
             wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
         }
-        self.note("all coordinators killed", &*nodes);
+        self.note("all coordinators killed", seats.iter().map(|&seat| &nodes[seat]));
         let start = self.grid.record.now();
         linger(rng, 2.0).await;
         self.grid.record.since(start, Event::NoMajority);
         self.heal(nodes, wounds, rng).await
     }
 
+    /// One stays away for long, and then all the others are killed, and a minority lose their disks. They must recover
+    /// without it.
+    async fn restart_without_one(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let (absent, rest) = (seats[0], &seats[1..]);
+        let harm = self.any_harm(rng, Harm::puts_out_of_reach);
+        let wound = self.inflict(&mut nodes[absent], harm, rng).await?;
+        self.note("coordinator away for long", [&nodes[absent]]);
+        self.expect_failover(rest).await;
+        sleep(TIME_TO_DEMOTE).await;
+        self.lose_all(nodes, rest, rng).await?;
+        self.expect_failover(rest).await;
+        wound.heal(&mut nodes[absent]).await
+    }
+
     /// One minority misses a job, and another forgets it. The only coordinator that still has it is out of reach for
     /// long enough that the rest could elect a leader, which they must not.
     async fn hide_the_last_copy(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
         let (keeper, (forgetful, behind)) = (seats[0], seats[1..].split_at((seats.len() - 1) / 2));
-        let out_of_reach = |harm| matches!(harm, Harm::Kill | Harm::Pause | Harm::Isolate);
         let mut wounds = Vec::new();
         for &seat in behind.iter().take(forgetful.len()) {
-            let harm = self.any_harm(rng, out_of_reach);
+            let harm = self.any_harm(rng, Harm::puts_out_of_reach);
             wounds.push((seat, self.inflict(&mut nodes[seat], harm, rng).await?));
         }
         self.expect_failover(&[keeper]).await;
@@ -134,7 +150,7 @@ impl Faults<'_> {
         let job = self.clients.try_submit(&order, keeper, COMMAND_WAIT_MAX).await;
         self.refused.borrow_mut().push(order);
 
-        let harm = self.any_harm(rng, out_of_reach);
+        let harm = self.any_harm(rng, Harm::puts_out_of_reach);
         let hidden = self.inflict(&mut nodes[keeper], harm, rng).await?;
         for &seat in forgetful {
             let harm = if rng.random_bool(0.8) { Harm::Restore } else { Harm::Wipe };
