@@ -1,10 +1,12 @@
 //! For tests and benchmarks only: synthetic reads, and lies.
 
 pub(crate) mod forge;
+mod loci;
 mod natural;
 pub(crate) mod reads;
 mod stream;
 
 pub use forge::{Lie, forge};
+pub use loci::{first_reducers_pieces, spectrum_of};
 pub use reads::{Read, Reads, Shape};
 pub use stream::{Encoding, write_reads};
