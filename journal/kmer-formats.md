@@ -52,8 +52,5 @@ Letting errors be models for one another too, it took 38% off the genome's weak 
 
 ## Not done
 
-- The shape of a segment takes 8.3 bits, against an entropy of 6.8. A Huffman table would save 2% of the shuffle.
-- A bucket of over 65,536 k-mers is cut into blocks, and its paths in two. At 20 TB most buckets are that large, so
-  tables will take more bytes a k-mer than above, and counting goes through a sort. One test covers such a bucket.
-  Neither its size nor its speed was measured.
+- Shapes had no Huffman code, and large buckets were never measured. [Both have been since](full-buckets.md).
 - Only random genomes were measured. Real ones have repeats, and less even buckets.

@@ -13,7 +13,7 @@ shows that one step, applied to what the bytes hold, gives what the bytes say. S
 
 | The writer | The check | Why that is enough |
 |---|---|---|
-| Counts each k-mer once, and cuts a class into blocks in a fixed order. | No k-mer stands twice in a solid block and a weak one together. Counts are of their class. A class's blocks ascend without overlap, and all but the last are full. | Two equal k-mers leave the same junction, so they meet in a table of junctions. The two classes advance as in a merge, so any two blocks that could share a k-mer are checked together. |
+| Counts each k-mer once, and cuts a bucket into [slices](full-buckets.md) in a fixed order. | No k-mer stands twice in a slice's solid block and its weak one together. Counts are of their class. Slices ascend without overlap, and all but the last are full. | Two equal k-mers leave the same junction, so they meet in a table of junctions. Two slices cannot share a k-mer, as their spans in that order are disjoint. |
 | Links k-mers at each junction, by a rule. | Wherever two visits of one class meet, the linker's own `Meeting` is asked, and exactly the path that it picks goes through. | Paths are determined by their links. A junction with one visit has at most one k-mer on each side, and every rule agrees with it. (In part of a large shard's bucket some are closed, which is checked apart.) |
 | Gives each path a model. | The writer's own `Models` gives the same list. | That choice no longer depends on the order of the paths, which is the one change to the format. |
 | Spells the block in bits. | The reader takes one spelling: ascending paths and substitutions, shortest shapes and numbers, no empty block, zero padding. | Every field is then a one-to-one code. |

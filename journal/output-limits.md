@@ -7,8 +7,8 @@ and by confessing as the reducers finished it had up to 60 of 100 redone.
 **Decision.** Each tally carries two more sums: the bits that its segments take, and a fingerprint of how the k-mers were grouped into
 segments. Notaries hold every claimed length to the first before they fetch a byte, and spot checks compare the second.
 
-**Result.** A mapper's piece has a proven limit, under 1.25 times its true length where reads do not repeat. A table's limit is
-about 1.7 times the pieces that it read. A piece that is spot-checked must be the honest bytes.
+**Result.** A mapper's piece has a proven limit, 1.3 to 1.5 times its true length where reads do not repeat. A table's limit is
+about twice the pieces that it read. A piece that is spot-checked must be the honest bytes.
 
 **Status.** Current.
 
@@ -32,8 +32,8 @@ We set out to prove all three limits, and that was the wrong aim. What must neve
 job fails, and neither follows from a limit that only calls in a notary. `honest_outputs_keep_within_their_limits` tries poly-A,
 tandem repeats, 2x coverage, all-distinct reads, reads of one k-mer and of 10,000 bases, and every k. None exceeds any limit.
 
-What is left: at 30x a table is a fifth of its pieces, so a liar can still make one about nine times too long, which takes as long to send as
-1.7 of its inputs took to fetch. Where a mapper's reads repeat, equal segments merge, and its limit is loose by the same factor. There the
+What is left: at 30x a table is a fifth of its pieces, so a liar can still make one about ten times too long, which is twice the bytes
+that it fetched. Where a mapper's reads repeat, equal segments merge, and its limit is loose by the same factor. There the
 older rule still helps: a piece four times the size of those drawn is always read.
 
 ## One spelling

@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V3: &str = "235ae5d016fb6761f05fd81981db04fb69e0cf3cd909eb389d755d08b7e7669e";
+const TIDEWATER_V4: &str = "17d611f466ba7eb3b4f8770393ef472f5522bcf108ce3a38495873833098790e";
 const SANDBOX_V2: &str = "58d7c2501335ddc670915410bc416134f5c4d33f54cf1e7c475acdcda1c710c1";
 
 macro_rules! vector {
@@ -42,7 +42,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: Vec::new(),
         parts,
-        fingerprint: TIDEWATER_V3.parse()?,
+        fingerprint: TIDEWATER_V4.parse()?,
         is_optional: false,
     })
 }

@@ -5,6 +5,12 @@
 /// The most bits that one unaligned word is sure to hold.
 const WORD_BITS: u32 = 56;
 
+/// The Rice code's parameter for the gaps in a sorted list of numbers below `bound`.
+#[inline(always)]
+pub fn gap_bits(bound: u64, numbers: usize) -> u32 {
+    (bound | 1).ilog2().saturating_sub((numbers | 1).ilog2() + 1)
+}
+
 #[derive(Default)]
 pub struct BitWriter {
     /// Longer than what has been written, so that a whole word can always be stored.
@@ -41,8 +47,12 @@ impl BitWriter {
     /// Rice: the high bits in unary, and then the low ones.
     #[inline(always)]
     pub fn put_gap(&mut self, gap: u64, low_bits: u32) {
-        self.put_unary((gap >> low_bits) as u32);
-        self.put(gap & ((1 << low_bits) - 1), low_bits);
+        let (high, low) = (gap >> low_bits, gap & ((1 << low_bits) - 1));
+        if high < u64::from(WORD_BITS - low_bits) {
+            return self.put((low << 1 | 1) << high, high as u32 + 1 + low_bits);
+        }
+        self.put_unary(high as u32);
+        self.put(low, low_bits);
     }
 
     /// Exp-Golomb: `order + 1` bits for values under `2^order`, and two more for each doubling.
@@ -83,7 +93,19 @@ pub struct BitReader<'a> {
 
 impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, position: 0 }
+        Self::at(bytes, 0)
+    }
+
+    /// Goes on from an earlier reader's [`position`](Self::position).
+    #[inline(always)]
+    pub fn at(bytes: &'a [u8], position: usize) -> Self {
+        Self { bytes, position }
+    }
+
+    /// How many bits have been read.
+    #[inline(always)]
+    pub fn position(&self) -> usize {
+        self.position
     }
 
     #[inline(always)]
@@ -133,6 +155,12 @@ impl<'a> BitReader<'a> {
     /// `low_bits` is at most 40, and the result under 2^61.
     #[inline(always)]
     pub fn get_gap(&mut self, low_bits: u32) -> u64 {
+        let word = self.peek();
+        let high = word.trailing_zeros();
+        if high + low_bits < WORD_BITS {
+            self.skip(high + 1 + low_bits);
+            return u64::from(high) << low_bits | word >> (high + 1) & ((1 << low_bits) - 1);
+        }
         self.get_unary().min(1 << 20) << low_bits | self.get(low_bits)
     }
 

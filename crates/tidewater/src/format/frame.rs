@@ -42,15 +42,27 @@ pub struct FrameReader<R> {
     /// From the last frame's bucket on.
     buckets: Range<u32>,
     payload: Vec<u8>,
+    payload_bytes_max: u64,
     has_end_mark: bool,
 }
 
 impl<R: BufRead> FrameReader<R> {
     pub fn new(source: R, buckets: Range<u32>) -> Self {
-        Self { source, buckets, payload: Vec::new(), has_end_mark: false }
+        Self {
+            source,
+            buckets,
+            payload: Vec::new(),
+            payload_bytes_max: PAYLOAD_BYTES_MAX,
+            has_end_mark: false,
+        }
     }
 
-    /// Reads a frame and returns its bucket. Not to be called again once it has returned `None`.
+    /// Rejects any frame with a longer payload.
+    pub fn limited_to(self, payload_bytes_max: u64) -> Self {
+        Self { payload_bytes_max, ..self }
+    }
+
+    /// Reads a frame and returns its bucket. Not to be called again after an end mark.
     pub fn advance(&mut self) -> Result<Option<u32>, Fault> {
         if at_end(&mut self.source)? {
             return Ok(None);
@@ -62,7 +74,7 @@ impl<R: BufRead> FrameReader<R> {
         require(gap < self.buckets.len() as u64, "a bucket lies outside its task's range")?;
         self.buckets.start += gap as u32;
         let bytes = get_varint(&mut self.source)?;
-        require(bytes <= PAYLOAD_BYTES_MAX, "a frame is too long")?;
+        require(bytes <= self.payload_bytes_max, "a frame is too long")?;
         get_bytes(&mut self.source, bytes as usize, &mut self.payload)?;
         Ok(Some(self.buckets.start))
     }
@@ -83,7 +95,7 @@ impl<R: BufRead> FrameReader<R> {
     }
 
     /// For a list that ends with its source, and has been read to there.
-    pub fn finish(self) -> Result<(), Fault> {
+    pub fn finish(&self) -> Result<(), Fault> {
         require(!self.has_end_mark, "bytes follow the last frame")
     }
 }

@@ -17,7 +17,7 @@ pub mod digest;
 pub mod frame;
 pub mod part;
 pub mod segments;
-mod shape;
+pub mod shape;
 pub mod shard;
 pub mod spectrum;
 pub mod text;

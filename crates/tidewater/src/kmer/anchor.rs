@@ -45,6 +45,12 @@ impl Geometry {
         Self { k, m, flank: k - m }
     }
 
+    /// The place of the k-mer that has as many bases on one side of its anchor as on the other.
+    #[inline(always)]
+    pub fn middle(self) -> u32 {
+        self.flank / 2
+    }
+
     /// The m-mer of least priority. Should it stand twice, the one nearest the start on its own strand wins, and then
     /// the smaller junction; only a palindrome can tie in all three.
     pub fn anchor(self, junction: u64) -> Anchor {

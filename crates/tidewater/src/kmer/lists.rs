@@ -23,6 +23,11 @@ impl Counted {
         self.counts.clear();
     }
 
+    pub fn truncate(&mut self, kmers: usize) {
+        self.kmers.truncate(kmers);
+        self.counts.truncate(kmers);
+    }
+
     #[inline(always)]
     pub fn push(&mut self, kmer: Kmer, count: u64) {
         self.kmers.push(kmer);
@@ -54,6 +59,8 @@ pub fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
 pub struct Paths {
     pub paths: Vec<Segment>,
     pub counts: Vec<u64>,
+    /// Whether they are from one of several slices of their bucket.
+    pub is_cut: bool,
 }
 
 impl Paths {

@@ -141,6 +141,15 @@ impl Segment {
         Self { bucket, head, more, tail: last.window() >> (2 * (geometry.flank - more)) }
     }
 
+    /// Its k-mers up to and including `place`, and the rest, if it has both.
+    #[inline(always)]
+    pub fn split_after(self, place: u32, geometry: Geometry) -> Option<[Self; 2]> {
+        let more = place.checked_sub(self.head.place()).filter(|&more| more < self.more)?;
+        let left = Self { head: self.first(), more, tail: self.tail & mask(more), ..self };
+        let head = Kmer(self.kmer(more + 1, geometry).0 | self.head.0 & FOREIGN_RIGHT);
+        Some([left, Self { head, more: self.more - more - 1, tail: self.tail >> (2 * more + 2), ..self }])
+    }
+
     #[inline(always)]
     pub fn len(self) -> u32 {
         self.more + 1
@@ -183,7 +192,23 @@ impl Segment {
         kmers
     }
 
-    /// The whole segment in 113 bits, the bucket highest. The next bits depend on all the others, so that few are
+    /// The whole segment in 113 bits, in the order of a mapper's piece: by bucket, and then by first window.
+    #[inline(always)]
+    pub fn sort_key(self) -> u128 {
+        let rest = self.tail << PLACE_BITS | u64::from(self.more);
+        Self::least_key(self.bucket)
+            | u128::from(self.head.by_window()) << Self::HEAD_SHIFT
+            | u128::from(rest)
+    }
+
+    #[inline(always)]
+    pub fn from_sort_key(key: u128) -> Self {
+        let by_window = Kmer::of_low_bits(key >> Self::HEAD_SHIFT).0;
+        let head = Kmer::of_low_bits((by_window >> Kmer::TAG_BITS | by_window << WINDOW_BITS).into());
+        Self { head, ..Self::from_key(key) }
+    }
+
+    /// Like [`sort_key`](Self::sort_key), for when only equal segments have to meet. The bits after the bucket depend on all the others, so that few are
     /// enough to sort by, although the segments of one locus are much alike.
     #[inline(always)]
     pub fn key(self) -> u128 {

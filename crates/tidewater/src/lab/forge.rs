@@ -7,6 +7,7 @@ use assay_kernel::Fault;
 use super::reads::Random;
 use crate::{
     format::{
+        add,
         block::{BlockReader, Class, Decoded},
         digest::Digest,
         malformed,
@@ -21,6 +22,7 @@ use crate::{
     stage::{
         graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
         shuffle::Table,
+        slicer::slice_order,
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
     },
 };
@@ -119,7 +121,7 @@ impl Forger<'_> {
             all.push((alone(buckets.start, invented()), 1));
         }
         all.retain(|&(_, weight)| weight > 0);
-        all.sort_by_key(|(segment, _)| segment.key());
+        all.sort_by_key(|(segment, _)| segment.sort_key());
         let (mut writer, mut output) = (SegmentWriter::new(geometry, 0, buckets.start), vec![Vec::new()]);
         all.into_iter().try_for_each(|(segment, weight)| writer.push(segment, weight, &mut output))?;
         writer.flush(&mut output)?;
@@ -209,7 +211,7 @@ impl Contents {
             Header::read(&mut shard)?;
             let buckets = job.graph_buckets(task.index);
             let mut blocks = BlockReader::new(shard, buckets, job.params, Class::Solid)?;
-            while let Some(block) = blocks.next(None)? {
+            while let Some(block) = blocks.next(&[])? {
                 keep(block);
             }
             contents.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
@@ -219,18 +221,22 @@ impl Contents {
 
     /// Writes it in canonical form, with spectra, degrees and hashes to match.
     pub fn encode(mut self, job: &Job, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
-        self.kmers.sort_by_key(|&(bucket, ..)| bucket);
-        let mut kmers = self.kmers.into_iter().map(|(bucket, kmer, count)| (alone(bucket, kmer), count));
+        self.kmers.sort_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
         let (mut output, room) =
             (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_room(&std::env::temp_dir()));
         if task.stage == SHUFFLE {
             let mut table = Table::start(job, task.index, &mut output, &room);
-            kmers.try_for_each(|(kmer, count)| table.add_segment(kmer, count))?;
+            for (bucket, kmer, count) in self.kmers {
+                table.add_segment(alone(bucket, kmer), count)?;
+            }
             table.finish()?.finish()?;
         } else {
-            let mut shard =
-                Shard::start(job.params, job.graph_buckets(task.index), u64::MAX, &mut output, &room)?;
-            kmers.try_for_each(|(kmer, count)| shard.add_segment(kmer, count))?;
+            let mut shard = Shard::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
+            for same in self.kmers.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1)) {
+                let ((bucket, kmer, _), count) =
+                    (same[0], same.iter().try_fold(0, |sum, it| add(sum, it.2))?);
+                shard.add(bucket, |[solid, _]| solid.push(kmer, count))?;
+            }
             shard.finish()?.finish(self.spectrum)?;
         }
         Ok(output)
@@ -242,15 +248,14 @@ fn read_table(job: &Job, reducer: u32, table: &[Piece], mut each: impl FnMut(&De
     let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
     for (piece, buckets) in pieces.iter().zip(job.table_pieces(reducer)) {
         let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
-        loop {
-            let next_solid = solid.peek().unwrap_or(buckets.end);
-            while weak.peek().is_some_and(|bucket| bucket < next_solid)
-                && let Some(block) = weak.next(Some(solid.last()))?
-            {
-                each(block);
+        while let Some(bucket) =
+            solid.peek().into_iter().chain(weak.peek()).min().filter(|&at| at < buckets.end)
+        {
+            let block = if solid.peek() == Some(bucket) { solid.next(&[])? } else { None };
+            block.into_iter().for_each(&mut each);
+            if weak.peek() == Some(bucket) {
+                weak.next(block.map_or(&[], |block| &block.paths.paths))?.into_iter().for_each(&mut each);
             }
-            let Some(block) = solid.next(None)? else { break };
-            each(block);
         }
     }
     Ok(())

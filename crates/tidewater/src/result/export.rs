@@ -49,7 +49,7 @@ impl Folder {
         let mut failed_to_write = false;
         let read = self.each_shard(|header, blocks| {
             let mut blocks = BlockReader::new(blocks, header.buckets, header.params, Class::Solid)?;
-            while let Some(block) = blocks.next(None)? {
+            while let Some(block) = blocks.next(&[])? {
                 each(block.bucket, &block.paths).inspect_err(|_| failed_to_write = true)?;
             }
             Ok(())

@@ -44,16 +44,14 @@ impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
         // At worst all records are in one pile, which is copied to be sorted, and needs as much again for that.
         let records_max = (memory_bytes / (3 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
-        Self { scratch, records_max, piles: Piles::new(0, 0..0), records: Vec::new(), runs: Vec::new() }
+        Self { scratch, records_max, piles: Piles::new(), records: Vec::new(), runs: Vec::new() }
     }
 
-    /// Makes it faster for about so many records, spread evenly over `keys`. It also allocates once, so that the
-    /// memory can be used again by the next task rather than mapped afresh.
-    pub fn expecting(mut self, records: u64, keys: Range<u128>) -> Self {
+    /// Makes an empty sorter faster for about so many records, spread evenly over `keys`. It also allocates once, so
+    /// that the memory can be used again by the next task rather than mapped afresh.
+    pub fn expect(&mut self, records: u64, keys: Range<u128>) {
         let high = |key: u128| u64::try_from(key >> (64 - WEIGHT_BITS)).unwrap_or(u64::MAX);
-        self.piles =
-            Piles::new(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
-        self
+        self.piles.expect(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
     }
 
     #[inline(always)]

@@ -28,14 +28,22 @@ pub struct Piles {
 }
 
 impl Piles {
-    /// For about so many records, spread evenly over a range of high words. Any others only take longer.
-    pub fn new(records: usize, highs: Range<u64>) -> Self {
+    /// There is one pile until more are expected.
+    pub fn new() -> Self {
+        let (pages, earlier, spare) = Default::default();
+        Self { least: 0, shift: 0, ends: vec![0], pages, earlier, next: 0, spare }
+    }
+
+    /// Prepares empty piles for about so many records, spread evenly over a range of high words. Any others only take
+    /// longer.
+    pub fn expect(&mut self, records: usize, highs: Range<u64>) {
+        assert!(self.pages.is_empty());
         let wanted = (records as u64 / PILE_RECORDS).clamp(1, PILES_MAX);
         let span = highs.end.saturating_sub(highs.start + 1);
-        let shift = (span / wanted).checked_ilog2().map_or(0, |bits| bits + 1).min(63);
-        let ends = vec![0; (span >> shift) as usize + 1];
-        let pages = Vec::with_capacity(records + ends.len() * PAGE_RECORDS);
-        Self { least: highs.start, shift, ends, pages, earlier: Vec::new(), next: 0, spare: Vec::new() }
+        (self.least, self.shift) =
+            (highs.start, (span / wanted).checked_ilog2().map_or(0, |bits| bits + 1).min(63));
+        self.ends.resize((span >> self.shift) as usize + 1, 0);
+        self.pages.reserve(records + self.ends.len() * PAGE_RECORDS);
     }
 
     /// How many records its pages could hold.

@@ -16,14 +16,14 @@ use crate::{
 const PART_BYTES_PER_SEGMENT: u64 = 3;
 
 pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch)
-        .expecting(bytes(parts) / PART_BYTES_PER_SEGMENT, Segment::keys(0..BUCKETS));
+    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch);
+    sorter.expect(bytes(parts) / PART_BYTES_PER_SEGMENT, Segment::keys(0..BUCKETS));
     for part in parts {
         scan(
             part,
             job.geometry,
             #[inline(always)]
-            |segment, weight| Ok(sorter.push(segment.key(), weight)?),
+            |segment, weight| Ok(sorter.push(segment.sort_key(), weight)?),
         )?;
     }
     let (mut writer, mut writer_end) = (SegmentWriter::new(job.geometry, 0, 0), 0);
@@ -33,7 +33,7 @@ pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Re
             sorter.drain(
                 #[inline(always)]
                 |key, weight| {
-                    let segment = Segment::from_key(key);
+                    let segment = Segment::from_sort_key(key);
                     if segment.bucket >= writer_end {
                         let reducer = reducer_of(segment.bucket, job.reducers());
                         let buckets = job.reducer_buckets(reducer);

@@ -10,8 +10,8 @@ use assay_commit::Piece;
 use assay_kernel::{Fault, Room, Sink};
 
 use super::{
-    counter::{Block, BlockSink, Counter},
     linker::{Linker, Rule},
+    slicer::{Slice, SliceSink, Slicer},
 };
 use crate::{
     Params, cpu,
@@ -32,12 +32,19 @@ pub const DIGEST_PIECE: u32 = 0;
 pub const SHARD_PIECE: u32 = 1;
 
 pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut shard = Shard::start(job.params, job.graph_buckets(index), job.kmers_max(), output, room)?;
-    let mut spectrum = Spectrum::default();
+    let mut shard = Shard::start(job.params, job.graph_buckets(index), output, room)?;
+    let (mut spectrum, mut kmers) = (Spectrum::default(), 0);
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
         let mut blocks = BlockReader::new(table.reader(), buckets, job.params, Class::Solid)?;
-        while let Some(block) = blocks.next(None)? {
-            shard.add_block(block)?;
+        while let Some(block) = blocks.next(&[])? {
+            kmers += block.kmers.len() as u64;
+            require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
+            // A true table has each k-mer once, in order, so nothing is counted again. A false one gives a false shard,
+            // but the same one in every run.
+            shard.add(block.bucket, |[solid, _]| {
+                solid.kmers.extend(&block.kmers);
+                solid.counts.extend(&block.paths.counts);
+            })?;
         }
         let mut rest = blocks.rest()?;
         spectrum.absorb(&mut rest)?;
@@ -59,10 +66,9 @@ impl<'a> Shard<'a> {
     pub fn start(
         params: Params,
         buckets: Range<u32>,
-        kmers_max: u64,
         output: &'a mut dyn Sink,
         room: &'a Room,
-    ) -> Result<Counter<'a, Self>, Fault> {
+    ) -> Result<Slicer<Self>, Fault> {
         let geometry = Geometry::new(params.k);
         output.write(SHARD_PIECE, &Header { params, buckets: buckets.clone() }.encode())?;
         let shard = Self {
@@ -72,7 +78,7 @@ impl<'a> Shard<'a> {
             frames: FrameWriter::new(buckets.start),
             digester: Digester::new(geometry, buckets, room),
         };
-        Ok(Counter::new(params, kmers_max, room, shard))
+        Ok(Slicer::new(geometry, shard))
     }
 
     /// The spectrum passes through, since it counts weak k-mers too.
@@ -81,18 +87,15 @@ impl<'a> Shard<'a> {
     }
 }
 
-impl BlockSink for Shard<'_> {
-    fn take(&mut self, block: Block) -> Result<(), Fault> {
-        let (linker, writer) = (&mut self.linker, &mut self.writer);
-        let (paths, payload) = cpu::fastest(
+impl SliceSink for Shard<'_> {
+    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
+        let (paths, writer) = (self.linker.link(&slice, Class::Solid, Rule::Unbranched), &mut self.writer);
+        let payload = cpu::fastest(
             #[inline(always)]
-            || {
-                let paths = linker.link(&block, Rule::Unbranched);
-                (paths, writer.encode(paths, &[]))
-            },
+            || writer.encode(paths, &[]),
         );
-        self.digester.add_block(block.bucket, paths, payload)?;
-        self.output.write(SHARD_PIECE, self.frames.frame(block.bucket, payload))
+        self.digester.add_block(slice.bucket, paths, payload)?;
+        self.output.write(SHARD_PIECE, self.frames.frame(slice.bucket, payload))
     }
 }
 

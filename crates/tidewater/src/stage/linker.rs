@@ -6,17 +6,18 @@
 use std::{hint::select_unpredictable, ops::Range};
 
 use super::{
-    counter::{Block, neighbourhood},
     index::Index,
+    slicer::{Slice, neighbourhood},
     stretches::Stretches,
 };
 use crate::{
-    format::block::BLOCK_KMERS_MAX,
-    kmer::{Geometry, Kmer, Paths, SPREAD, Segment, Side, append},
+    cpu,
+    format::block::{Class, SLICE_KMERS},
+    kmer::{Counted, Geometry, Kmer, Paths, SPREAD, Segment, Side, append},
 };
 
 /// A stretch's number, from one, fits in this many bits. Zero stands for none.
-const ID_BITS: u32 = BLOCK_KMERS_MAX.ilog2() + 1;
+const ID_BITS: u32 = SLICE_KMERS.ilog2() + 1;
 const ID_MASK: u64 = (1 << ID_BITS) - 1;
 
 /// When a path goes on through a junction.
@@ -60,11 +61,16 @@ impl Meeting {
     }
 }
 
-/// In a block that is part of a bucket, a junction may have further k-mers in another, so it cannot be known to
-/// be unbranched. Given the block's first and last k-mers, this tells which k-mers enter such a junction.
-pub fn closed_junctions(outermost: [Kmer; 2], geometry: Geometry) -> impl Fn(Kmer) -> bool {
-    let shared = outermost.map(|kmer| neighbourhood(kmer, geometry));
-    move |kmer| kmer.place() == geometry.flank / 2 || shared.contains(&neighbourhood(kmer, geometry))
+/// In a slice of a cut bucket, a junction may have further k-mers in another, so it cannot be known to be unbranched.
+/// Given the slice's first and last neighbourhoods, this tells which k-mers enter such a junction.
+#[inline(always)]
+pub fn closed_junctions(outermost: [u32; 2], geometry: Geometry) -> impl Fn(Kmer) -> bool {
+    move |kmer| {
+        let neighbourhood = neighbourhood(kmer, geometry);
+        (kmer.place() == geometry.middle())
+            | (neighbourhood == outermost[0])
+            | (neighbourhood == outermost[1])
+    }
 }
 
 pub struct Linker {
@@ -84,46 +90,58 @@ impl Linker {
         Self { geometry, stretches: Stretches::new(), index: Index::new(), junctions, ends, starts, paths }
     }
 
-    #[inline(always)]
-    pub fn link(&mut self, block: &Block, rule: Rule) -> &Paths {
-        let kmers = block.kmers;
-        if rule == Rule::Unbranched && !block.is_whole {
-            self.stretches.singly(kmers.len());
-            self.meet(block, rule);
-            self.close_incomplete_junctions(kmers);
-        } else {
-            self.stretches.find(kmers, self.geometry);
-            self.meet(block, rule);
+    /// The paths of one class of a slice.
+    pub fn link(&mut self, slice: &Slice, class: Class, rule: Rule) -> &Paths {
+        let block = &slice.classes[class as usize];
+        self.paths.clear();
+        self.paths.is_cut = slice.is_cut;
+        if !block.is_empty() {
+            cpu::fastest(
+                #[inline(always)]
+                || {
+                    self.join(block, rule);
+                    self.find_starts(&block.kmers);
+                    self.walk(slice.bucket, block);
+                },
+            );
         }
-        self.find_starts(kmers);
-        self.walk(block);
         &self.paths
     }
 
+    /// Finds the stretches, and which of them meet.
     #[inline(always)]
-    fn meet(&mut self, block: &Block, rule: Rule) {
+    fn join(&mut self, block: &Counted, rule: Rule) {
+        let (kmers, geometry) = (&block.kmers[..], self.geometry);
+        if rule == Rule::Heaviest || !self.paths.is_cut {
+            self.stretches.find(kmers, geometry, None::<fn(_) -> _>);
+            return self.meet(block, rule);
+        }
+        let neighbourhoods = kmers.iter().map(|&kmer| neighbourhood(kmer, geometry));
+        let outermost = neighbourhoods.fold([u32::MAX, 0], |[least, most], it| [least.min(it), most.max(it)]);
+        let is_closed = closed_junctions(outermost, geometry);
+        self.stretches.find(kmers, geometry, Some(&is_closed));
+        self.meet(block, rule);
+        for (stretch, ends) in self.stretches.iter().zip(&self.ends) {
+            if is_closed(kmers[stretch.end - 1]) {
+                self.junctions[ends[Side::Right as usize] as usize] = Meeting::default();
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn meet(&mut self, block: &Counted, rule: Rule) {
         let stretches = self.stretches.iter();
         let mut numbering = self.index.start(2 * stretches.len());
         self.junctions.clear();
         self.junctions.resize(2 * stretches.len() + 1, Meeting::default());
         self.ends.resize(stretches.len(), [0; 2]);
         let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
-        let (kmers, counts) = (block.kmers, block.counts);
+        let (kmers, counts) = (&block.kmers[..], &block.counts[..]);
         for ((id, Range { start, end }), ends) in (1..).zip(stretches).zip(&mut self.ends) {
             for (at, side) in [(start, Side::Left), (end - 1, Side::Right)] {
                 let junction = numbering.number(kmers[at].junction(side, geometry));
                 junctions[junction].offer(rule, side, id, kmers[at], counts[at], geometry);
                 ends[side as usize] = junction as u32;
-            }
-        }
-    }
-
-    #[cold]
-    fn close_incomplete_junctions(&mut self, kmers: &[Kmer]) {
-        let is_closed = closed_junctions([kmers[0], kmers[kmers.len() - 1]], self.geometry);
-        for (&kmer, ends) in kmers.iter().zip(&self.ends) {
-            if is_closed(kmer) {
-                self.junctions[ends[Side::Right as usize] as usize] = Meeting::default();
             }
         }
     }
@@ -142,9 +160,8 @@ impl Linker {
     }
 
     #[inline(always)]
-    fn walk(&mut self, block: &Block) {
-        let (kmers, counts) = (block.kmers, block.counts);
-        self.paths.clear();
+    fn walk(&mut self, bucket: u32, block: &Counted) {
+        let (kmers, counts) = (&block.kmers[..], &block.counts[..]);
         for start in &self.starts {
             let mut id = start & ID_MASK;
             let first = kmers[self.stretches.get(id as usize - 1).start];
@@ -161,7 +178,7 @@ impl Linker {
                 }
                 id = leaves;
             };
-            self.paths.paths.push(Segment::between(block.bucket, first, last, self.geometry));
+            self.paths.paths.push(Segment::between(bucket, first, last, self.geometry));
         }
     }
 }

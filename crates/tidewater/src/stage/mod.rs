@@ -6,6 +6,7 @@ pub mod graph;
 pub mod index;
 pub mod linker;
 pub mod shuffle;
+pub mod slicer;
 mod stretches;
 pub mod summarize;
 

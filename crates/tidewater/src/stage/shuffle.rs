@@ -6,19 +6,22 @@
 use std::ops::Range;
 
 use assay_commit::Piece;
+use assay_dataflow::share;
 use assay_kernel::{Fault, Room, Sink};
 
 use super::{
     bytes,
-    counter::{Block, BlockSink, Counter},
+    counter::Counter,
     linker::{Linker, Rule},
+    slicer::{Slice, SliceSink},
 };
 use crate::{
     cpu,
     format::{
         block::{BlockWriter, Class},
         frame::{END, FrameWriter},
-        segments,
+        segments::SegmentReader,
+        shape::ShapeCode,
         spectrum::Spectrum,
     },
     job::Job,
@@ -28,7 +31,13 @@ use crate::{
 
 /// A little under the usual, for k = 31.
 const PIECE_BYTES_PER_SEGMENT: u64 = 8;
+/// The bytes of input that are sorted at a time. Their segments stay in the processor's second cache.
+const PASS_BYTES: u64 = 512 << 10;
+/// What an open piece holds in memory: a window of the file, and a frame.
+const READER_BYTES: u64 = 96 << 10;
 
+/// Every piece is in bucket order, so the reducer reads them side by side, and sorts a few buckets at a time. However
+/// large its input, it then needs scratch space only for a bucket that outgrows the room.
 pub fn run(
     job: &Job,
     reducer: u32,
@@ -36,25 +45,41 @@ pub fn run(
     output: &mut dyn Sink,
     room: &Room,
 ) -> Result<(), Fault> {
-    let mut sorter = Sorter::new(room.memory_bytes / 4 * 3, &room.scratch)
-        .expecting(bytes(pieces) / PIECE_BYTES_PER_SEGMENT, Segment::keys(job.reducer_buckets(reducer)));
-    for piece in pieces {
-        let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
+    let (buckets, shapes, memory) =
+        (job.reducer_buckets(reducer), &ShapeCode::whole(), room.memory_bytes as u64);
+    let readers_bytes: u64 = pieces.iter().map(|piece| (2 * piece.name().bytes).min(READER_BYTES)).sum();
+    // With no room to keep all pieces open, each is read whole in its turn.
+    let (passes, readers_bytes) = match readers_bytes <= memory / 2 {
+        true => ((bytes(pieces) / PASS_BYTES).clamp(1, buckets.len() as u64) as u32, readers_bytes),
+        false => (1, 0),
+    };
+    let mut readers: Vec<_> =
+        pieces.iter().map(|piece| Some(SegmentReader::new(piece, buckets.clone()))).collect();
+    let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &room.scratch);
+    let mut table = Table::start(job, reducer, output, room);
+    for pass in 0..passes {
+        let Range { start, end } = share(pass, passes, buckets.len() as u32);
+        let (start, end) = (buckets.start + start, buckets.start + end);
+        sorter.expect(bytes(pieces) / PIECE_BYTES_PER_SEGMENT / u64::from(passes), Segment::keys(start..end));
+        for slot in &mut readers {
+            let reader = slot.as_mut().expect("it is closed in the last pass");
+            let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
+            cpu::fastest(
+                #[inline(always)]
+                || reader.read_below(end, (job.geometry, shapes), push),
+            )?;
+            slot.take_if(|_| end == buckets.end);
+        }
         cpu::fastest(
             #[inline(always)]
-            || segments::read(piece, job.reducer_buckets(reducer), job.geometry, push),
+            || {
+                sorter.drain(
+                    #[inline(always)]
+                    |key, weight| table.add_segment(Segment::from_key(key), weight),
+                )
+            },
         )?;
     }
-    let mut table = Table::start(job, reducer, output, room);
-    cpu::fastest(
-        #[inline(always)]
-        || {
-            sorter.drain(
-                #[inline(always)]
-                |key, weight| table.add_segment(Segment::from_key(key), weight),
-            )
-        },
-    )?;
     table.finish()?.finish()
 }
 
@@ -68,8 +93,6 @@ pub struct Table<'a> {
     solid: (BlockWriter, FrameWriter),
     weak: Option<(BlockWriter, FrameWriter)>,
     linker: Linker,
-    /// The bucket of the last solid block, if that was its only one.
-    solid_bucket: Option<u32>,
 }
 
 impl<'a> Table<'a> {
@@ -85,7 +108,6 @@ impl<'a> Table<'a> {
             solid: writer(Class::Solid),
             weak: job.has_witnesses().then(|| writer(Class::Weak)),
             linker: Linker::new(job.geometry),
-            solid_bucket: None,
         };
         Counter::new(job.params, job.kmers_max(), room, table)
     }
@@ -104,32 +126,36 @@ impl<'a> Table<'a> {
     }
 }
 
-impl BlockSink for Table<'_> {
-    fn take(&mut self, block: Block) -> Result<(), Fault> {
-        while block.bucket >= self.pieces[self.piece].end {
+impl SliceSink for Table<'_> {
+    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
+        while slice.bucket >= self.pieces[self.piece].end {
             self.end_piece()?;
         }
         cpu::fastest(
             #[inline(always)]
-            || self.spectrum.add_all(block.kmers, block.counts),
+            || slice.classes.iter().try_for_each(|class| self.spectrum.add_all(&class.kmers, &class.counts)),
         )?;
-        let (piece, (writer, frames), solid) = match (block.class, &mut self.weak) {
-            (Class::Solid, _) => {
-                self.solid_bucket = block.is_whole.then_some(block.bucket);
-                (self.piece, &mut self.solid, &[][..])
-            }
-            // Where a class has several blocks, the two classes' do not cover the same k-mers.
-            (Class::Weak, Some(weak)) if block.is_whole && self.solid_bucket == Some(block.bucket) => {
-                (self.pieces.len(), weak, self.solid.0.written())
-            }
-            (Class::Weak, Some(weak)) => (self.pieces.len(), weak, &[][..]),
-            (Class::Weak, None) => return Ok(()),
-        };
-        let linker = &mut self.linker;
-        let payload = cpu::fastest(
-            #[inline(always)]
-            || writer.encode(linker.link(&block, Rule::Heaviest), solid),
-        );
-        self.output.write(piece as u32, frames.frame(block.bucket, payload))
+        let mut write =
+            |class: Class, piece: usize, (writer, frames): &mut (BlockWriter, FrameWriter), solid: &[_]| {
+                if slice.classes[class as usize].is_empty() && !slice.is_cut {
+                    return Ok(false);
+                }
+                let paths = self.linker.link(&slice, class, Rule::Heaviest);
+                let payload = cpu::fastest(
+                    #[inline(always)]
+                    || writer.encode(paths, solid),
+                );
+                self.output.write(piece as u32, frames.frame(slice.bucket, payload)).map(|()| true)
+            };
+        let has_solid = write(Class::Solid, self.piece, &mut self.solid, &[])?;
+        if let Some(weak) = &mut self.weak {
+            write(
+                Class::Weak,
+                self.pieces.len(),
+                weak,
+                if has_solid { self.solid.0.written() } else { &[] },
+            )?;
+        }
+        Ok(())
     }
 }

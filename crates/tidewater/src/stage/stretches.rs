@@ -34,9 +34,9 @@ impl Stretches {
         }
     }
 
-    /// There is at least one k-mer.
+    /// There is at least one k-mer. Any that `is_last` picks ends its stretch.
     #[inline(always)]
-    pub fn find(&mut self, kmers: &[Kmer], geometry: Geometry) {
+    pub fn find(&mut self, kmers: &[Kmer], geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
         let slots = (MARKS_PER_KMER * kmers.len()).next_power_of_two();
         self.locate(kmers, geometry, slots);
         self.marks.clear();
@@ -45,6 +45,11 @@ impl Stretches {
         for (&left, &right) in self.lefts.iter().zip(&self.rights) {
             marks[left as usize] = CROWDED;
             marks[right as usize] = marks[right as usize] << 1 | ONCE;
+        }
+        if let Some(is_last) = is_last {
+            for (&kmer, next_left) in kmers.iter().zip(&mut self.lefts[1..]) {
+                *next_left |= u32::from(is_last(kmer));
+            }
         }
         self.bounds.resize(kmers.len() + 1, 0);
         let (bounds, mut found) = (&mut self.bounds[..], 1);
@@ -71,11 +76,6 @@ impl Stretches {
                 (kmer.junction(Side::Right, geometry), next.junction(Side::Left, geometry));
             (*right, *next_left) = (slot(leaving), if leaving == entering { 0 } else { slot(entering) });
         }
-    }
-
-    /// Makes each k-mer a stretch of its own.
-    pub fn singly(&mut self, kmers: usize) {
-        self.bounds = (0..=kmers as u32).collect();
     }
 
     #[inline(always)]

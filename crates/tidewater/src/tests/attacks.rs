@@ -205,7 +205,8 @@ impl Handmade {
                 paths.sort_by_key(|(path, _)| path.kmer(0, self.grid.job.geometry).window());
                 let counts =
                     paths.iter().flat_map(|&(path, count)| vec![count; path.len() as usize]).collect();
-                let paths = Paths { paths: paths.iter().map(|&(path, _)| path).collect(), counts };
+                let paths =
+                    Paths { paths: paths.iter().map(|&(path, _)| path).collect(), counts, is_cut: false };
                 frames.frame(self.path.bucket, writer.encode(&paths, &[])).to_vec()
             };
             blocks.iter().flat_map(block).collect::<Vec<u8>>()

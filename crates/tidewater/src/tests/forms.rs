@@ -7,9 +7,10 @@ use super::*;
 use crate::{
     format::{
         bits::BitWriter,
-        block::{BLOCK_KMERS_MAX, BlockWriter, Class},
+        block::{BlockWriter, Class, SLICE_KMERS},
         digest::Digest,
         frame::{END, FrameWriter},
+        shape::ShapeCode,
         shard::Header,
         spectrum::Spectrum,
     },
@@ -17,9 +18,9 @@ use crate::{
     lab::reads::Random,
     plan::GRAPH,
     stage::{
-        counter::{Block, block_order},
         graph::Digester,
         linker::{Linker, Rule},
+        slicer::{Slice, slice_order},
     },
 };
 
@@ -31,7 +32,7 @@ const BUCKET: u32 = 5;
 struct Draft {
     solid: Vec<Paths>,
     weak: Vec<Paths>,
-    /// Whether weak paths may be variants of the last solid block's.
+    /// Whether weak paths may be variants of their slice's solid ones, as they should.
     has_solid_models: bool,
     /// A path of each block that is written as an original, whatever its model.
     original: Option<usize>,
@@ -42,22 +43,23 @@ impl Draft {
         let (params, geometry) = (grid.job.params, grid.job.geometry);
         let (mut spectrum, mut digester) =
             (Spectrum::default(), Digester::new(geometry, 0..BUCKETS, &grid.room));
-        let mut list = |blocks: &[Paths], class, models: &[Segment]| {
-            let (mut writer, mut frames, mut bytes) =
-                (BlockWriter::new(params, class), FrameWriter::new(0), vec![]);
-            for block in blocks.iter().filter(|block| !block.paths.is_empty()) {
+        let (mut lists, mut models) = ([Vec::new(), Vec::new()], Vec::new());
+        for (class, blocks) in [(Class::Solid, &self.solid), (Class::Weak, &self.weak)] {
+            let (mut writer, mut frames) = (BlockWriter::new(params, class), FrameWriter::new(0));
+            for (at, block) in blocks.iter().enumerate().filter(|(_, it)| it.is_cut || !it.paths.is_empty()) {
                 let kmers: Vec<_> = block.paths.iter().flat_map(|path| path.kmers(geometry)).collect();
                 spectrum.add_all(&kmers, &block.counts).unwrap();
-                let payload = writer.encode_with_an_original(block, models, self.original);
+                let solid = models.get(at).filter(|_| class == Class::Weak && self.has_solid_models);
+                let payload =
+                    writer.encode_with_an_original(block, solid.map_or(&[], Vec::as_slice), self.original);
                 if task == SHARD && class == Class::Solid {
                     digester.add_block(BUCKET, block, payload).unwrap();
                 }
-                bytes.extend(frames.frame(BUCKET, payload));
+                lists[class as usize].extend(frames.frame(BUCKET, payload));
+                models.extend((class == Class::Solid).then(|| writer.written().to_vec()));
             }
-            (bytes, writer.written().to_vec())
-        };
-        let (mut solid, models) = list(&self.solid, Class::Solid, &[]);
-        let (weak, _) = list(&self.weak, Class::Weak, if self.has_solid_models { &models } else { &[] });
+        }
+        let [mut solid, weak] = lists;
         let output = if task == TABLE {
             solid.push(END);
             spectrum.encode(&mut solid);
@@ -94,7 +96,7 @@ fn block(geometry: Geometry, least_count: u64) -> impl Strategy<Value = Paths> {
         // Paths that start with the same bases may stay in the wrong order.
         paths.sort_by_key(|(path, _)| path.head.window());
         let counts = paths.iter().flat_map(|(_, counts)| counts).map(|count| count + least_count).collect();
-        Paths { paths: paths.into_iter().map(|(path, _)| path).collect(), counts }
+        Paths { paths: paths.into_iter().map(|(path, _)| path).collect(), counts, is_cut: false }
     })
 }
 
@@ -115,88 +117,126 @@ fn paths_that_meet_are_accepted_only_as_the_writer_joins_them() {
     assert!((2_000..18_000).contains(&accepted.get()), "both answers are tried, but {accepted:?} passed");
 }
 
-/// One bucket with two and a half blocks of each class, in the order in which it is cut.
+/// One bucket of two and a half slices, in the order in which it is cut. Half of its k-mers are errors of the others.
 struct Crowd {
     grid: Grid,
-    classes: [Vec<(Kmer, u64)>; 2],
+    kmers: Vec<(Kmer, u64)>,
 }
 
 impl Crowd {
     fn new() -> Self {
         let grid = Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
         let (geometry, mut random) = (grid.job.geometry, Random(1));
-        let classes = [2, 1].map(|count| {
-            let mut path = |_| {
-                let head = Kmer::new(0, random.below(1 << 40), [true; 2]);
-                Segment { bucket: BUCKET, head, more: 20, tail: random.below(1 << 40) }.kmers(geometry)
-            };
-            let mut kmers: Vec<_> = (0..BLOCK_KMERS_MAX * 5 / 2 / 21).flat_map(&mut path).collect();
-            kmers.sort_by_key(|&kmer| block_order(kmer, geometry));
-            kmers.into_iter().map(|kmer| (kmer, count)).collect()
-        });
-        Self { grid, classes }
+        let mut locus = |_| {
+            let head = Kmer::new(0, random.below(1 << 40), [true; 2]);
+            let path = Segment { bucket: BUCKET, head, more: 20, tail: random.below(1 << 40) };
+            let error = Segment { head: Kmer(head.0 ^ 1 << 38), tail: path.tail ^ 1, ..path };
+            path.kmers(geometry).map(|kmer| (kmer, 2)).chain(error.kmers(geometry).map(|kmer| (kmer, 1)))
+        };
+        let mut kmers: Vec<_> = (0..SLICE_KMERS * 5 / 2 / 42).flat_map(&mut locus).collect();
+        kmers.sort_by_key(|&(kmer, _)| slice_order(kmer, geometry));
+        Self { grid, kmers }
     }
 
-    fn link(&self, kmers: &[(Kmer, u64)], rule: Rule, is_whole: bool) -> Paths {
-        let (kmers, counts) = kmers.iter().copied().unzip();
-        let counted = Counted { kmers, counts };
-        let block = Block::of(&counted, BUCKET, Class::Solid, is_whole);
-        Linker::new(self.grid.job.geometry).link(&block, rule).clone()
+    /// The blocks of these slices, each said to be of a cut bucket or not.
+    fn draft<'a>(
+        &self,
+        slices: impl IntoIterator<Item = &'a [(Kmer, u64)]>,
+        rule: Rule,
+        is_cut: bool,
+    ) -> Draft {
+        let link = |kmers: &[(Kmer, u64)]| {
+            let classes = [true, false].map(|is_solid| {
+                let (kmers, counts) = kmers.iter().copied().filter(|it| (it.1 > 1) == is_solid).unzip();
+                Counted { kmers, counts }
+            });
+            let (slice, mut linker) =
+                (Slice { bucket: BUCKET, classes: &classes, is_cut }, Linker::new(self.grid.job.geometry));
+            [Class::Solid, Class::Weak].map(|class| linker.link(&slice, class, rule).clone()).into()
+        };
+        let (solid, weak) = slices.into_iter().map(link).unzip();
+        Draft { solid, weak, has_solid_models: true, original: None }
     }
 
-    /// Whether the table passes, if each class's k-mers are edited and then cut in the order that they are in.
-    fn passes_after(&self, has_solid_models: bool, edit: impl FnOnce(&mut [Vec<(Kmer, u64)>; 2])) -> bool {
-        let mut classes = self.classes.clone();
-        edit(&mut classes);
-        let [solid, weak] = classes.map(|kmers| {
-            kmers.chunks(BLOCK_KMERS_MAX).map(|block| self.link(block, Rule::Heaviest, false)).collect()
-        });
-        Draft { solid, weak, has_solid_models, original: None }.is_well_formed(&self.grid, TABLE)
+    /// The table, if the k-mers are edited and then cut in the order that they are in.
+    fn table_after(&self, edit: impl FnOnce(&mut Vec<(Kmer, u64)>)) -> Draft {
+        let mut kmers = self.kmers.clone();
+        edit(&mut kmers);
+        self.draft(kmers.chunks(SLICE_KMERS), Rule::Heaviest, kmers.len() > SLICE_KMERS)
+    }
+
+    fn passes(&self, table: &Draft) -> bool {
+        table.is_well_formed(&self.grid, TABLE)
     }
 }
 
 #[test]
 fn a_large_bucket_is_cut_in_one_way() {
-    let (crowd, cut) = (Crowd::new(), BLOCK_KMERS_MAX);
-    assert!(crowd.passes_after(false, |_| ()));
-    for class in 0..2 {
-        assert!(!crowd.passes_after(false, |all| all[class].swap(cut - 1, cut)));
-        // The last k-mer of one block, and the first of the next.
-        assert!(!crowd.passes_after(false, |all| all[class][cut] = all[class][cut - 1]));
-        // Solid paths are models only if each class is one block.
-        assert!(crowd.passes_after(false, |all| all[class].truncate(cut)));
-        assert!(!crowd.passes_after(true, |all| all[class].truncate(cut)));
+    let (crowd, cut) = (Crowd::new(), SLICE_KMERS);
+    for kmers in [cut, cut + 1, 2 * cut, usize::MAX] {
+        assert!(crowd.passes(&crowd.table_after(|all| all.truncate(kmers))));
     }
-    let halves = crowd.classes[0][..100].chunks(50).map(|block| crowd.link(block, Rule::Heaviest, false));
-    let draft = Draft { solid: halves.collect(), weak: Vec::new(), has_solid_models: false, original: None };
-    assert!(!draft.is_well_formed(&crowd.grid, TABLE));
+    assert!(!crowd.passes(&crowd.table_after(|all| all.swap(cut - 1, cut))));
+    assert!(!crowd.passes(&crowd.table_after(|all| all.swap(0, 2 * cut))));
+    assert!(!crowd.passes(&Draft { has_solid_models: false, ..crowd.table_after(|_| ()) }));
+    let passes = |slices: &[std::ops::Range<usize>], is_cut| {
+        crowd.passes(&crowd.draft(slices.iter().map(|at| &crowd.kmers[at.clone()]), Rule::Heaviest, is_cut))
+    };
+    assert!(passes(&[0..cut, cut..cut + 9], true));
+    // A short slice, a long one, a long last one, an empty one, and the wrong word on whether the bucket is cut.
+    assert!(!passes(&[0..cut - 1, cut - 1..cut + 9], true) && !passes(&[0..cut + 1, cut + 1..cut + 9], true));
+    assert!(
+        !passes(&[0..cut, cut..2 * cut + 1], true) && !passes(std::slice::from_ref(&(0..cut + 1)), false)
+    );
+    assert!(!passes(&[0..cut, cut..cut], true));
+    assert!(!passes(&[0..cut, cut..cut + 9], false) && !passes(std::slice::from_ref(&(0..9)), true));
 }
 
 #[test]
-fn a_kmer_is_not_both_solid_and_weak_in_any_blocks() {
+fn a_slice_with_one_class_keeps_an_empty_block_of_the_other() {
     let crowd = Crowd::new();
-    let (geometry, cut) = (crowd.grid.job.geometry, BLOCK_KMERS_MAX);
-    for (from, to) in [(0, 1), (1, 0)] {
-        let last = crowd.classes[from].len() - 1;
-        for at in [0, cut - 1, cut, 2 * cut - 1, 2 * cut, last] {
-            let copy = |all: &mut [Vec<(Kmer, u64)>; 2]| {
-                all[to].push((all[from][at].0, all[to][0].1));
-                all[to].sort_by_key(|&(kmer, _)| block_order(kmer, geometry));
-            };
-            assert!(!crowd.passes_after(false, copy));
+    for count in [1, 2] {
+        let mut table =
+            crowd.table_after(|all| all[2 * SLICE_KMERS..].iter_mut().for_each(|it| it.1 = count));
+        assert!(crowd.passes(&table));
+        if count == 1 { &mut table.solid } else { &mut table.weak }.pop();
+        assert!(!crowd.passes(&table));
+    }
+}
+
+#[test]
+fn no_kmer_stands_twice_in_a_large_bucket_in_any_class_or_slice() {
+    let (crowd, cut) = (Crowd::new(), SLICE_KMERS);
+    for at in [0, cut - 2, cut - 1, cut, 2 * cut - 1, 2 * cut, crowd.kmers.len() - 1] {
+        for count in [1, 2] {
+            assert!(!crowd.passes(&crowd.table_after(|all| all.insert(at + 1, (all[at].0, count)))));
         }
     }
+    assert!(!crowd.passes(&crowd.table_after(|all| all.push(all[0]))));
 }
 
 #[test]
-fn a_shards_paths_stop_where_a_junction_may_straddle_blocks() {
+fn a_shards_paths_stop_where_a_junction_may_straddle_slices() {
     let crowd = Crowd::new();
-    for as_if_whole in [false, true] {
-        let link = |block| crowd.link(block, Rule::Unbranched, as_if_whole);
-        let solid = crowd.classes[0].chunks(BLOCK_KMERS_MAX).map(link).collect();
-        let draft = Draft { solid, weak: Vec::new(), has_solid_models: false, original: None };
-        assert_eq!(draft.is_well_formed(&crowd.grid, SHARD), !as_if_whole);
+    let kmers: Vec<_> = crowd.kmers.iter().map(|&(kmer, _)| (kmer, 2)).collect();
+    let [honest, as_if_whole] =
+        [true, false].map(|is_cut| crowd.draft(kmers.chunks(SLICE_KMERS), Rule::Unbranched, is_cut));
+    assert!(honest.is_well_formed(&crowd.grid, SHARD));
+    for (at, block) in as_if_whole.solid.into_iter().enumerate() {
+        let mut solid = honest.solid.clone();
+        solid[at] = Paths { is_cut: true, ..block };
+        assert!(!Draft { solid, weak: Vec::new(), ..honest }.is_well_formed(&crowd.grid, SHARD));
     }
+}
+
+/// Writes the shape of a path that starts at the first place.
+fn put_shape(bits: &mut BitWriter, kmers: u32) {
+    let head = Kmer::new(0, 0, [true, kmers == 21]);
+    ShapeCode::whole().put(
+        bits,
+        Segment { bucket: BUCKET, head, more: kmers - 1, tail: 0 },
+        Geometry::new(31),
+    );
 }
 
 /// No flip of one bit makes these, as each is longer than the true spelling or changes two fields.
@@ -204,30 +244,30 @@ fn a_shards_paths_stop_where_a_junction_may_straddle_blocks() {
 fn longer_spellings_are_refused() {
     let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
     // A block of two k-mers that are seen twice, with some fields as given.
-    let passes = |left: (u64, u32), counts: &dyn Fn(&mut BitWriter), length: &dyn Fn(u8) -> Vec<u8>| {
+    let passes = |counts: &dyn Fn(&mut BitWriter), length: &dyn Fn(u8) -> Vec<u8>| {
         let mut bits = BitWriter::default();
         bits.put(0, 1);
         [1, 0].into_iter().for_each(|paths| bits.put_number(paths, 2));
         bits.put_gap(0, 39);
-        [left, (19 << 2, 7), (0, 2)].into_iter().for_each(|(field, width)| bits.put(field, width));
+        put_shape(&mut bits, 2);
+        bits.put(0, 2);
         counts(&mut bits);
         let payload = bits.take();
         let solid = [&[1], &length(payload.len() as u8)[..], payload, &[END, 2, 3, END]].concat();
         grid.is_well_formed(TABLE, &pieces(vec![solid, Vec::new()]))
     };
-    let (short, even, plain) = ((1, 1), |bits: &mut BitWriter| bits.put(0b01, 2), |length| vec![length]);
-    assert!(passes(short, &even, &plain));
-    assert!(!passes((0b10, 7), &even, &plain));
-    assert!(!passes(short, &even, &|length| vec![length | 0x80, 0]));
-    assert!(!passes(short, &even, &|length| [&[length | 0x80], &[0x80; 8][..], &[2]].concat()));
+    let (even, plain) = (|bits: &mut BitWriter| bits.put(0b01, 2), |length| vec![length]);
+    assert!(passes(&even, &plain));
+    assert!(!passes(&even, &|length| vec![length | 0x80, 0]));
+    assert!(!passes(&even, &|length| [&[length | 0x80], &[0x80; 8][..], &[2]].concat()));
     // Counts that are said to vary, by a step of zero; a spare byte; and 2^64 for 0.
-    assert!(!passes(short, &|bits| bits.put(0b111, 3), &plain));
-    assert!(!passes(short, &|bits| bits.put(0b01, 10), &plain));
+    assert!(!passes(&|bits| bits.put(0b111, 3), &plain));
+    assert!(!passes(&|bits| bits.put(0b01, 10), &plain));
     let wrapped = |bits: &mut BitWriter| {
         bits.put_unary(64);
         [(1, 32), (0, 33)].into_iter().for_each(|(field, width)| bits.put(field, width));
     };
-    assert!(!passes(short, &wrapped, &plain));
+    assert!(!passes(&wrapped, &plain));
 }
 
 #[test]
@@ -239,7 +279,10 @@ fn a_variant_lists_its_substitutions_in_one_way() {
         bits.put(0, 1);
         [1, 1].into_iter().for_each(|paths| bits.put_number(paths, 2));
         bits.put_gap(0, 39);
-        [(0b11, 42), (0b11, 2), (2 << 2, 7)].into_iter().for_each(|(field, width)| bits.put(field, width));
+        put_shape(&mut bits, 21);
+        bits.put(0, 40);
+        bits.put_gap(0, 0);
+        put_shape(&mut bits, 19);
         bits.put_unary(code);
         places.iter().for_each(|place| bits.put(3 * place, 7));
         let weak = FrameWriter::new(0).frame(BUCKET, bits.take()).into();
@@ -256,9 +299,11 @@ fn a_variant_lists_its_substitutions_in_one_way() {
 fn an_empty_block_is_refused() {
     let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
     let mut output = grid.output(TABLE);
-    // No solid models, no originals and no variants.
-    output[1] = FrameWriter::new(0).frame(BUCKET, &[0b001_0010]).into();
-    assert!(!grid.is_well_formed(TABLE, &pieces(output)));
+    // A whole bucket with no originals and no variants; and a block of no bytes.
+    for payload in [&[0b001_0010][..], &[]] {
+        output[1] = FrameWriter::new(0).frame(BUCKET, payload).into();
+        assert!(!grid.is_well_formed(TABLE, &pieces(output.clone())));
+    }
 }
 
 #[test]

@@ -65,6 +65,7 @@ proptest! {
         };
         let inputs = spoil(grid.inputs(task));
         assert_not_local(grid.attempt(task, &inputs));
+        prop_assert!(grid.attempt(task, &inputs).ok() == grid.attempt(task, &inputs).ok(), "two runs differ");
         match task.stage {
             COUNT => inputs.iter().for_each(|part| assert_not_local(grid.job.tally_part(&key, part))),
             SHUFFLE => inputs.iter().for_each(|piece| assert_not_local(grid.job.tally_input(&key, task, piece))),
@@ -80,6 +81,8 @@ proptest! {
 
 fn piece_of(grid: &Grid, segments: impl IntoIterator<Item = (Segment, u64)>) -> Vec<Vec<u8>> {
     let (mut writer, mut piece) = (SegmentWriter::new(grid.job.geometry, 0, 0), vec![Vec::new()]);
+    let mut segments = Vec::from_iter(segments);
+    segments.sort_by_key(|(segment, _)| segment.sort_key());
     segments.into_iter().for_each(|(segment, weight)| writer.push(segment, weight, &mut piece).unwrap());
     writer.flush(&mut piece).unwrap();
     piece
@@ -92,11 +95,10 @@ proptest! {
         segments in vec((0..3u32, 0..3u32, 0..3u32, any::<[bool; 2]>(), any::<u8>(), 1..4u64), 0..60),
     ) {
         let grid = Grid::run(b"", Params::new(11, 3).unwrap(), [1, 1, 1]);
-        let mut segments: Vec<_> = segments.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
+        let segments: Vec<_> = segments.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
             let (head, more) = (Kmer::new(a.min(b), u64::from(bases % 16), foreign), a.abs_diff(b));
             (Segment { bucket: bucket * (BUCKETS / 3), head, more, tail: u64::from(bases / 16) % (1 << (2 * more)) }, weight)
         }).collect();
-        segments.sort_by_key(|(segment, _)| segment.bucket);
         let grid = grid.with_output(TaskId::new(COUNT, 0), piece_of(&grid, segments)).finished();
         prop_assert_ne!(grid.verdict(TaskId::new(SHUFFLE, 0)), Verdict::Malformed);
         prop_assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
@@ -158,4 +160,21 @@ fn a_mappers_frame_may_not_be_padded() {
         read(writer.frame(bucket, &[frames.payload(), &[0]].concat())),
         Err(Fault::Rejected(_))
     ));
+}
+
+/// A graph task does not count its k-mers again. Were its output left to its secret hash factors, a false table could
+/// have an honest worker convicted.
+#[test]
+fn a_table_that_repeats_its_kmers_gives_the_same_shard_in_every_run() {
+    let grid = Grid::run(&reads(Shape::Genome, 300_000), Params::default(), [1, 1, 1]);
+    let table = &grid.outputs[&TaskId::new(SHUFFLE, 0)][0];
+    let mut frames = FrameReader::new(table.reader(), 0..BUCKETS);
+    let (mut writer, mut repeated) = (FrameWriter::new(0), Vec::new());
+    for times in [20_000].into_iter().chain([2; 500]) {
+        let bucket = frames.advance().unwrap().unwrap();
+        (0..times).for_each(|_| repeated.extend(writer.frame(bucket, frames.payload())));
+    }
+    let inputs = pieces(vec![[&repeated[..], &[0, 0]].concat()]);
+    let run = || grid.attempt(TaskId::new(GRAPH, 0), &inputs).unwrap();
+    assert!((0..4).all(|_| run() == run()));
 }

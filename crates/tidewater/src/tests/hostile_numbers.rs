@@ -32,14 +32,14 @@ proptest! {
             (0..8).for_each(|_| bits.put((1 << 56) - 1, 56));
             Piece::from_bytes([FrameWriter::new(0).frame(0, bits.take()), &[0, 0]].concat())
         };
-        // One path of 21 k-mers, up to its counts; and two segments, up to the first one's gap.
+        // One path of 21 k-mers, up to its counts; and two segments, up to the first one's weight.
         let block = frame(&|bits| {
             bits.put(0, 1);
             [1, 0].into_iter().for_each(|paths| bits.put_number(paths, 2));
             bits.put_gap(0, 39);
-            bits.put(0b11, 42);
+            bits.put(0, 42);
         });
-        let segments = frame(&|bits| bits.put(0b010, 8));
+        let segments = frame(&|bits| [(0b010, 13), (0b111, 41), (0, 42)].into_iter().for_each(|(it, width)| bits.put(it, width)));
         let (table, key) = (TaskId::new(SHUFFLE, 0), TallyKey::new(SECRET));
         let outcomes = [
             grid.attempt(table, &[segments]).map(drop),

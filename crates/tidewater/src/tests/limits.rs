@@ -107,7 +107,7 @@ proptest! {
 fn the_limits_are_tight_where_reads_do_not_repeat() {
     let grid = Grid::run(&sampled_reads(1, 10_000_000, 150, 300_000, 0), Params::default(), [1, 1, 1]);
     let [piece, table] = [COUNT, SHUFFLE].map(|stage| grid.sizes_and_limits(TaskId::new(stage, 0))[0]);
-    assert!(piece.1 * 4 < piece.0 * 5 && table.1 < table.0 * 2, "{piece:?} {table:?}");
+    assert!(piece.1 * 3 < piece.0 * 4 && table.1 < table.0 * 2, "{piece:?} {table:?}");
 }
 
 #[test]
@@ -135,13 +135,13 @@ fn no_other_spelling_of_a_mappers_kmers_passes_a_spot_check() {
     };
     assert!(grid.passes_spot_check(MAPPER, &written(&[&all])[0]));
 
-    let (mut swapped, mut unmerged) = (all.clone(), all.clone());
+    let mut unmerged = all.clone();
     let at = all.array_windows().position(|[(one, _), (next, _)]| one.bucket == next.bucket).unwrap();
-    swapped.swap(at, at + 1);
+    let swapped = written(&[&all[..at], &all[at + 1..at + 2], &all[at..=at], &all[at + 2..]]);
     let at = all.iter().position(|&(_, weight)| weight > 1).unwrap();
     unmerged.splice(at..=at, [(all[at].0, 1), (all[at].0, all[at].1 - 1)]);
     let split = forge(&grid.job.pipeline, MAPPER, honest, 0, Lie::Respell).unwrap();
-    for respelled in [written(&[&swapped]), written(&[&unmerged]), written(&[&all[..9], &all[9..]]), split] {
+    for respelled in [swapped, written(&[&unmerged]), written(&[&all[..9], &all[9..]]), split] {
         assert!(!grid.passes_spot_check(MAPPER, &respelled[0]));
         let mut lying = grid.with_output(MAPPER, respelled);
         lying.outputs.retain(|task, _| task.stage == COUNT);

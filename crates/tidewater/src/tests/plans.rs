@@ -5,7 +5,7 @@ use proptest::{collection::vec, prelude::*};
 use super::{naive::*, *};
 use crate::{
     cpu,
-    format::{block::BLOCK_KMERS_MAX, segments},
+    format::{block::SLICE_KMERS, segments},
     kmer::{BUCKETS, Geometry, dna},
     lab::reads::Random,
     plan::{COUNT, GRAPH},
@@ -132,9 +132,38 @@ fn a_bucket_of_many_blocks_is_still_right() {
     for (bucket, _, count) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
         *sizes.entry((bucket, count >= 2)).or_default() += 1;
     }
-    assert_eq!(sizes.values().filter(|&&kmers| kmers > BLOCK_KMERS_MAX).count(), 2, "both classes overflow");
+    assert_eq!(sizes.values().filter(|&&kmers| kmers > SLICE_KMERS).count(), 2, "both classes overflow");
     assert_matches_the_definition(&grid, &sequences);
     assert_eq!(plan.finished().output(table), grid.output(table));
+}
+
+#[test]
+fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
+    let mut sequences = crowd(1);
+    let (random, anchored) = (&mut Random(2), sequences[0][10..31].to_string());
+    let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
+    sequences.extend((0..14_000).map(|_| format!("{}{anchored}{}", bases(10), bases(10))));
+    sequences.extend_from_within(..3_000);
+    let grid =
+        Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 1], 50_000).with_memory(1 << 20).finished();
+
+    let (table, mut sizes) = (TaskId::new(SHUFFLE, 0), BTreeMap::<_, usize>::new());
+    for (bucket, kmer, _) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
+        *sizes.entry((bucket, crate::stage::slicer::neighbourhood(kmer, grid.job.geometry))).or_default() +=
+            1;
+    }
+    assert!(sizes.values().any(|&kmers| kmers > SLICE_KMERS));
+    assert_matches_the_definition(&grid, &sequences);
+}
+
+#[test]
+fn a_reducer_that_sorts_in_passes_writes_the_same_table_with_no_scratch_space() {
+    let (mut grid, table) =
+        (Grid::run(&reads(Shape::Genome, 6_000_000), Params::default(), [5, 1, 1]), TaskId::new(SHUFFLE, 0));
+    assert!(grid.clone().with_memory(0).attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
+    grid.room =
+        Room { memory_bytes: 8 << 20, scratch: Scratch::unlimited(grid.scratch.path().join("missing")) };
+    assert!(grid.attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
 }
 
 #[test]

@@ -5,7 +5,10 @@
 //! - **Originals**, in the order of their first windows. Each is the gap from the previous first window, its shape,
 //!   a base for each further k-mer, and its counts.
 //! - **Variants**, in the order of their models. Each is the gap from the previous model, its shape, how it differs
-//!   from its model, and its counts. A model is an original or, for weak k-mers, a path of the bucket's solid block.
+//!   from its model, and its counts. A model is an original or, for weak k-mers, a path of the slice's solid block.
+//!
+//! A block starts with a bit that says whether its bucket is cut into slices, and the lengths of the two lists. A slice
+//! of a cut bucket has a block of each class. If it has no k-mers of one, that block has no bytes.
 
 mod counts;
 mod models;
@@ -17,18 +20,12 @@ pub use models::Models;
 pub use reader::{BlockReader, Decoded};
 pub use writer::BlockWriter;
 
-/// A bucket with more k-mers takes several blocks, so that none needs more than a few megabytes of memory.
-pub const BLOCK_KMERS_MAX: usize = 1 << 16;
+/// The most k-mers that a slice of a bucket has, in its solid block and its weak one together.
+pub const SLICE_KMERS: usize = 1 << 16;
 
 /// Solid and weak k-mers travel apart, since the graph needs only the solid ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Solid = 0,
     Weak = 1,
-}
-
-/// The Rice code's parameter for the gaps in a sorted list of numbers below `bound`.
-#[inline(always)]
-fn gap_bits(bound: u64, numbers: usize) -> u32 {
-    (bound | 1).ilog2().saturating_sub((numbers | 1).ilog2() + 1)
 }

@@ -12,6 +12,11 @@ use crate::kmer::{Geometry, Kmer, Paths, Segment};
 /// In place of a model's number.
 pub const ORIGINAL: u32 = u32::MAX;
 
+/// How many bases next to the anchor choose a slot, in a bucket that is one slice.
+const NEAR_BASES: u32 = 6;
+/// The same in a cut bucket, on a path's shorter side. On its longer one it takes the whole neighbourhood, because the
+/// paths of a slice have much of that in common.
+const NEAR_BASES_IF_CUT: u32 = 7;
 const SLOTS_PER_PATH: usize = 8;
 /// Part of the format, as a collision changes which model is found. It costs no time, so it need not be secret.
 const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -80,8 +85,12 @@ impl Models {
         if self.entries.len() <= paths {
             self.entries.resize(paths + 1, Entry::default());
         }
-        let mut table =
-            Table { geometry: self.geometry, keepers: &mut self.keepers, entries: &mut self.entries };
+        let mut table = Table {
+            geometry: self.geometry,
+            is_cut: block.is_cut,
+            keepers: &mut self.keepers,
+            entries: &mut self.entries,
+        };
         for (id, &path) in (1..).zip(solid) {
             // The first wins, so the solid block's originals are preferred to its variants.
             table.enter(id, path, u64::MAX - u64::from(id));
@@ -97,6 +106,7 @@ impl Models {
 
 struct Table<'a> {
     geometry: Geometry,
+    is_cut: bool,
     keepers: &'a mut [u32],
     entries: &'a mut [Entry],
 }
@@ -106,8 +116,12 @@ impl Table<'_> {
     fn enter(&mut self, id: u32, path: Segment, merit: u64) {
         let (flanks, mut slots) = (Flanks::of(path, self.geometry), [0; 2]);
         let shift = 64 - (self.keepers.len() - 1).trailing_zeros();
+        let middle = self.geometry.middle();
+        let longer_side = usize::from(path.head.place() > middle);
         for (side, slot) in slots.iter_mut().enumerate() {
-            let (near, is_long_enough) = flanks.near(side, self.geometry);
+            let bases =
+                select(self.is_cut, select(side == longer_side, middle, NEAR_BASES_IF_CUT), NEAR_BASES);
+            let (near, is_long_enough) = flanks.near(side, bases.min(middle), self.geometry);
             let hash = (2 * near + side as u64).wrapping_mul(SLOT_FACTOR) >> shift;
             *slot = select(is_long_enough, hash as u32 + 1, 0);
         }

@@ -7,10 +7,15 @@ use std::{io::BufRead, ops::Range};
 
 use assay_kernel::Fault;
 
-use super::{BLOCK_KMERS_MAX, Class, counts::CountCode, gap_bits, models::ORIGINAL, variant};
+use super::{Class, SLICE_KMERS, counts::CountCode, models::ORIGINAL, variant};
 use crate::{
     Params, cpu,
-    format::{bits::BitReader, frame::FrameReader, malformed, require, shape},
+    format::{
+        bits::{BitReader, gap_bits},
+        frame::FrameReader,
+        malformed, require,
+        shape::ShapeCode,
+    },
     kmer::{Geometry, Kmer, Paths, Segment, append, dna::mask},
 };
 
@@ -25,7 +30,6 @@ pub struct Decoded {
     pub kmers: Vec<Kmer>,
     /// Each path's, numbered as [`Models`](super::Models) does.
     pub models: Vec<u32>,
-    pub has_solid_models: bool,
 }
 
 impl Decoded {
@@ -47,6 +51,8 @@ pub struct BlockReader<R> {
 struct Decoder {
     geometry: Geometry,
     counts: CountCode,
+    /// For whole buckets, and for cut ones.
+    shapes: [ShapeCode; 2],
     block: Decoded,
 }
 
@@ -58,7 +64,12 @@ impl<R: BufRead> BlockReader<R> {
             upcoming: frames.advance()?,
             frames,
             payload: Vec::new(),
-            decoder: Decoder { geometry, counts, block: Decoded::default() },
+            decoder: Decoder {
+                geometry,
+                counts,
+                shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
+                block: Decoded::default(),
+            },
         })
     }
 
@@ -67,10 +78,9 @@ impl<R: BufRead> BlockReader<R> {
         self.upcoming
     }
 
-    /// For weak blocks, `solid` is the last solid block up to and including their bucket.
-    pub fn next(&mut self, solid: Option<&Decoded>) -> Result<Option<&Decoded>, Fault> {
+    /// For a weak block, `solid` is the paths of its slice's solid block.
+    pub fn next(&mut self, solid: &[Segment]) -> Result<Option<&Decoded>, Fault> {
         let Some(bucket) = self.upcoming else { return Ok(None) };
-        let solid = solid.filter(|solid| solid.bucket == bucket).map_or(&[][..], |solid| &solid.paths.paths);
         self.frames.swap_payload(&mut self.payload);
         cpu::fastest(
             #[inline(always)]
@@ -103,16 +113,18 @@ impl<R: BufRead> BlockReader<R> {
 impl Decoder {
     #[inline(always)]
     fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[Segment]) -> Result<(), Fault> {
-        let mut bits = BitReader::new(payload);
-        self.block.has_solid_models = bits.get(1) == 1;
-        let solid = if self.block.has_solid_models { solid } else { &[] };
-        let (originals, variants) = (bits.get_number(2), bits.get_number(2));
-        require(originals.max(variants) <= BLOCK_KMERS_MAX as u64, "a block is too large")?;
-        require(originals + variants > 0, "a block is empty")?;
         self.block.bucket = bucket;
         self.block.paths.clear();
         self.block.kmers.clear();
         self.block.models.clear();
+        let mut bits = BitReader::new(payload);
+        self.block.paths.is_cut = payload.is_empty() || bits.get(1) == 1;
+        if payload.is_empty() {
+            return Ok(());
+        }
+        let (originals, variants) = (bits.get_number(2), bits.get_number(2));
+        require(originals.max(variants) <= SLICE_KMERS as u64, "a block is too large")?;
+        require(originals + variants > 0, "a block is empty")?;
         self.get_originals(&mut bits, originals as usize)?;
         self.get_variants(&mut bits, variants as usize, solid)?;
         require(bits.is_at_padding(), "a block does not end with its last path")
@@ -125,7 +137,7 @@ impl Decoder {
         for _ in 0..originals {
             window += bits.get_gap(gap_bits);
             require(window <= last_window, "a k-mer is too long")?;
-            let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
+            let mut path = self.get_shape(bits)?;
             path.head.0 |= window;
             path.tail = bits.get(2 * path.more);
             require(path.first().by_window() >= least, OUT_OF_ORDER)?;
@@ -150,7 +162,7 @@ impl Decoder {
             let model =
                 solid.get(index).or_else(|| self.block.paths.paths[..originals].get(index - solid.len()));
             let model = *model.ok_or_else(|| malformed("a variant has no model"))?;
-            let mut path = shape::get(bits, self.block.bucket, self.geometry)?;
+            let mut path = self.get_shape(bits)?;
             variant::get(bits, &mut path, model, self.geometry)?;
             let key = (index as u64) << Kmer::BITS | path.first().by_window();
             require(key >= least, OUT_OF_ORDER)?;
@@ -161,6 +173,11 @@ impl Decoder {
     }
 
     #[inline(always)]
+    fn get_shape(&self, bits: &mut BitReader) -> Result<Segment, Fault> {
+        self.shapes[usize::from(self.block.paths.is_cut)].get(bits, self.block.bucket, self.geometry)
+    }
+
+    #[inline(always)]
     fn finish_path(&mut self, bits: &mut BitReader, path: Segment, model: u32) -> Result<(), Fault> {
         let Decoded { paths, kmers, models, .. } = &mut self.block;
         paths.paths.push(path);
@@ -168,6 +185,6 @@ impl Decoder {
         append(kmers, path.spread(self.geometry), path.len());
         self.counts.get(bits, path.len(), &mut paths.counts)?;
         require(!bits.has_overrun(), "a block ends too soon")?;
-        require(paths.counts.len() <= BLOCK_KMERS_MAX, "a block is too large")
+        require(paths.counts.len() <= SLICE_KMERS, "a block is too large")
     }
 }

@@ -18,7 +18,6 @@ const SUBSTITUTIONS: [u32; 5] = [1, 2, 0, 3, 4];
 const SUBSTITUTIONS_CODE: [u32; 5] = [2, 0, 1, 3, 4];
 /// Forty places, and three other bases.
 const SUBSTITUTION_BITS: u32 = 7;
-const NEAR_BASES: u32 = 6;
 /// The low bit of every base.
 const LOW_BITS: u64 = 0x5555_5555_5555_5555;
 
@@ -44,8 +43,7 @@ impl Flanks {
 
     /// The few bases next to the anchor on one side, and whether the path has them. Paths of one locus mostly share them.
     #[inline(always)]
-    pub fn near(self, side: usize, geometry: Geometry) -> (u64, bool) {
-        let near = NEAR_BASES.min(geometry.flank / 2);
+    pub fn near(self, side: usize, near: u32, geometry: Geometry) -> (u64, bool) {
         let wanted = mask(near) << if side == 0 { 2 * (geometry.flank - near) } else { 0 };
         (self.bases[side] & wanted, self.known[side] & wanted == wanted)
     }

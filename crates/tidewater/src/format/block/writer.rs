@@ -1,25 +1,29 @@
 //! Writes a block.
 
 use super::{
-    BLOCK_KMERS_MAX, Class,
+    Class, SLICE_KMERS,
     counts::CountCode,
-    gap_bits,
     models::{Models, ORIGINAL},
     variant,
 };
 use crate::{
     Params,
-    format::{bits::BitWriter, shape},
+    format::{
+        bits::{BitWriter, gap_bits},
+        shape::ShapeCode,
+    },
     kmer::{Geometry, Paths, Segment, dna::mask},
 };
 
 /// Numbers the paths of two blocks.
-const ID_BITS: u32 = BLOCK_KMERS_MAX.ilog2() + 1;
+const ID_BITS: u32 = SLICE_KMERS.ilog2() + 1;
 const ID_MASK: u64 = (1 << ID_BITS) - 1;
 
 pub struct BlockWriter {
     geometry: Geometry,
     counts: CountCode,
+    /// For whole buckets, and for cut ones.
+    shapes: [ShapeCode; 2],
     bits: BitWriter,
     models: Models,
     entries: Vec<Entry>,
@@ -39,7 +43,18 @@ impl BlockWriter {
     pub fn new(params: Params, class: Class) -> Self {
         let (geometry, counts) = (Geometry::new(params.k), CountCode::new(class, params.min_count));
         let (bits, entries, originals, variants, written) = Default::default();
-        Self { geometry, counts, bits, models: Models::new(geometry), entries, originals, variants, written }
+        let shapes = [ShapeCode::whole(), ShapeCode::cut(geometry)];
+        Self {
+            geometry,
+            counts,
+            shapes,
+            bits,
+            models: Models::new(geometry),
+            entries,
+            originals,
+            variants,
+            written,
+        }
     }
 
     /// The last block's paths, in the order in which a reader gets them.
@@ -47,8 +62,8 @@ impl BlockWriter {
         &self.written
     }
 
-    /// There is at least one path, and they are in the order of their first windows. `solid` is empty, or the
-    /// paths of the solid block of the same bucket.
+    /// The paths are in the order of their first windows. For a weak block, `solid` is the paths of its slice's solid
+    /// block.
     #[inline(always)]
     pub fn encode(&mut self, block: &Paths, solid: &[Segment]) -> &[u8] {
         self.models.choose(block, solid);
@@ -72,12 +87,15 @@ impl BlockWriter {
 
     #[inline(always)]
     fn spell(&mut self, block: &Paths, solid: &[Segment]) -> &[u8] {
+        self.written.clear();
+        if block.paths.is_empty() {
+            return &[];
+        }
         self.divide(block);
         let mut bits = std::mem::take(&mut self.bits);
-        bits.put((!solid.is_empty()).into(), 1);
+        bits.put(block.is_cut.into(), 1);
         bits.put_number(self.originals.len() as u64, 2);
         bits.put_number(self.variants.len() as u64, 2);
-        self.written.clear();
         self.put_originals(&mut bits, block);
         self.put_variants(&mut bits, block, solid.len());
         self.bits = bits;
@@ -109,7 +127,7 @@ impl BlockWriter {
         for &id in &self.originals {
             let (path, entry) = (block.paths[id as usize], self.entries[id as usize]);
             bits.put_gap(path.head.window() - std::mem::replace(&mut previous, path.head.window()), gap_bits);
-            shape::put(bits, path, self.geometry);
+            self.shapes[usize::from(block.is_cut)].put(bits, path, self.geometry);
             bits.put(path.tail, 2 * path.more);
             self.counts.put(bits, &block.counts[entry.counts_at as usize..][..path.len() as usize]);
             self.written.push(path);
@@ -127,7 +145,7 @@ impl BlockWriter {
             let place =
                 model.min(solid) + self.entries[model.saturating_sub(solid)].originals_before as usize;
             bits.put_gap((place - std::mem::replace(&mut previous, place)) as u64, gap_bits);
-            shape::put(bits, path, self.geometry);
+            self.shapes[usize::from(block.is_cut)].put(bits, path, self.geometry);
             variant::put(bits, self.models.flanks(solid + id), self.models.flanks(model));
             self.counts.put(bits, &block.counts[entry.counts_at as usize..][..path.len() as usize]);
             self.written.push(path);
