@@ -45,6 +45,11 @@ fn replacing_every_disk_in_turn_over_slow_links_loses_nothing_and_a_real_loss_is
 }
 
 #[test]
+fn a_notary_that_is_cut_off_from_its_peers_withdraws_but_still_serves_results() {
+    play("cut-off.sh");
+}
+
+#[test]
 fn a_worker_keeps_to_its_rates_on_the_wire() {
     play("rates.sh");
 }

@@ -72,6 +72,14 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
         (Asker::Notary, Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
+        (Asker::Notary, Ask::NotariesOnline) => {
+            // A coordinator that is cut off itself would say that nobody is.
+            replica.read(|_| ()).await?;
+            let notaries = &shared.config.roster.notaries;
+            let online =
+                shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
+            Reply::NotariesOnline(online)
+        }
         (Asker::Relay, Ask::Admits { node, invitation }) => {
             Reply::Admits(admits(shared, node, invitation).await?)
         }

@@ -1,26 +1,73 @@
-//! Whether a notary is ready, and if not, why.
+//! Whether a notary is ready, and whether it should take work at all.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
+use assay_protocol::{Ask, Reply};
+use assay_store::Unfit;
+use tokio::time::{sleep, timeout};
 
 use crate::notary::Notary;
+
+/// While a notary is unfit, it reconsiders this often.
+const RECONSIDER_EVERY: Duration = Duration::from_millis(500);
+/// Time enough to get past one dead coordinator.
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Notary {
     /// A notary that is still catching up serves all the same, from the others' copies. It is "not ready" so that
     /// an operator who waits for it does not take away the disk that it is copying from.
     pub fn health(&self) -> Health {
-        let (share, (answering, needed)) = (self.store.health(), self.store.reach());
-        let not_ready = if answering < needed {
-            Some("no other notary answers, so nothing can be saved: start one".to_owned())
-        } else {
-            (!share.is_caught_up()).then(|| catching_up(&share))
+        let (share, unfit) = (self.store.health(), self.store.unfit());
+        let not_ready = match &unfit {
+            Some(why) => Some(why.to_string()),
+            None if !self.has_session.load(Relaxed) => {
+                Some("it has no session with a coordinator".to_owned())
+            }
+            None => (!share.is_caught_up()).then(|| catching_up(&share)),
         };
         let store = StoreHealth {
-            all_copies: share.is_complete(),
+            all_copies: share.is_complete() && unfit.is_none(),
             missing_objects: share.missing_objects,
             missing_bytes: share.missing_bytes,
             lost_jobs: share.lost.len() as u64,
         };
         Health { not_ready, store }
+    }
+
+    /// Waits until the work that this notary is given would be better left to the others.
+    pub async fn until_in_the_way(&self) -> Unfit {
+        loop {
+            let why = self.store.until_unfit(|_| true).await;
+            if self.is_in_the_way(&why).await {
+                return why;
+            }
+            sleep(RECONSIDER_EVERY).await;
+        }
+    }
+
+    /// Waits until that is no longer so.
+    pub async fn until_useful(&self) {
+        while let Some(why) = self.store.unfit()
+            && self.is_in_the_way(&why).await
+        {
+            sleep(RECONSIDER_EVERY).await;
+        }
+    }
+
+    /// A notary that reaches no other may be cut off, or may be the last one alive. The coordinators know which. The
+    /// last one keeps its session: it still serves what it holds, and its failures tell users what their jobs wait for.
+    async fn is_in_the_way(&self, why: &Unfit) -> bool {
+        if *why != Unfit::CutOff {
+            return true;
+        }
+        let Ok(Ok(Reply::NotariesOnline(online))) =
+            timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
+        else {
+            return true;
+        };
+        let (_, needed) = self.store.reach();
+        online.iter().filter(|&&notary| notary != self.key.id()).count() >= needed
     }
 }
 

@@ -4,6 +4,7 @@ mod download;
 mod hall;
 mod import;
 mod upload;
+mod withdrawal;
 
 use std::{
     collections::BTreeMap,
@@ -22,6 +23,7 @@ use axum::{
     Json, Router,
     extract::{FromRequestParts, Path, State},
     http::{header, request::Parts},
+    middleware::from_fn_with_state,
     response::IntoResponse,
     routing::{get, post, put},
 };
@@ -47,13 +49,18 @@ pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) ->
     let (hall, imports) = (Hall::new(notary.scratch.clone()), Turns::default());
     // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
-    Router::new()
+    let saving = Router::new()
         .route("/v1/jobs/{job}/parts/{hash}/{bytes}", get(upload::is_saved).put(upload::part))
         .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
         .route("/v1/jobs/{job}/import", post(import::start))
+        .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
+    let reading = Router::new()
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
         .route("/v1/jobs/{job}/files", post(download::many))
         .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
+        .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_reads));
+    saving
+        .merge(reading)
         .route(TRAFFIC_PATH, get(traffic))
         .route("/metrics", get(metrics))
         .route(HEALTH_PATH, get(health))

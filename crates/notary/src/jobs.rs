@@ -1,6 +1,6 @@
 //! What a notary knows of jobs. It decides nothing about them, and asks a coordinator.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use assay_commit::{Hash, Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline};
@@ -8,8 +8,12 @@ use assay_kernel::Program;
 use assay_protocol::{Ask, JobState, Reply};
 use assay_store::{Kind, Needed, Needs};
 use futures::future::{BoxFuture, try_join_all};
+use tokio::time::timeout;
 
 use crate::{error::Error, job::Job, notary::Notary};
+
+/// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
+const CLIENT_HELD_MAX: Duration = Duration::from_secs(5);
 
 impl Notary {
     async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
@@ -21,7 +25,8 @@ impl Notary {
 
     /// Asked afresh each time, so that no slip is signed for an upload that was abandoned.
     pub async fn draft(&self, job: JobId) -> Result<Arc<Pipeline>, Error> {
-        match self.job_state(job).await? {
+        let late = |_| Error::Local("no coordinator answers this notary".into());
+        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
             JobState::Uploading { draft } => Ok(draft),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }

@@ -1,9 +1,12 @@
 //! Starting a notary. There is no orderly way to stop one, as none is needed: dropping it is like a crash.
 
 use std::{
+    convert::Infallible,
     fs::{self, File},
+    io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use anyhow::{Context, bail};
@@ -20,10 +23,17 @@ use crate::{
     notary::Notary,
 };
 
+/// How often the notary's health takes note of whether it has a session.
+const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
+
+/// A running notary.
 pub struct Node {
+    notary: Arc<Notary>,
+    config: Config,
+    endpoint: Endpoint,
     runner: Runner,
     services: JoinSet<()>,
-    _dir_lock: File,
+    dir_lock: File,
 }
 
 impl Node {
@@ -31,7 +41,7 @@ impl Node {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
-        let _dir_lock = lock(&config.dir).with_context(unusable)?;
+        let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
         let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let endpoint = Endpoint::bind(&net, &config.key).await?;
@@ -39,6 +49,7 @@ impl Node {
         let store = Arc::new(open_store(&config, links.clone()).await?);
         let mut services = JoinSet::new();
         services.spawn(links::serve(&endpoint, roster, store.clone()));
+        services.spawn(store.clone().watch_fitness(&config.dir).with_context(unusable)?);
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
         let answering = store.clone();
@@ -47,27 +58,61 @@ impl Node {
 
         let asker =
             Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));
-        let notary = Arc::new(Notary::new(&config, store, asker, catalog.clone()));
-        let role = Role::Notary { roster: roster.clone(), office: notary.clone() };
-        let mut setup = Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), catalog, role);
-        setup.limits.cores = config.cores();
-        (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
-        let runner = Runner::start(setup).await.with_context(unusable)?;
+        let notary = Arc::new(Notary::new(&config, store, asker, catalog));
+        fs::remove_dir_all(&notary.scratch).ok();
+        fs::create_dir_all(&notary.scratch).with_context(unusable)?;
+        let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
 
         services.spawn(server.serve(http::router(notary.clone(), roster.grid_key, buckets)));
+        let kept = notary.clone();
         services.spawn(async move {
-            tokio::join!(notary.store.maintain(&*notary), notary.caches.keep_sweeping());
+            tokio::join!(kept.store.maintain(&*kept), kept.caches.keep_sweeping());
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { runner, services, _dir_lock })
+        Ok(Self { notary, config, endpoint, runner, services, dir_lock })
     }
 
     /// Returns only if the notary cannot go on.
-    pub async fn run(mut self) -> anyhow::Result<()> {
+    ///
+    /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
+    /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self { notary, config, endpoint, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let serving = async {
+            loop {
+                let why = tokio::select! {
+                    refusal = runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
+                    why = notary.until_in_the_way() => why,
+                    never = note_session(&notary, &runner) => match never {},
+                };
+                // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
+                tokio::task::spawn_blocking(move || drop(runner));
+                tracing::error!("this notary is {why}");
+                notary.until_useful().await;
+                tracing::info!("this notary rejoins");
+                runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
+            }
+        };
         tokio::select! {
-            refusal = self.runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
-            ended = self.services.join_next() => bail!("a part of the notary stopped: {ended:?}"),
+            ended = serving => ended,
+            ended = services.join_next() => bail!("a part of the notary stopped: {ended:?}"),
         }
+    }
+}
+
+async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
+    let role = Role::Notary { roster: config.roster.clone(), office: notary.clone() };
+    let mut setup =
+        Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), notary.catalog.clone(), role);
+    setup.limits.cores = config.cores();
+    (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
+    Runner::start(setup).await
+}
+
+async fn note_session(notary: &Notary, runner: &Runner) -> Infallible {
+    loop {
+        notary.has_session.store(runner.status().offline.is_none(), Relaxed);
+        tokio::time::sleep(SESSION_CHECK_EVERY).await;
     }
 }
 

@@ -1,6 +1,10 @@
 //! What every part of a notary shares.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use assay_commit::SecretKey;
 use assay_dataflow::JobId;
@@ -16,10 +20,12 @@ pub(crate) struct Notary {
     pub store: Arc<Store>,
     pub asker: Asker,
     pub catalog: Arc<dyn Catalog>,
-    /// For slow uploads, and pieces that are too large for memory. The runner makes and empties it.
+    /// For slow uploads, and pieces that are too large for memory. It is emptied at each start.
     pub scratch: PathBuf,
     pub metrics: Metrics,
     pub caches: Caches,
+    /// Whether its runner is in touch with a coordinator.
+    pub has_session: AtomicBool,
     tally_secret: TallySecret,
     cores: Arc<Semaphore>,
 }
@@ -31,9 +37,10 @@ impl Notary {
             store,
             asker,
             catalog,
-            scratch: config.dir.join("scratch"),
+            scratch: config.dir.join("spool"),
             metrics: Metrics::new(config.link_mbit),
             caches: Caches::new(),
+            has_session: AtomicBool::new(false),
             tally_secret: config.tally_secret.clone(),
             cores: Arc::new(Semaphore::new(config.cores() as usize)),
         }

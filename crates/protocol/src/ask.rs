@@ -18,6 +18,8 @@ pub enum Ask {
     Admits { node: NodeId, invitation: Option<Hash> },
     /// Notaries only: every upload and job that the store must hold something for. Read linearizably.
     StoredJobs,
+    /// Notaries only: which of them have a session, by the leader's latest word.
+    NotariesOnline,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +37,7 @@ pub enum Reply {
     Admits(Result<(), String>),
     /// Each with its listing, if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
+    NotariesOnline(Vec<NodeId>),
 }
 
 /// What the store should hold for a job.

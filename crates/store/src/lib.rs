@@ -5,12 +5,14 @@
 //! - Objects never change, and every read is checked against the object's name.
 //! - A save returns once the object would survive a power cut and the loss of any one notary.
 //! - Each notary knows whether it holds its share, and what is lost for good: see [`Health`].
+//! - A notary whose disk hangs, or that is cut off from the others, says so within seconds: see [`Unfit`].
 //! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`].
 //!
 //! The store opens no socket between notaries. It is given a way to [`Dial`] them, and [`Store::answer`]s theirs.
 
 mod bucket;
 mod error;
+mod fitness;
 mod folders;
 mod garbage;
 mod health;
@@ -30,6 +32,7 @@ mod wire;
 
 pub use bucket::Bucket;
 pub use error::Error;
+pub use fitness::Unfit;
 pub use garbage::{Needed, Needs};
 pub use health::Health;
 pub use inventory::inventory;

@@ -18,9 +18,9 @@ use tokio::{
 };
 
 use crate::{
-    Error, Key, Kind, Object, Store,
+    Error, Key, Kind, Object, Store, Unfit,
     volume::Volume,
-    watched::{MissedPing, Watched},
+    watched::{Signs, Watched},
     wire::{self, Reply, Request},
 };
 
@@ -52,7 +52,9 @@ pub(crate) struct Peer {
     pub id: NodeId,
     dial: Arc<dyn Dial>,
     silent_since: Mutex<Option<Instant>>,
-    missed_ping: MissedPing,
+    signs: Arc<Mutex<Signs>>,
+    /// What it said in answer to the last ping.
+    disk_delay: Mutex<Option<Duration>>,
     /// How many writes of ours it has missed, and not been told of yet.
     missed_writes: AtomicU64,
 }
@@ -64,13 +66,25 @@ impl Peer {
             id,
             dial,
             silent_since: Mutex::new(None),
-            missed_ping: MissedPing::default(),
+            signs: Arc::default(),
+            disk_delay: Mutex::default(),
             missed_writes: AtomicU64::new(1),
         }
     }
 
     pub fn is_silent(&self) -> bool {
         self.silent_since.lock().unwrap().is_some()
+    }
+
+    /// Whether it answers pings, or at least sends us data.
+    pub fn shows_life(&self) -> bool {
+        !self.is_silent()
+            || self.signs.lock().unwrap().sent_data.is_some_and(|at| at.elapsed() < PING_PATIENCE)
+    }
+
+    /// How long its disk takes to sync a block, unless it is silent.
+    pub fn disk_delay(&self) -> Option<Duration> {
+        *self.disk_delay.lock().unwrap()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -90,8 +104,10 @@ impl Peer {
     pub async fn watch(&self, volume: &Volume) {
         let mut was_gone = false;
         loop {
-            let missed = self.missed_writes.load(Relaxed);
-            if let Ok(Ok(_)) = timeout(PING_PATIENCE, self.ask(Request::Ping { behind: missed > 0 })).await {
+            let (missed, next) = (self.missed_writes.load(Relaxed), sleep(PING_EVERY));
+            let disk_delay = timeout(PING_PATIENCE, self.ping(missed > 0)).await.ok().flatten();
+            *self.disk_delay.lock().unwrap() = disk_delay;
+            if disk_delay.is_some() {
                 self.missed_writes.fetch_sub(missed, Relaxed);
                 if self.silent_since.lock().unwrap().take().is_some() {
                     tracing::info!(notary = %self.id, "a notary is back");
@@ -99,7 +115,7 @@ impl Peer {
                 }
             } else {
                 self.dial.start_afresh(self.id);
-                *self.missed_ping.lock().unwrap() = Some(Instant::now());
+                self.signs.lock().unwrap().missed_ping = Some(Instant::now());
                 self.silent_since.lock().unwrap().get_or_insert_with(|| {
                     tracing::warn!(notary = %self.id, "a notary is silent");
                     Instant::now()
@@ -109,7 +125,17 @@ impl Peer {
                 volume.damage.report();
             }
             was_gone = self.is_gone();
-            sleep(PING_EVERY).await;
+            next.await;
+        }
+    }
+
+    /// A notary that has withdrawn because of its disk refuses pings, and so counts as silent.
+    async fn ping(&self, behind: bool) -> Option<Duration> {
+        let mut stream = self.dial.dial(self.id).await.ok()?;
+        wire::send(&mut stream, &Request::Ping { behind }).await.ok()?;
+        match wire::receive(&mut stream).await {
+            Ok(Reply::Pong { disk_delay }) => Some(disk_delay),
+            _ => None,
         }
     }
 
@@ -121,7 +147,7 @@ impl Peer {
         let dialled = timeout(patience, dial).await.unwrap_or_else(|late| Err(late.into()));
         let stream = dialled
             .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
-        let mut stream = Watched::new(stream, self.missed_ping.clone());
+        let mut stream = Watched::new(stream, self.signs.clone());
         wire::send(&mut stream, &request).await?;
         Ok(stream)
     }
@@ -169,7 +195,16 @@ impl Peer {
 
 impl Store {
     /// Answers one request from another notary, from our own volume alone.
+    /// While our disk is hung it hangs up instead, also on requests that are under way.
     pub async fn answer(&self, stream: impl Duplex) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            why = self.until_unfit(|why| matches!(why, Unfit::Disk(_))) => Err(Error::Unavailable(why.to_string())),
+            answered = self.answer_from_volume(stream) => answered,
+        }
+    }
+
+    async fn answer_from_volume(&self, stream: impl Duplex) -> Result<(), Error> {
         let volume = &self.volume;
         let (mut from, mut to) = tokio::io::split(stream);
         let reply = match wire::receive(&mut from).await? {
@@ -177,7 +212,7 @@ impl Store {
                 if behind {
                     volume.damage.report();
                 }
-                Ok(Reply::Done)
+                Ok(Reply::Pong { disk_delay: self.disk.delay() })
             }
             Request::Put { key, bytes } => {
                 volume.put(key, wire::receive_object(from, key, bytes)).await.map(|()| Reply::Done)

@@ -12,12 +12,13 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
 use object_store::ObjectStoreExt;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, Semaphore, watch},
     time::timeout,
 };
 
 use crate::{
-    Bucket, Dial, Error, Key, Kind, Needs, Object,
+    Bucket, Dial, Error, Key, Kind, Needs, Object, Unfit,
+    fitness::DiskProbe,
     health::Findings,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::Peer,
@@ -38,6 +39,8 @@ pub struct Store {
     pub(crate) peers: Vec<Arc<Peer>>,
     pub(crate) job_ended: Notify,
     pub(crate) findings: Mutex<Findings>,
+    pub(crate) disk: DiskProbe,
+    pub(crate) unfit: watch::Sender<Option<Unfit>>,
     trailing_kib: Arc<Semaphore>,
 }
 
@@ -65,6 +68,8 @@ impl Store {
             peers,
             job_ended: Notify::new(),
             findings: Mutex::default(),
+            disk: DiskProbe::default(),
+            unfit: watch::Sender::new(None),
             trailing_kib,
         }
     }

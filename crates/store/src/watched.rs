@@ -22,20 +22,25 @@ use crate::Duplex;
 const STILL_MIN: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
-/// When a notary last failed to answer a ping.
-pub(crate) type MissedPing = Arc<Mutex<Option<Instant>>>;
+/// The latest signs of one notary's life or death.
+#[derive(Default)]
+pub(crate) struct Signs {
+    pub missed_ping: Option<Instant>,
+    /// When a watched stream last brought bytes from it.
+    pub sent_data: Option<Instant>,
+}
 
 /// Reads and writes share one timer, so they must not wait in different tasks.
 pub(crate) struct Watched {
     stream: Box<dyn Duplex>,
-    missed_ping: MissedPing,
+    signs: Arc<Mutex<Signs>>,
     still_since: Option<Instant>,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Watched {
-    pub fn new(stream: Box<dyn Duplex>, missed_ping: MissedPing) -> Self {
-        Self { stream, missed_ping, still_since: None, timer: Box::pin(sleep(STILL_MIN)) }
+    pub fn new(stream: Box<dyn Duplex>, signs: Arc<Mutex<Signs>>) -> Self {
+        Self { stream, signs, still_since: None, timer: Box::pin(sleep(STILL_MIN)) }
     }
 
     fn watch<T>(
@@ -49,7 +54,8 @@ impl Watched {
         }
         let since = *self.still_since.get_or_insert_with(Instant::now);
         while self.timer.as_mut().poll(context).is_ready() {
-            if since.elapsed() >= STILL_MIN && self.missed_ping.lock().unwrap().is_some_and(|at| at >= since)
+            if since.elapsed() >= STILL_MIN
+                && self.signs.lock().unwrap().missed_ping.is_some_and(|at| at >= since)
             {
                 return Poll::Ready(Err(io::Error::new(
                     io::ErrorKind::TimedOut,
@@ -64,7 +70,12 @@ impl Watched {
 
 impl AsyncRead for Watched {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.get_mut().watch(context, |stream, context| stream.poll_read(context, into))
+        let (this, before) = (self.get_mut(), into.filled().len());
+        let read = this.watch(context, |stream, context| stream.poll_read(context, into));
+        if into.filled().len() > before {
+            this.signs.lock().unwrap().sent_data = Some(Instant::now());
+        }
+        read
     }
 }
 

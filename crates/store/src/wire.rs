@@ -50,6 +50,10 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
+    /// The answer to a ping: how long the notary's disk now takes to sync a block.
+    Pong {
+        disk_delay: Duration,
+    },
     /// The bytes follow.
     Object {
         bytes: u64,

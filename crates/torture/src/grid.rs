@@ -248,6 +248,12 @@ impl Grid {
         response.is_ok_and(|response| response.status().is_success())
     }
 
+    /// What `assay cluster status` tells an operator, if it says anything.
+    pub async fn cluster_status(&self) -> Option<Value> {
+        let printed = self.command(self.token(), 0, "cluster status --json").output().await.ok()?;
+        serde_json::from_slice(&printed.stdout).ok()
+    }
+
     /// Who leads, in the opinion of coordinator `via`.
     pub async fn leader(&self, via: usize) -> Option<usize> {
         let cluster = send::<Value>(self.request(Method::GET, via, "/v1/cluster")).await;

@@ -19,7 +19,10 @@ use serde::Deserialize;
 use tokio::process::{Child, Command};
 use walkdir::WalkDir;
 
-use crate::grid::{assay, output};
+use crate::{
+    disk::LoopDisk,
+    grid::{assay, output},
+};
 
 /// `cluster.json`.
 #[derive(Deserialize)]
@@ -40,6 +43,9 @@ pub struct Node {
     log: PathBuf,
     #[serde(skip)]
     child: Option<Child>,
+    /// A notary's folder is a file system of its own, where one can be mounted.
+    #[serde(skip)]
+    pub disk: Option<LoopDisk>,
 }
 
 impl Lab {
@@ -50,7 +56,14 @@ impl Lab {
         for node in &mut lab.nodes {
             node.log = dir.join("logs").join(format!("{}.log", node.name));
             node.back_up()?;
+            if node.role == "notary" {
+                node.disk = LoopDisk::mount(&node.dir).ok();
+                node.restore()?;
+            }
             node.start()?;
+        }
+        if lab.nodes.iter().all(|node| node.disk.is_none()) {
+            eprintln!("No hung disks: they need root, loop devices and `mkfs.ext4`.");
         }
         Ok(lab)
     }
@@ -119,11 +132,14 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     found.filter_map(|entry| Some(entry.path().strip_prefix(dir).ok()?.to_owned())).collect()
 }
 
+/// The folder itself stays, since it may be a mount point.
 fn empty(dir: &Path) -> io::Result<()> {
-    if dir.exists() {
-        fs::remove_dir_all(dir)?;
+    fs::create_dir_all(dir)?;
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }
-    fs::create_dir_all(dir)
+    Ok(())
 }
 
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {

@@ -11,6 +11,7 @@
 pub mod check;
 pub mod cli;
 mod clients;
+pub mod disk;
 mod faults;
 mod grid;
 mod inputs;

@@ -21,7 +21,7 @@ use crate::grid::output;
 
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
 const CAME_FROM: &str = "ASSAY_TORTURE_CAME_FROM";
-const UNSHARE: [&str; 5] = ["--map-root-user", "--net", "--mount", "sh", "-c"];
+const UNSHARE: [&str; 4] = ["--net", "--mount", "sh", "-c"];
 /// 20 bytes of IP header, 32 of TCP header, and the knock, which is sent alone.
 const KNOCK_PACKET_BYTES: u32 = 53;
 
@@ -50,15 +50,18 @@ impl Network {
             return (before != here && before.to_string_lossy().starts_with("net:"))
                 .then(|| Self { cuts: Cell::new(0) });
         }
-        let (unshare, set_up) = (|| process::Command::new("unshare"), set_up());
-        unshare()
-            .args(UNSHARE)
-            .arg(&set_up)
-            .stderr(Stdio::null())
-            .status()
-            .ok()
-            .filter(|status| status.success())?;
-        let mut again = unshare();
+        let set_up = set_up();
+        let unshare = |user: &[&str]| {
+            let mut unshare = process::Command::new("unshare");
+            unshare.args(user);
+            unshare
+        };
+        let works = |user: &&[&str]| {
+            let status = unshare(user).args(UNSHARE).arg(&set_up).stderr(Stdio::null()).status();
+            status.is_ok_and(|status| status.success())
+        };
+        // The real root stays what it is, since only it can mount disks that hang.
+        let mut again = unshare([&[][..], &["--map-root-user"]].into_iter().find(works)?);
         again.args(UNSHARE).arg(format!(r#"{set_up} && exec "$0" "$@""#)).arg(env::current_exe().ok()?);
         let _only_on_failure = again.args(env::args_os().skip(1)).env(CAME_FROM, here).exec();
         None

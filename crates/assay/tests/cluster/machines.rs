@@ -5,15 +5,21 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
+    io::{self, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
     process::Stdio,
     time::Duration,
 };
 
-use assay_api::{Acknowledged, Progress};
+use assay_api::{Acknowledged, NodeState, Progress};
 use assay_dataflow::JobId;
-use assay_lab::{Cluster, Metrics, Role, waiting::until};
+use assay_lab::{
+    Cluster, Metrics, Role,
+    waiting::{block_on, until},
+};
+use assay_store::Kind;
+use assay_torture::disk::LoopDisk;
 
 use crate::{Reads, cluster, fetch, files_in};
 
@@ -163,6 +169,40 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
     cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
     lose_each_disk(&mut cluster);
     fetch(&cluster, job);
+}
+
+#[test]
+fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
+    let (mut cluster, reads) = (cluster("--workers 5 --link 100/1 --audit-rate 0"), Reads::new("5M", 1));
+    cluster.kill("notary-0");
+    let Ok(mut disk) = LoopDisk::mount(&cluster.node("notary-0").unwrap().dir) else {
+        let why = "SKIPPED a_notary_with_a_hung_disk: it needs root, loop devices and mkfs.ext4\n";
+        return io::stderr().write_all(why.as_bytes()).unwrap();
+    };
+    cluster.restart("notary-0").unwrap();
+    cluster.await_trusted().unwrap();
+    let job = reads.submit(&cluster, "--mappers 10 --reducers 10");
+    cluster.wait_until(job, |status| status.stages[0].committed == 10).unwrap();
+
+    disk.freeze().unwrap();
+    until("the status to show it, and the coordinators to count it out", PATIENCE, || {
+        let grid = block_on(cluster.client().cluster())?;
+        Ok((grid.notaries[0].state != NodeState::Ready && grid.fleet.notaries == 2).then_some(()))
+    })
+    .unwrap();
+    let second = reads.submit(&cluster, "--mappers 3 --reducers 3");
+    for job in [job, second] {
+        let progress = reads.expect_result(&cluster, job).progress;
+        assert_eq!((progress.regenerated, progress.recomputed), (0, 0), "{progress:?}");
+        fetch(&cluster, job);
+    }
+
+    disk.thaw().unwrap();
+    cluster.await_trusted().unwrap();
+    let results = |name| stored(&cluster, name).into_iter().filter(|key| key.kind == Kind::Result);
+    assert!(results("notary-0").eq(results("notary-1")));
+    cluster.kill("notary-1");
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 2 --reducers 2"));
 }
 
 #[test]

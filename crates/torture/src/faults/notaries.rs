@@ -7,10 +7,15 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use assay_store::Key;
 use rand::{RngExt, rngs::StdRng};
+use serde_json::Value;
 use tokio::time::Instant;
 
 use super::{Faults, Harm, linger};
-use crate::{grid::until, lab::Node, record::Recovery};
+use crate::{
+    grid::until,
+    lab::Node,
+    record::{Event, Recovery},
+};
 
 /// The folder, within a notary's, of the objects that must not be lost.
 const STORE: &str = "store";
@@ -46,6 +51,10 @@ impl Faults<'_> {
             linger(rng, 8.0).await;
             if rng.random_bool(0.08) {
                 self.kill_notaries(&mut notaries.nodes, rng).await?;
+            } else if rng.random_bool(0.08) {
+                self.replace_every_disk(notaries).await?;
+            } else if rng.random_bool(0.2) {
+                self.disable_notary(&mut notaries.nodes, rng).await?;
             } else {
                 self.harm_notary(notaries, rng).await?;
             }
@@ -66,6 +75,62 @@ impl Faults<'_> {
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
             let owed = notaries.nodes.iter().flat_map(stored).collect();
             notaries.debt = Some((victim, owed));
+        }
+        Ok(())
+    }
+
+    /// The runbook, done by an operator who believes `cluster status` and nothing else. If that speaks too soon,
+    /// results are gone, which the clients find out.
+    async fn replace_every_disk(&self, notaries: &mut Notaries) -> Result<()> {
+        let all_copies = || async {
+            self.grid.cluster_status().await.is_some_and(|status| status["store"]["all_copies"] == true)
+        };
+        self.note("every notary's disk replaced", &notaries.nodes);
+        for node in &mut notaries.nodes {
+            if !self.grid.expect(Recovery::Repair, until(all_copies)).await {
+                return Ok(());
+            }
+            self.revive(node)?;
+            node.kill().await?;
+            node.wipe()?;
+            node.start()?;
+        }
+        self.grid.expect(Recovery::Repair, until(all_copies)).await;
+        notaries.debt = None;
+        Ok(())
+    }
+
+    /// Leaves a notary running and answering HTTP, with a hung disk or without its peers, until the status shows it.
+    async fn disable_notary(&self, nodes: &mut [Node], rng: &mut StdRng) -> Result<()> {
+        let node = &mut nodes[rng.random_range(0..nodes.len())];
+        self.revive(node)?;
+        let name = node.name.clone();
+        let is_shown = || async {
+            let status = self.grid.cluster_status().await.unwrap_or_default();
+            let mut notaries = status["notaries"].as_array().into_iter().flatten();
+            // Merely catching up after an earlier fault does not count.
+            let is_out = |notary: &Value| {
+                notary["state"] == "unreachable"
+                    || notary["detail"].as_str().is_some_and(|why| why.contains("withdrawn"))
+            };
+            notaries.any(|notary| notary["name"] == name && is_out(notary))
+        };
+        let endure = async |rng: &mut StdRng| {
+            self.grid.expect(Recovery::Withdrawal, until(is_shown)).await;
+            linger(rng, 8.0).await;
+        };
+        if let Some(disk) = node.disk.as_mut().filter(|_| rng.random_bool(0.7)) {
+            self.grid
+                .record
+                .note(Event::Fault { kind: "notary's disk hung".into(), nodes: vec![name.clone()] });
+            disk.freeze()?;
+            endure(rng).await;
+            disk.thaw()?;
+        } else if self.network.is_some() {
+            self.note("notary cut off", [&*node]);
+            let wound = self.inflict(node, Harm::Isolate, rng).await?;
+            endure(rng).await;
+            wound.heal(node).await?;
         }
         Ok(())
     }
