@@ -1,6 +1,6 @@
 //! From files to a job: open an upload, send its parts to notaries, submit their slips.
 
-use assay_commit::{Hash, Signed};
+use assay_commit::{Hash, NodeId, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_kernel::InputSummary;
 use assay_protocol::Saved;
@@ -38,6 +38,9 @@ pub struct Upload {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Admission {
     pub notaries: Vec<String>,
+    /// Their ids, in the same order, from which a client can tell which of them will hold a part.
+    #[schema(value_type = Vec<String>)]
+    pub notary_ids: Vec<NodeId>,
     pub pass: String,
 }
 

@@ -13,7 +13,10 @@ use std::{
 };
 
 use assay_api::{Admission, Cause};
+use assay_commit::{Hash, NodeId};
 use assay_dataflow::JobId;
+use assay_protocol::placement::{INPUT_COPIES, score};
+use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, sleep};
 
@@ -42,9 +45,11 @@ pub(crate) struct Notaries {
     job: JobId,
     direction: Direction,
     urls: Vec<String>,
+    ids: Vec<NodeId>,
+    /// How many transfers have been begun with each.
+    transfers: Vec<AtomicUsize>,
     pass: Mutex<String>,
     avoided_until: Mutex<Vec<Instant>>,
-    turn: AtomicUsize,
 }
 
 /// One notary, and the pass to show it.
@@ -67,9 +72,10 @@ impl Notaries {
             job,
             direction,
             avoided_until: Mutex::new(vec![Instant::now(); admission.notaries.len()]),
+            transfers: admission.notaries.iter().map(|_| AtomicUsize::new(0)).collect(),
             urls: admission.notaries,
+            ids: admission.notary_ids,
             pass: Mutex::new(admission.pass),
-            turn: AtomicUsize::new(rand::random::<u16>().into()),
         }
     }
 
@@ -78,11 +84,21 @@ impl Notaries {
         &self,
         transfer: impl Fn(Notary) -> F,
     ) -> Result<T, Error> {
+        self.run_for(None, transfer).await
+    }
+
+    /// Like [`run`](Self::run). If an input `part` is named, a notary that is to hold it is tried first, which saves
+    /// the notaries one copy of it.
+    pub async fn run_for<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        part: Option<Hash>,
+        transfer: impl Fn(Notary) -> F,
+    ) -> Result<T, Error> {
         let mut outage = Outage::of("no notary can take or serve the job's data", &self.urls);
         let mut failing_since = None;
         for round in 0.. {
             let mut full = Vec::new();
-            for notary in self.order() {
+            for notary in self.order(part) {
                 let miss = match self.attempt(notary, round, &transfer).await {
                     Ok(done) => return Ok(done),
                     Err(miss) => miss,
@@ -107,14 +123,21 @@ impl Notaries {
         Err(outage.into())
     }
 
-    /// Each transfer starts one notary further on, which spreads the load. Those that failed lately come last.
-    fn order(&self) -> Vec<usize> {
+    /// Those that failed lately come last, and before them those that would only pass the part on. Among equals, the
+    /// one that has been given least comes first, which spreads the load.
+    fn order(&self, part: Option<Hash>) -> Vec<usize> {
+        let mut holders: Vec<_> = (0..self.ids.len()).collect();
+        if let Some(part) = part {
+            holders.sort_by_cached_key(|&notary| score(self.ids[notary], part));
+            holders.truncate(INPUT_COPIES);
+        }
         let (now, avoided_until) = (Instant::now(), self.avoided_until.lock().unwrap());
-        let (mut order, avoided): (Vec<_>, Vec<_>) =
-            (0..self.urls.len()).partition(|&notary| avoided_until[notary] <= now);
-        let first = self.turn.fetch_add(1, Relaxed).checked_rem(order.len());
-        order.rotate_left(first.unwrap_or(0));
-        order.extend(avoided);
+        let mut order: Vec<_> = (0..self.urls.len()).collect();
+        order.shuffle(&mut rand::rng());
+        order.sort_by_cached_key(|&notary| {
+            (avoided_until[notary] > now, !holders.contains(&notary), self.transfers[notary].load(Relaxed))
+        });
+        order.first().inspect(|&&first| _ = self.transfers[first].fetch_add(1, Relaxed));
         order
     }
 

@@ -134,7 +134,7 @@ impl Uploader {
             }
             put(notary, &path, bytes.clone()).await
         };
-        self.outlasting_outages(|| self.notaries.run(save)).await
+        self.outlasting_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }
 
     /// Repeats `transfer` for as long as the notaries are down or full, unless nothing has been saved yet.

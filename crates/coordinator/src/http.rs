@@ -148,7 +148,8 @@ fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> 
     let pass =
         shared.config.grid_key.sign(Pass { job, access, submitter, expires: unix_time() + PASS_LIFETIME_S });
     let notaries = shared.config.roster.notaries.iter().map(|notary| notary.url.clone()).collect();
-    Admission { notaries, pass: bearer(&pass) }
+    let notary_ids = shared.config.roster.notaries.iter().map(|notary| notary.peer.id).collect();
+    Admission { notaries, notary_ids, pass: bearer(&pass) }
 }
 
 /// Names end up in the ledger for good, and on other people's terminals.

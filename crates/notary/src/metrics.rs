@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     pub from_workers: Limiter,
     pub input_bytes: Counter,
     pub result_bytes: Counter,
+    pub download_bytes: Counter,
     pub parts_tallied: Counter,
     pub tables_deposited: Counter,
     pub seals_held: Counter,
@@ -42,6 +43,8 @@ impl Metrics {
         for (name, help, count) in [
             ("to_workers_bytes", "Payload sent to workers", self.to_workers.bytes()),
             ("from_workers_bytes", "Payload received from workers", self.from_workers.bytes()),
+            ("copies_bytes", "Stored objects sent to other notaries", store.sent_bytes()),
+            ("download_bytes", "Result files sent to clients", self.download_bytes.get()),
             ("input_bytes", "Input taken in and saved", self.input_bytes.get()),
             ("result_bytes", "Result files saved", self.result_bytes.get()),
             ("parts_tallied", "Input parts tallied", self.parts_tallied.get()),

@@ -8,6 +8,7 @@ mod ask;
 mod assignment;
 mod failure;
 mod grid;
+pub mod placement;
 mod session;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};

@@ -14,13 +14,14 @@ use assay_dataflow::JobId;
 use futures::future::BoxFuture;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
+    sync::Notify,
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     Error, Key, Kind, Object, Store, Unfit,
     volume::Volume,
-    watched::{Signs, Watched},
+    watched::{Signs, Watched, until_gone},
     wire::{self, Reply, Request},
 };
 
@@ -57,6 +58,11 @@ pub(crate) struct Peer {
     disk_delay: Mutex<Option<Duration>>,
     /// How many writes of ours it has missed, and not been told of yet.
     missed_writes: AtomicU64,
+    restarts: AtomicU64,
+    /// Of the objects that we have put there.
+    pub sent_bytes: AtomicU64,
+    /// Brings the next ping forward.
+    has_news: Notify,
 }
 
 impl Peer {
@@ -69,6 +75,9 @@ impl Peer {
             signs: Arc::default(),
             disk_delay: Mutex::default(),
             missed_writes: AtomicU64::new(1),
+            restarts: AtomicU64::new(0),
+            sent_bytes: AtomicU64::new(0),
+            has_news: Notify::new(),
         }
     }
 
@@ -95,19 +104,35 @@ impl Peer {
         self.missed_writes.fetch_add(1, Relaxed);
     }
 
+    pub fn restarts(&self) -> u64 {
+        self.restarts.load(Relaxed)
+    }
+
+    /// Saves that counted it before now are either over, and the survey that we now ask of it will find them, or they
+    /// will be done again. Until it has been asked, we do not confirm that every object has its copies.
+    fn has_restarted(&self) {
+        self.restarts.fetch_add(1, Relaxed);
+        self.missed_a_write();
+        self.has_news.notify_one();
+    }
+
     /// Whether it may lack something, and does not know that yet.
     pub fn is_behind(&self) -> bool {
         self.missed_writes.load(Relaxed) > 0
     }
 
     /// Pings for ever, so that no reader or writer has to find out by waiting that this notary is down.
-    pub async fn watch(&self, volume: &Volume) {
-        let mut was_gone = false;
+    pub async fn watch(&self, me: NodeId, volume: &Volume) {
+        let (mut was_gone, mut started) = (false, Some(me));
         loop {
             let (missed, next) = (self.missed_writes.load(Relaxed), sleep(PING_EVERY));
-            let disk_delay = timeout(PING_PATIENCE, self.ping(missed > 0)).await.ok().flatten();
+            let disk_delay = timeout(PING_PATIENCE, self.ping(Request::Ping { behind: missed > 0, started }))
+                .await
+                .ok()
+                .flatten();
             *self.disk_delay.lock().unwrap() = disk_delay;
             if disk_delay.is_some() {
+                started = None;
                 self.missed_writes.fetch_sub(missed, Relaxed);
                 if self.silent_since.lock().unwrap().take().is_some() {
                     tracing::info!(notary = %self.id, "a notary is back");
@@ -125,14 +150,17 @@ impl Peer {
                 volume.damage.report();
             }
             was_gone = self.is_gone();
-            next.await;
+            tokio::select! {
+                () = next => {}
+                () = self.has_news.notified() => {}
+            }
         }
     }
 
     /// A notary that has withdrawn because of its disk refuses pings, and so counts as silent.
-    async fn ping(&self, behind: bool) -> Option<Duration> {
+    async fn ping(&self, ping: Request) -> Option<Duration> {
         let mut stream = self.dial.dial(self.id).await.ok()?;
-        wire::send(&mut stream, &Request::Ping { behind }).await.ok()?;
+        wire::send(&mut stream, &ping).await.ok()?;
         match wire::receive(&mut stream).await {
             Ok(Reply::Pong { disk_delay }) => Some(disk_delay),
             _ => None,
@@ -143,8 +171,10 @@ impl Peer {
         // Pings go the usual way, so a notary that misses them is sought that way too.
         let is_bulk = request.is_bulk() && !self.is_silent();
         let dial = if is_bulk { self.dial.dial_for_bulk(self.id) } else { self.dial.dial(self.id) };
-        let patience = if self.is_silent() { PING_PATIENCE } else { DIAL_PATIENCE };
-        let dialled = timeout(patience, dial).await.unwrap_or_else(|late| Err(late.into()));
+        let dialled = tokio::select! {
+            dialled = timeout(DIAL_PATIENCE, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
+            gone = until_gone(&self.signs) => Err(gone),
+        };
         let stream = dialled
             .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
         let mut stream = Watched::new(stream, self.signs.clone());
@@ -159,7 +189,7 @@ impl Peer {
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
         let (mut from, mut to) =
             tokio::io::split(self.open(Request::Put { key, bytes: object.bytes }).await?);
-        if let Err(error) = wire::send_object(&mut to, object).await {
+        if let Err(error) = wire::send_object(&mut to, object, &self.sent_bytes).await {
             // If it hung up, it said why: its disk may be full.
             let why = timeout(PING_PATIENCE, wire::receive::<Reply>(&mut from)).await;
             return Err(if let Ok(Ok(Reply::Failed(why))) = why { why } else { error });
@@ -208,7 +238,11 @@ impl Store {
         let volume = &self.volume;
         let (mut from, mut to) = tokio::io::split(stream);
         let reply = match wire::receive(&mut from).await? {
-            Request::Ping { behind } => {
+            Request::Ping { behind, started } => {
+                self.peers
+                    .iter()
+                    .filter(|peer| Some(peer.id) == started)
+                    .for_each(|peer| peer.has_restarted());
                 if behind {
                     volume.damage.report();
                 }
@@ -220,7 +254,7 @@ impl Store {
             Request::Get(key) => match volume.get(key).await {
                 Ok(object) => {
                     wire::send(&mut to, &Reply::Object { bytes: object.bytes }).await?;
-                    return wire::send_object(&mut to, object).await;
+                    return wire::send_object(&mut to, object, &self.served_bytes).await;
                 }
                 Err(error) => Err(error),
             },

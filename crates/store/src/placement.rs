@@ -1,20 +1,32 @@
 //! Which notaries hold an object, and how to get enough of them to act without waiting for the slowest.
 //!
-//! Rendezvous hashing ranks the notaries for each name. The first [`COPIES`] are its *owners*, and the rest stand
-//! in when an owner is down. Adding or removing a notary changes only that notary's share.
+//! [Rendezvous hashing](assay_protocol::placement) ranks the notaries for each name. The first few are its *owners*, and
+//! the rest stand in when an owner is down.
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commit::{Hash, NodeId};
+use assay_commit::Hash;
+use assay_protocol::placement::{INPUT_COPIES, score};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
-use crate::{Error, Key, Object, Store, peer::Peer, volume::Volume};
+use crate::{Error, Key, Kind, Object, Store, peer::Peer, volume::Volume};
 
-pub(crate) const COPIES: usize = 3;
+/// How many notaries keep an object that is not input.
+const COPIES: usize = 3;
 /// How many copies make an object saved.
 pub(crate) const SYNCED_COPIES: usize = 2;
 /// With no news for this long, one more notary is tried beside those that are slow.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A write waits a second longer for each of these. Large writes are slow when links or disks are full, and one more
+/// copy would only fill them further. A notary that is gone is found out by its pings instead.
+const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;
+
+impl Kind {
+    /// How many notaries own each object of this kind.
+    pub(crate) fn copies(self) -> usize {
+        if self == Self::Input { INPUT_COPIES } else { COPIES }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) enum Holder {
@@ -32,6 +44,11 @@ impl Holder {
 
     pub fn is_silent(&self) -> bool {
         self.peer().is_some_and(Peer::is_silent)
+    }
+
+    /// How often it has restarted, as far as we have heard. Each time, its disk may have been swapped.
+    pub fn restarts(&self) -> u64 {
+        self.peer().map_or(0, Peer::restarts)
     }
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
@@ -67,19 +84,19 @@ impl Holder {
 impl Store {
     /// Every notary, owners first. Those written off own nothing, and come last.
     pub(crate) fn ranked(&self, name: Hash) -> Vec<Holder> {
-        let score = |id: NodeId| Hash::from(blake3::keyed_hash(id.as_bytes(), &name.0));
         let peers = self.peers.iter().cloned().map(Holder::There);
         let mut holders: Vec<_> = peers.chain([Holder::Here(self.volume.clone())]).collect();
         holders.sort_by_cached_key(|holder| match holder.peer() {
-            Some(peer) => (peer.is_gone(), score(peer.id)),
-            None => (false, score(self.me)),
+            Some(peer) => (peer.is_gone(), score(peer.id, name)),
+            None => (false, score(self.me, name)),
         });
         holders
     }
 
     pub(crate) fn owns(&self, key: Key) -> bool {
-        self.peers.len() < COPIES
-            || self.ranked(key.name)[..COPIES].iter().any(|holder| holder.peer().is_none())
+        let copies = key.kind.copies();
+        self.peers.len() < copies
+            || self.ranked(key.name)[..copies].iter().any(|holder| holder.peer().is_none())
     }
 
     pub(crate) fn quorum(&self) -> usize {
@@ -93,14 +110,25 @@ pub(crate) struct Canvass<T, F> {
     request: F,
     pub running: FuturesUnordered<BoxFuture<'static, Result<T, Error>>>,
     failure: Option<Error>,
+    hedge_after: Duration,
 }
 
 impl<T, F: FnMut(Holder) -> BoxFuture<'static, Result<T, Error>>> Canvass<T, F> {
     pub fn start(holders: Vec<Holder>, at_once: usize, request: F) -> Self {
-        let mut canvass =
-            Self { waiting: holders.into_iter(), request, running: FuturesUnordered::new(), failure: None };
+        let mut canvass = Self {
+            waiting: holders.into_iter(),
+            request,
+            running: FuturesUnordered::new(),
+            failure: None,
+            hedge_after: HEDGE_AFTER,
+        };
         (0..at_once).for_each(|_| canvass.widen());
         canvass
+    }
+
+    /// Allows for a request that moves or reads this many bytes before it is answered.
+    pub fn of_size(self, bytes: u64) -> Self {
+        Self { hedge_after: HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND), ..self }
     }
 
     pub fn widen(&mut self) {
@@ -110,7 +138,7 @@ impl<T, F: FnMut(Holder) -> BoxFuture<'static, Result<T, Error>>> Canvass<T, F> 
     /// The next success, or the gravest failure once nobody is left to ask.
     pub async fn next(&mut self) -> Result<T, Error> {
         loop {
-            match tokio::time::timeout(HEDGE_AFTER, self.running.next()).await {
+            match tokio::time::timeout(self.hedge_after, self.running.next()).await {
                 Ok(Some(Ok(success))) => return Ok(success),
                 Ok(Some(Err(error))) => self.failed(error),
                 Ok(None) if self.waiting.len() == 0 => {

@@ -2,7 +2,10 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -22,7 +25,7 @@ use crate::{
     health::Findings,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::Peer,
-    placement::{COPIES, Canvass, Holder},
+    placement::{Canvass, Holder},
     volume::Volume,
 };
 
@@ -41,6 +44,8 @@ pub struct Store {
     pub(crate) findings: Mutex<Findings>,
     pub(crate) disk: DiskProbe,
     pub(crate) unfit: watch::Sender<Option<Unfit>>,
+    /// Of the objects that other notaries have read from us.
+    pub(crate) served_bytes: AtomicU64,
     trailing_kib: Arc<Semaphore>,
 }
 
@@ -69,6 +74,7 @@ impl Store {
             job_ended: Notify::new(),
             findings: Mutex::default(),
             disk: DiskProbe::default(),
+            served_bytes: AtomicU64::new(0),
             unfit: watch::Sender::new(None),
             trailing_kib,
         }
@@ -76,7 +82,7 @@ impl Store {
 
     /// Watches the other notaries, restores copies and collects garbage. It never returns.
     pub async fn maintain(&self, needs: &dyn Needs) {
-        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(&self.volume)));
+        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(self.me, &self.volume)));
         tokio::join!(
             watching,
             self.keep_repairing(needs),
@@ -88,6 +94,12 @@ impl Store {
     /// How many notaries answer, this one included, and how many must for a save to succeed.
     pub fn reach(&self) -> (usize, usize) {
         (1 + self.peers.iter().filter(|peer| !peer.is_silent()).count(), self.quorum())
+    }
+
+    /// How many bytes of objects this notary has sent to the others since it started.
+    pub fn sent_bytes(&self) -> u64 {
+        self.served_bytes.load(Relaxed)
+            + self.peers.iter().map(|peer| peer.sent_bytes.load(Relaxed)).sum::<u64>()
     }
 
     /// Saves a piece under its hash.
@@ -103,23 +115,45 @@ impl Store {
     }
 
     async fn replicate(&self, key: Key, piece: &Piece) -> Result<(), Error> {
+        while !self.write_copies(key, piece).await? {}
+        Ok(())
+    }
+
+    /// Says whether the copies count. They do not if a notary restarted after we began to write to it, and before the
+    /// other copy was synced: it may have come back on an empty disk.
+    async fn write_copies(&self, key: Key, piece: &Piece) -> Result<bool, Error> {
         let mut holders = self.ranked(key.name);
-        holders.iter().take(COPIES).filter(|owner| owner.is_silent()).for_each(Holder::missed_a_write);
+        holders
+            .iter()
+            .take(key.kind.copies())
+            .filter(|owner| owner.is_silent())
+            .for_each(Holder::missed_a_write);
         holders.sort_by_key(Holder::is_silent);
         // Silent notaries are tried only once the others are slow or fail: what we know of both may be stale.
         let (answering, quorum) = self.reach();
-        let mut copies = Canvass::start(holders, answering.clamp(quorum, COPIES), |holder| {
+        let mut copies = Canvass::start(holders, answering.clamp(quorum, key.kind.copies()), |holder| {
             let (copy, object) = (UnfinishedCopy(Some(holder.clone())), Object::from_piece(piece));
-            async move { holder.put(key, object).await.map(|()| copy.finish()) }.boxed()
-        });
-        for _ in 0..quorum {
-            copies.next().await?;
+            let restarts = holder.restarts();
+            async move {
+                holder.put(key, object).await?;
+                copy.finish();
+                Ok((holder, restarts))
+            }
+            .boxed()
+        })
+        .of_size(piece.name().bytes);
+        let mut synced = Vec::new();
+        while synced.len() < quorum {
+            synced.push(copies.next().await?);
+        }
+        if synced.iter().any(|(holder, restarts)| holder.restarts() != *restarts) {
+            return Ok(false);
         }
         let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
         if let Ok(room) = self.trailing_kib.clone().try_acquire_many_owned(kib as u32) {
             tokio::spawn(copies.running.count().map(|_| drop(room)));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.

@@ -30,6 +30,27 @@ pub(crate) struct Signs {
     pub sent_data: Option<Instant>,
 }
 
+impl Signs {
+    /// Fails if a wait that began at `since` should be given up.
+    fn check_wait(&self, since: Instant) -> io::Result<()> {
+        if since.elapsed() >= STILL_MIN && self.missed_ping.is_some_and(|at| at >= since) {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "a notary stopped answering"));
+        }
+        Ok(())
+    }
+}
+
+/// The same rule for a wait that has no stream yet.
+pub(crate) async fn until_gone(signs: &Mutex<Signs>) -> io::Error {
+    let since = Instant::now();
+    loop {
+        sleep(CHECK_EVERY).await;
+        if let Err(gone) = signs.lock().unwrap().check_wait(since) {
+            return gone;
+        }
+    }
+}
+
 /// Reads and writes share one timer, so they must not wait in different tasks.
 pub(crate) struct Watched {
     stream: Box<dyn Duplex>,
@@ -54,14 +75,7 @@ impl Watched {
         }
         let since = *self.still_since.get_or_insert_with(Instant::now);
         while self.timer.as_mut().poll(context).is_ready() {
-            if since.elapsed() >= STILL_MIN
-                && self.signs.lock().unwrap().missed_ping.is_some_and(|at| at >= since)
-            {
-                return Poll::Ready(Err(io::Error::new(
-                    io::ErrorKind::TimedOut,
-                    "a notary stopped answering",
-                )));
-            }
+            self.signs.lock().unwrap().check_wait(since)?;
             self.timer.as_mut().reset(Instant::now() + CHECK_EVERY);
         }
         Poll::Pending

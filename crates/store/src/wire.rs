@@ -2,9 +2,13 @@
 //!
 //! Every wait is bounded, so a frozen notary holds nothing of ours for long.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
-use assay_commit::PieceRef;
+use assay_commit::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use bytes::{BufMut, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,8 +27,10 @@ const BULK_BYTES_MIN: u64 = 256 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// `behind`: the receiver missed a write, and should look for what it lacks.
+    /// `started`: the sender's id, until the receiver has answered a ping since the sender started.
     Ping {
         behind: bool,
+        started: Option<NodeId>,
     },
     /// The bytes follow. `Done` means that they are durable.
     Put {
@@ -89,9 +95,15 @@ pub(crate) async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Un
     postcard::from_bytes(&frame).map_err(|_| garbled())
 }
 
-pub(crate) async fn send_object(to: &mut (impl AsyncWrite + Unpin), mut object: Object) -> Result<(), Error> {
+/// Adds what it sends to `sent_bytes`.
+pub(crate) async fn send_object(
+    to: &mut (impl AsyncWrite + Unpin),
+    mut object: Object,
+    sent_bytes: &AtomicU64,
+) -> Result<(), Error> {
     while let Some(chunk) = object.chunks.try_next().await? {
         unless_stalled(to.write_all(&chunk)).await?;
+        sent_bytes.fetch_add(chunk.len() as u64, Relaxed);
     }
     unless_stalled(to.flush()).await
 }

@@ -151,12 +151,17 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
     let job = reads.submit(&cluster, "--mappers 6 --reducers 6");
     let lose_each_disk = |cluster: &mut Cluster| {
         let notaries = cluster.names(Role::Notary);
-        let all_alike = |cluster: &Cluster| {
-            let mut disks: BTreeSet<_> = notaries.iter().map(|name| stored(cluster, name)).collect();
-            Ok(disks.pop_first().filter(|files| disks.is_empty() && !files.is_empty()))
+        let all_copies = |cluster: &Cluster| {
+            let disks: Vec<_> = notaries.iter().map(|name| stored(cluster, name)).collect();
+            let has_all = |key: &assay_store::Key| {
+                disks.iter().filter(|disk| disk.contains(key)).count()
+                    >= if key.kind == Kind::Input { 2 } else { 3 }
+            };
+            Ok(disks.iter().flatten().next().filter(|_| disks.iter().flatten().all(has_all)).map(drop))
         };
         for name in &notaries {
-            until("three copies of everything", PATIENCE, || all_alike(cluster)).unwrap();
+            until("two copies of the input, and three of all else", PATIENCE, || all_copies(cluster))
+                .unwrap();
             cluster.destroy(name).unwrap();
             cluster.restart(name).unwrap();
         }

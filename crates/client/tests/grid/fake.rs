@@ -63,7 +63,8 @@ impl Record {
     fn admission(&mut self) -> Admission {
         let pass = self.pass.to_string();
         self.pass += u32::from(std::mem::take(&mut self.short_pass));
-        Admission { notaries: self.notaries.clone(), pass }
+        let notary_ids = (0..self.notaries.len()).map(|at| assay_commit::NodeId::from_bytes([at as u8; 32]));
+        Admission { notaries: self.notaries.clone(), notary_ids: notary_ids.collect(), pass }
     }
 }
 

@@ -69,6 +69,8 @@ async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, P
     let first = files.try_next().await?;
     let chunks =
         stream::iter(first.map(Ok)).chain(files).map_ok(|file| file.chunks.err_into::<Error>()).try_flatten();
+    let sent = api.notary.metrics.download_bytes.clone();
+    let chunks = chunks.inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
 }
 

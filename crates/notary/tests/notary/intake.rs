@@ -183,7 +183,9 @@ async fn a_notary_lost_with_its_disk_in_mid_upload_costs_nothing_that_it_signed_
     }
 
     grid.start_notary(2).await.unwrap();
-    until(|| (0..3).all(|at| grid.stored(at, Kind::Input).len() == parts.len())).await;
+    let copies =
+        |name: &PieceRef| (0..3).filter(|&at| grid.stored(at, Kind::Input).contains(&name.hash)).count();
+    until(|| names.iter().all(|name| copies(name) >= 2)).await;
     grid.begin(names);
     let worker = grid.worker(None).await;
     grid.produce_stage(&worker, 0).await;
@@ -204,9 +206,9 @@ async fn a_part_that_rots_on_one_disk_is_read_from_another_and_mended() {
     let mut grid = Grid::start(3).await;
     let parts = parts(2, 1 << 20);
     grid.submit(&parts).await;
-    until(|| (0..3).all(|at| grid.stored(at, Kind::Input).len() == 2)).await;
-    let file = grid.files(0, "input").into_iter().find(|file| file.ends_with(grid.parts[0].hash.to_string()));
-    let file = file.unwrap();
+    let copy_on =
+        |at| grid.files(at, "input").into_iter().find(|file| file.ends_with(grid.parts[0].hash.to_string()));
+    let (holder, file) = (0..3).find_map(|at| Some((at, copy_on(at)?))).unwrap();
     fs::write(&file, &parts[1]).unwrap();
 
     let task = grid.stage(0)[0];
@@ -214,6 +216,6 @@ async fn a_part_that_rots_on_one_disk_is_read_from_another_and_mended() {
         assay_protocol::Finding::Ran { answer, .. } => answer.commitment.body.root,
         other => panic!("{other:?}"),
     };
-    assert_eq!(judge(0).await, judge(1).await);
+    assert_eq!(judge(holder).await, judge((holder + 1) % 3).await);
     until(|| fs::read(&file).unwrap() == parts[0]).await;
 }

@@ -149,11 +149,12 @@ impl Fetcher<'_> {
             let reads = stream::iter(names.to_vec()).map(|name| office.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
-        let holders = node.roster().notaries.iter().map(|notary| notary.peer.clone()).collect();
-        let notaries = Lead::from(Source { index: 0, root: Root::REJECTED, table: None, holders });
         let mut gather = Gather::new(self, &node.downloads, names.len());
         for (place, &name) in names.iter().enumerate() {
-            gather.want(place, Want { place: Place::Input(kind), name }, notaries.clone());
+            let holders =
+                node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()).collect();
+            let notaries = Lead::from(Source { index: 0, root: Root::REJECTED, table: None, holders });
+            gather.want(place, Want { place: Place::Input(kind), name }, notaries);
         }
         while !gather.is_complete() {
             gather.advance().await?;

@@ -300,7 +300,15 @@ impl<R: Fn(NodeId) -> Rank> Plan<R> {
 
     /// Less is better. `None` while the holder is being left alone after a failure.
     fn merit(&self, need: &Need, holder: &Peer, now: Instant) -> Option<(u32, Rank)> {
+        let would_pass_it_on = matches!(need.want.place, crate::peer::Place::Input(_))
+            && !need
+                .lead
+                .holders
+                .iter()
+                .take(assay_protocol::placement::INPUT_COPIES)
+                .any(|held| held == holder);
         let rank = match (self.rank)(holder.id) {
+            Rank::Notary if would_pass_it_on => Rank::DoubtedNotary,
             Rank::Notary if need.want.name.bytes < DIAL_BYTES => Rank::AtHand,
             rank => rank,
         };

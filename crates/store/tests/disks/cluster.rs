@@ -19,7 +19,7 @@ pub const JOB: JobId = JobId(7);
 
 pub struct Cluster {
     dir: TempDir,
-    ids: Vec<NodeId>,
+    pub ids: Vec<NodeId>,
     nodes: Vec<Option<Arc<Store>>>,
     upkeep: BTreeMap<usize, JoinHandle<()>>,
     pub world: Arc<World>,
@@ -113,6 +113,14 @@ impl Cluster {
         self.world.links.lock().unwrap().insert(self.ids[at], Link::Frozen);
     }
 
+    /// Answers the requests that were made of frozen nodes, as node `at`.
+    pub fn answer_late(&self, at: usize) {
+        for stream in self.world.frozen_streams.lock().unwrap().drain(..) {
+            let store = self.node(at).clone();
+            tokio::spawn(async move { store.answer(stream).await });
+        }
+    }
+
     pub fn thaw(&self, at: usize) {
         self.world.links.lock().unwrap().insert(self.ids[at], Link::Up(Arc::downgrade(self.node(at))));
     }
@@ -164,7 +172,8 @@ impl Cluster {
     pub async fn save_fully(&self, kind: Kind, piece: &Piece) -> Key {
         self.node(0).save(JOB, kind, piece).await.unwrap();
         let key = kind.key(JOB, piece.name().hash);
-        until(|| self.holders(key).len() >= self.ids.len().min(3)).await;
+        until(|| self.holders(key).len() >= self.ids.len().min(if kind == Kind::Input { 2 } else { 3 }))
+            .await;
         key
     }
 }

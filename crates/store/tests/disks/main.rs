@@ -2,6 +2,7 @@
 
 mod cluster;
 mod health;
+mod input;
 
 use std::fs;
 
@@ -13,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 
-fn input(piece: &Piece) -> Key {
-    Kind::Input.key(JOB, piece.name().hash)
+fn result(piece: &Piece) -> Key {
+    Kind::Result.key(JOB, piece.name().hash)
 }
 
 #[tokio::test]
@@ -22,29 +23,29 @@ async fn objects_of_any_size_get_three_copies_and_any_notary_reads_them() {
     let cluster = Cluster::of(5);
     for bytes in [0, 1, 16 << 10, (16 << 10) + 1, 1 << 20, (1 << 20) + 1, 20 << 20] {
         let piece = piece(1, bytes);
-        let key = cluster.save_fully(Kind::Input, &piece).await;
+        let key = cluster.save_fully(Kind::Result, &piece).await;
         for at in 0..5 {
             assert_eq!(cluster.node(at).load(key).await.unwrap(), piece.to_bytes().unwrap());
-            assert!(cluster.node(at).is_saved(JOB, Kind::Input, piece.name()).await);
+            assert!(cluster.node(at).is_saved(JOB, Kind::Result, piece.name()).await);
         }
         let wrong_size = PieceRef { bytes: 2, ..piece.name() };
-        assert!(!cluster.node(0).is_saved(JOB, Kind::Input, wrong_size).await);
+        assert!(!cluster.node(0).is_saved(JOB, Kind::Result, wrong_size).await);
     }
 }
 
 #[tokio::test]
 async fn one_copy_is_saved_only_where_there_is_one_notary() {
     let piece = piece(1, 100);
-    Cluster::of(1).save_fully(Kind::Input, &piece).await;
+    Cluster::of(1).save_fully(Kind::Result, &piece).await;
 
     let mut cluster = Cluster::of(3);
     cluster.stop(1);
     cluster.stop(2);
-    assert!(matches!(cluster.node(0).save(JOB, Kind::Input, &piece).await, Err(Error::Unavailable(_))));
+    assert!(matches!(cluster.node(0).save(JOB, Kind::Result, &piece).await, Err(Error::Unavailable(_))));
     cluster.start(1);
     cluster.start(2);
-    assert_eq!(cluster.holders(input(&piece)), [0]);
-    assert!(!cluster.node(1).is_saved(JOB, Kind::Input, piece.name()).await);
+    assert_eq!(cluster.holders(result(&piece)), [0]);
+    assert!(!cluster.node(1).is_saved(JOB, Kind::Result, piece.name()).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,7 +58,7 @@ async fn lose_a_notary_amid_objects_of(bytes: usize) {
     let mut cluster = Cluster::of(4);
     let pieces: Vec<_> = (0..200).map(|seed| piece(seed, bytes)).collect();
     let store = &cluster.node(0).clone();
-    let save = |piece| async move { store.save(JOB, Kind::Input, piece).await.map(|()| input(piece)) };
+    let save = |piece| async move { store.save(JOB, Kind::Result, piece).await.map(|()| result(piece)) };
     let mut saves = stream::iter(&pieces).map(save).buffer_unordered(16).enumerate();
     while let Some((done, saved)) = saves.next().await {
         saved.unwrap();
@@ -67,10 +68,10 @@ async fn lose_a_notary_amid_objects_of(bytes: usize) {
     }
     cluster.start(2);
     for piece in &pieces {
-        assert_eq!(cluster.node(2).load(input(piece)).await.unwrap(), piece.to_bytes().unwrap());
+        assert_eq!(cluster.node(2).load(result(piece)).await.unwrap(), piece.to_bytes().unwrap());
     }
     cluster.maintain(2);
-    until(|| pieces.iter().all(|piece| cluster.holders(input(piece)).len() >= 3)).await;
+    until(|| pieces.iter().all(|piece| cluster.holders(result(piece)).len() >= 3)).await;
 }
 
 #[tokio::test]
@@ -81,13 +82,13 @@ async fn a_frozen_notary_is_passed_over_and_catches_up_when_it_thaws() {
     until(|| cluster.node(0).reach() == (2, 2)).await;
     let pieces: Vec<_> = (0..300).map(|seed| piece(seed, 100)).collect();
     for piece in &pieces {
-        assert!(!cluster.node(0).is_saved(JOB, Kind::Input, piece.name()).await);
-        cluster.node(0).save(JOB, Kind::Input, piece).await.unwrap();
+        assert!(!cluster.node(0).is_saved(JOB, Kind::Result, piece.name()).await);
+        cluster.node(0).save(JOB, Kind::Result, piece).await.unwrap();
     }
     let tried = cluster.world.frozen_streams.lock().unwrap().len();
     assert!(tried < pieces.len(), "it was tried {tried} times, though only pings should reach it");
     cluster.thaw(1);
-    until(|| pieces.iter().all(|piece| cluster.holders(input(piece)).len() == 3)).await;
+    until(|| pieces.iter().all(|piece| cluster.holders(result(piece)).len() == 3)).await;
 }
 
 #[tokio::test]
@@ -98,7 +99,7 @@ async fn a_notary_that_is_back_unnoticed_stands_in_for_one_that_died_unnoticed()
     until(|| cluster.node(0).reach() == (2, 2)).await;
     cluster.start(1);
     cluster.stop(2);
-    cluster.node(0).save(JOB, Kind::Input, &piece(1, 100)).await.unwrap();
+    cluster.node(0).save(JOB, Kind::Result, &piece(1, 100)).await.unwrap();
 }
 
 #[tokio::test]
@@ -106,14 +107,14 @@ async fn stand_ins_are_tried_beside_owners_that_froze_unnoticed() {
     let cluster = Cluster::of(5);
     (1..4).for_each(|at| cluster.freeze(at));
     let piece = piece(1, 100);
-    cluster.node(0).save(JOB, Kind::Input, &piece).await.unwrap();
-    assert_eq!(cluster.holders(input(&piece)), [0, 4]);
+    cluster.node(0).save(JOB, Kind::Result, &piece).await.unwrap();
+    assert_eq!(cluster.holders(result(&piece)), [0, 4]);
 }
 
 #[tokio::test]
 async fn missing_is_said_only_when_every_notary_says_so() {
     let mut cluster = Cluster::of(3);
-    let key = input(&piece(1, 100));
+    let key = result(&piece(1, 100));
     assert_eq!(cluster.node(0).load(key).await, Err(Error::Missing(key)));
     cluster.stop(2);
     assert!(matches!(cluster.node(0).load(key).await, Err(Error::Unavailable(_))));
@@ -123,11 +124,11 @@ async fn missing_is_said_only_when_every_notary_says_so() {
 async fn rotten_copies_are_never_read_or_counted() {
     let cluster = Cluster::of(3);
     for piece in [piece(1, 100), piece(2, 3 << 20)] {
-        let key = cluster.save_fully(Kind::Input, &piece).await;
+        let key = cluster.save_fully(Kind::Result, &piece).await;
         cluster.rot(0, key);
         cluster.rot(1, key);
         assert_eq!(cluster.node(0).load(key).await.unwrap(), piece.to_bytes().unwrap());
-        assert!(!cluster.node(2).is_saved(JOB, Kind::Input, piece.name()).await);
+        assert!(!cluster.node(2).is_saved(JOB, Kind::Result, piece.name()).await);
         let streamed: Vec<_> = cluster.node(1).read(key).await.unwrap().chunks.try_collect().await.unwrap();
         assert_eq!(streamed.concat(), piece.to_bytes().unwrap());
         cluster.rot(2, key);
@@ -152,12 +153,12 @@ async fn a_rotten_disk_is_mended_though_nobody_reads_from_it() {
 #[tokio::test]
 async fn a_pack_that_cannot_be_opened_hides_no_file_and_holds_up_no_other_job() {
     let (mut cluster, part) = (Cluster::of(3), piece(1, 20_000));
-    let key = cluster.save_fully(Kind::Input, &part).await;
+    let key = cluster.save_fully(Kind::Result, &part).await;
     cluster.stop(2);
-    let others: Vec<_> = (0..20).map(|job| Kind::Input.key(JobId(100 + job), key.name)).collect();
+    let others: Vec<_> = (0..20).map(|job| Kind::Result.key(JobId(100 + job), key.name)).collect();
     for other in &others {
         cluster.world.uploads.lock().unwrap().push(other.job);
-        cluster.node(0).save(other.job, Kind::Input, &part).await.unwrap();
+        cluster.node(0).save(other.job, Kind::Result, &part).await.unwrap();
     }
     let pack = cluster.path(2, key).with_file_name("pack");
     std::os::unix::fs::symlink(&pack, &pack).unwrap();
@@ -194,9 +195,9 @@ async fn collect_and_repair_objects_of(bytes: usize) {
         [cluster.save_fully(Kind::Result, &shard).await, cluster.save_fully(Kind::Result, &listing).await];
     let garbage = [
         cluster.save_fully(Kind::Result, &piece(2, bytes)).await,
-        cluster.save_fully(Kind::Input, &shard).await,
+        cluster.save_fully(Kind::Table, &shard).await,
     ];
-    cluster.node(0).save(JobId(8), Kind::Input, &shard).await.unwrap();
+    cluster.node(0).save(JobId(8), Kind::Table, &shard).await.unwrap();
     let held = |cluster: &Cluster, keys: [Key; 2]| keys.map(|key| cluster.holders(key).contains(&0));
 
     let unreadable = Needed::Result { listing: piece(3, 9).name() };
@@ -220,7 +221,7 @@ async fn collect_and_repair_objects_of(bytes: usize) {
     cluster.ledger_says(None);
     cluster.node(0).repair(world).await.unwrap_err();
     assert_eq!(held(&cluster, garbage), [false; 2]);
-    assert!(cluster.node(0).load(Kind::Input.key(JobId(8), shard.name().hash)).await.is_ok());
+    assert!(cluster.node(0).load(Kind::Table.key(JobId(8), shard.name().hash)).await.is_ok());
 }
 
 #[tokio::test]
@@ -239,8 +240,8 @@ async fn a_write_that_fails_or_is_cut_off_leaves_no_litter() {
     let mut cluster = Cluster::of(1);
     let (source, whole) = (cluster.dir(0).with_file_name("source"), piece(1, 30 << 20));
     fs::write(&source, &whole.to_bytes().unwrap()[..25 << 20]).unwrap();
-    cluster.node(0).save(JOB, Kind::Input, &whole.moved_to(Extent::start_of(source))).await.unwrap_err();
-    let folder = cluster.path(0, input(&whole)).parent().unwrap().to_owned();
+    cluster.node(0).save(JOB, Kind::Result, &whole.moved_to(Extent::start_of(source))).await.unwrap_err();
+    let folder = cluster.path(0, result(&whole)).parent().unwrap().to_owned();
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 
     fs::write(folder.join(format!("{}#1", whole.name().hash)), "half").unwrap();

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use assay_store::Key;
+use assay_store::{Key, Kind};
 use rand::{RngExt, rngs::StdRng};
 use serde_json::Value;
 use tokio::time::Instant;
@@ -31,11 +31,15 @@ impl Notaries {
         Self { nodes, debt: None }
     }
 
-    /// The notary that still lacks an object which another has.
+    /// The notary that still lacks a copy of an object which another has.
     fn debtor(&self) -> Option<usize> {
         let (debtor, owed) = self.debt.as_ref()?;
         let held: Vec<_> = self.nodes.iter().map(stored).collect();
-        let lacks = |key| !held[*debtor].contains(key) && held.iter().any(|keys| keys.contains(key));
+        let lacks = |key: &Key| {
+            let copies = held.iter().filter(|keys| keys.contains(key)).count();
+            // The input is promised two copies, wherever they lie. None at all means that its job has ended.
+            if key.kind == Kind::Input { copies == 1 } else { copies > 0 && !held[*debtor].contains(key) }
+        };
         owed.iter().any(lacks).then_some(*debtor)
     }
 }

@@ -1,0 +1,71 @@
+//! A job's input has two copies, where all else has three.
+
+use assay_protocol::placement::score;
+use assay_store::{Key, Kind};
+
+use crate::cluster::{Cluster, JOB, piece, until};
+
+/// The two notaries that a client or a worker expects to hold it.
+fn expected_holders(cluster: &Cluster, key: Key) -> Vec<usize> {
+    let mut notaries: Vec<_> = (0..cluster.ids.len()).collect();
+    notaries.sort_by_key(|&at| score(cluster.ids[at], key.name));
+    notaries[..2].sort();
+    notaries[..2].into()
+}
+
+#[tokio::test]
+async fn a_part_is_on_its_two_holders_when_the_save_returns_and_crosses_the_network_once_if_one_takes_it_in()
+{
+    let cluster = Cluster::of(5);
+    let sent = || (0..5).map(|at| cluster.node(at).sent_bytes()).sum::<u64>();
+    for seed in 0..10 {
+        let part = piece(seed, 2 << 20);
+        let (key, before) = (Kind::Input.key(JOB, part.name().hash), sent());
+        let holders = expected_holders(&cluster, key);
+        cluster.node(holders[0]).save(JOB, Kind::Input, &part).await.unwrap();
+        assert_eq!((cluster.holders(key), sent() - before), (holders, part.name().bytes));
+    }
+}
+
+#[tokio::test]
+async fn no_single_lost_disk_loses_a_part_even_one_saved_while_a_holder_was_down() {
+    for lost in 0..3 {
+        let mut cluster = Cluster::of(3);
+        let parts: Vec<_> = (0..40).map(|seed| piece(seed, 20_000)).collect();
+        for (at, part) in parts.iter().enumerate() {
+            if at == 20 {
+                cluster.stop(2);
+            }
+            cluster.node(at % 2).save(JOB, Kind::Input, part).await.unwrap();
+        }
+        cluster.start(2);
+        cluster.destroy(lost);
+        cluster.start(lost);
+        (0..3).for_each(|at| cluster.maintain(at));
+        until(|| (0..3).all(|at| cluster.node(at).health().is_complete())).await;
+        for key in parts.iter().map(|part| Kind::Input.key(JOB, part.name().hash)) {
+            assert!(expected_holders(&cluster, key).iter().all(|at| cluster.holders(key).contains(at)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_does_not_count_if_its_disk_is_swapped_before_the_other_copy_is_synced() {
+    let mut cluster = Cluster::of(3);
+    let part = piece(1, 8 << 20);
+    let key = Kind::Input.key(JOB, part.name().hash);
+    let [quick, slow] = expected_holders(&cluster, key)[..] else { unreachable!() };
+    let writer = cluster.node(3 - quick - slow).clone();
+    cluster.freeze(slow);
+    let saving = tokio::spawn(async move { writer.save(JOB, Kind::Input, &part).await });
+    until(|| cluster.holders(key) == [quick]).await;
+
+    cluster.destroy(quick);
+    cluster.start(quick);
+    cluster.thaw(slow);
+    cluster.maintain(quick);
+    until(|| cluster.node(quick).health().is_complete()).await;
+    cluster.answer_late(slow);
+    saving.await.unwrap().unwrap();
+    assert_eq!(cluster.holders(key), [quick, slow]);
+}
