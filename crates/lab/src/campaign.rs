@@ -107,7 +107,7 @@ struct Tally {
 pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     let in_stage = |stage: &str| {
         let stage = Some(stage.to_owned());
-        Kind::value_variants().iter().map(move |&kind| Liar { kind, stage: stage.clone() })
+        Kind::value_variants().iter().map(move |&kind| Liar::new(kind, stage.clone()))
     };
     let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).collect();
     let (tally, trials) = (Mutex::new(Tally::default()), AtomicU64::new(0));

@@ -30,7 +30,7 @@ pub enum Lab {
         /// Where the nodes keep their configuration, data and logs
         dir: PathBuf,
         #[command(flatten)]
-        spec: Spec,
+        spec: Box<Spec>,
         #[arg(long, hide = true)]
         supervise: bool,
     },

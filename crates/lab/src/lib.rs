@@ -28,6 +28,7 @@ pub use bench::empty::WithEmpty;
 pub use binary::{Assay, Run};
 pub use campaign::Trial;
 pub use cluster::{
-    Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, census::register,
+    Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, Troubles,
+    census::register,
 };
 pub use liar::{Kind, Liar, Liars, Lie};

@@ -1,5 +1,5 @@
-//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, to hold audits back, or to
-//! overeat.
+//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, to hold audits back, to
+//! suffer a congested line, or to overeat.
 
 use std::{
     future::pending,
@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use assay_commit::{NodeId, SecretKey};
 use assay_dataflow::{JobId, TaskId};
 use assay_kernel::Catalog;
+use assay_net::Limiter;
 use assay_protocol::{Assignment, Duty, Report, Ticket};
 use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
 use assay_worker::{Config, Worker, cli::Run};
@@ -31,6 +32,9 @@ use crate::{
 const PARTING: Duration = Duration::from_millis(200);
 const SYBIL_RETURNS: usize = 10;
 const SYBIL_REST: Duration = Duration::from_millis(500);
+/// Longer than the gap between two slow writes, so that a liar does not hang up on a reader that it is delaying.
+const REST_BEFORE_RECONNECTING: Duration = Duration::from_millis(400);
+const CONGESTION_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = Kind::help())]
@@ -59,11 +63,16 @@ pub struct Hooks {
     /// Audits wait for as long as this file exists.
     pub audit_hold: Option<PathBuf>,
     pub glutton: Option<String>,
+    /// The worker's line halves when this file appears.
+    pub congestion_note: Option<PathBuf>,
 }
 
 pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
     let meter = args.metered.then(|| Meter::start(&args.lab)).transpose()?;
     let (config, conduct) = args.hooked(args.run.config()?, meter.clone())?;
+    if let Some(conduct) = conduct.as_ref().filter(|_| args.liar.as_ref().is_some_and(Liar::reconnects)) {
+        return args.keep_reconnecting(config, conduct, &catalog).await;
+    }
     let extra = 1..args.liar.as_ref().map_or(1, |liar| liar.kind.identities());
     let sybils = try_join_all(extra.map(|slot| args.keep_returning(slot, &catalog, &meter)));
     let leaves = async {
@@ -81,6 +90,10 @@ pub fn audit_hold(lab: &Path) -> PathBuf {
     lab.join("hold-audits")
 }
 
+pub fn congestion_note(worker_dir: &Path) -> PathBuf {
+    worker_dir.join("congested")
+}
+
 fn gorge() {
     let meals: Vec<_> = (0..2000).map(|_| black_box(vec![1u8; 1_000_000])).collect();
     tracing::warn!("the glutton has had its fill of {} MB", meals.len());
@@ -96,8 +109,32 @@ impl Args {
             meter,
             audit_hold: Some(audit_hold(&self.lab)),
             glutton: self.glutton.clone(),
+            congestion_note: Some(congestion_note(&config.dir)),
         };
         Ok((Config { mischief: Some(Arc::new(hooks)), ..config }, conduct))
+    }
+
+    /// Leaves the grid whenever it has had work and is idle, and joins again at once with the same key and disk.
+    async fn keep_reconnecting(
+        &self,
+        first: Config,
+        conduct: &Conduct,
+        catalog: &Arc<dyn Catalog>,
+    ) -> Result<()> {
+        loop {
+            let config = Config { mischief: first.mischief.clone(), ..self.run.config()? };
+            let worker = Worker::start(config, catalog.clone()).await?;
+            let rested = async {
+                while !(worker.status().attempts.is_empty() && conduct.has_rested(REST_BEFORE_RECONNECTING)) {
+                    sleep(POLL).await;
+                }
+            };
+            tokio::select! {
+                refusal = worker.runner().stopped() => return Err(refusal.into()),
+                () = rested => {}
+            }
+            worker.close().await;
+        }
     }
 
     /// One more identity under the same account. Whenever it is turned away, it comes back as somebody else.
@@ -135,6 +172,23 @@ impl Mischief for Hooks {
 
     fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
         self.conduct.as_ref().map_or(Serving::Honest, |conduct| conduct.serve(job, task, piece))
+    }
+
+    fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
+        self.conduct.as_ref()?.bytes_per_second(job, task)
+    }
+
+    fn started(&self, up: &Limiter, down: &Limiter) {
+        let Some(note) = self.congestion_note.clone() else { return };
+        let limiters = [up.clone(), down.clone()];
+        tokio::spawn(async move {
+            while !note.exists() {
+                sleep(CONGESTION_POLL).await;
+            }
+            for limiter in limiters {
+                limiter.set_bytes_per_second(limiter.bytes_per_second().unwrap_or_default() / 2);
+            }
+        });
     }
 
     fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {

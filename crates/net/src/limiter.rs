@@ -43,7 +43,7 @@ struct Inner {
 }
 
 struct Pace {
-    bytes_per_second: u64,
+    bytes_per_second: AtomicU64,
     meter: Option<Meter>,
     /// The lock's queue is the order of turns.
     paid: Mutex<Paid>,
@@ -80,12 +80,17 @@ impl Limiter {
 
     fn paced(bytes_per_second: Option<u64>, meter: Option<Meter>) -> Self {
         let paid = Mutex::new(Paid { bytes: 0, until: Instant::now() });
-        let pace = bytes_per_second.map(|rate| Pace { bytes_per_second: rate.max(1), meter, paid });
+        let pace = bytes_per_second.map(|rate| Pace { bytes_per_second: rate.max(1).into(), meter, paid });
         Self(Arc::new(Inner { pace, bytes: AtomicU64::new(0) }))
     }
 
     pub fn bytes_per_second(&self) -> Option<u64> {
-        self.0.pace.as_ref().map(|pace| pace.bytes_per_second)
+        self.0.pace.as_ref().map(|pace| pace.bytes_per_second.load(Relaxed))
+    }
+
+    /// Changes the rate from the next turn on. A limiter that only counts goes on only counting.
+    pub fn set_bytes_per_second(&self, rate: u64) {
+        self.0.pace.iter().for_each(|pace| pace.bytes_per_second.store(rate.max(1), Relaxed));
     }
 
     /// How many bytes have asked, and passed.
@@ -140,7 +145,8 @@ impl Pace {
         let mut paid = self.paid.lock().await;
         let price = self.price(bytes, paid.bytes).min(bytes + debt_bytes_max);
         paid.skip_idle_time();
-        let until = paid.until + Duration::from_secs_f64(price as f64 / self.bytes_per_second as f64);
+        let until =
+            paid.until + Duration::from_secs_f64(price as f64 / self.bytes_per_second.load(Relaxed) as f64);
         if until > Instant::now() {
             tokio::time::sleep_until(until).await;
         }
@@ -155,7 +161,7 @@ impl Pace {
     }
 
     fn bytes_in(&self, time: Duration) -> u64 {
-        (time.as_secs_f64() * self.bytes_per_second as f64) as u64
+        (time.as_secs_f64() * self.bytes_per_second.load(Relaxed) as f64) as u64
     }
 }
 

@@ -4,6 +4,7 @@ use std::io;
 
 use assay_commit::{NodeId, Piece};
 use assay_dataflow::{JobId, TaskId};
+use assay_net::Limiter;
 use assay_protocol::{Assignment, Report, Ticket};
 use async_trait::async_trait;
 
@@ -23,6 +24,14 @@ pub trait Mischief: Send + Sync {
     fn serve(&self, _job: JobId, _task: TaskId, _piece: u32) -> Serving {
         Serving::Honest
     }
+
+    /// The rate at which each reader is sent this task's output, if that is to be slow. Asked again as it is sent.
+    fn bytes_per_second(&self, _job: JobId, _task: TaskId) -> Option<u32> {
+        None
+    }
+
+    /// Is shown a worker's rate limiters as it starts.
+    fn started(&self, _up: &Limiter, _down: &Limiter) {}
 
     /// Rewrites or drops what an attempt reports.
     fn report(&self, report: Report) -> Option<Report> {

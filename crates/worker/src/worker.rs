@@ -105,7 +105,7 @@ impl Worker {
         let wire = endpoint.wire();
         (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
         #[cfg(feature = "lab")]
-        (setup.mischief = config.mischief);
+        (setup.mischief = config.mischief.inspect(|mischief| mischief.started(&wire.up, &wire.down)));
         Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, asker, wire })
     }
 

@@ -128,7 +128,13 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
                 let conduct =
                     liar.map(|liar| Arc::new(Conduct::new(liar, key.id(), number as u64, Cabal::of(lab))));
                 let mut config = Config::new(invitation.parse()?, disk(number));
-                let hooks = Hooks { conduct, meter: Some(meter.clone()), audit_hold: None, glutton: None };
+                let hooks = Hooks {
+                    conduct,
+                    meter: Some(meter.clone()),
+                    audit_hold: None,
+                    glutton: None,
+                    congestion_note: None,
+                };
                 config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
                 (config.key, config.limits.transfers) = (Some(key), TRANSFERS);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);

@@ -18,7 +18,7 @@ use super::{
     timed::{Submission, Timed, Widths},
     workload::Workload,
 };
-use crate::{Assay, Churn, Cluster, Run, Spec, cluster::bytes_per_second, waiting::block_on};
+use crate::{Assay, Cluster, Run, Spec, Troubles, cluster::bytes_per_second, waiting::block_on};
 
 /// 1 MB of FASTQ.
 const SMALL_JOB_BASES: &str = "480K";
@@ -26,6 +26,8 @@ const SMALL_JOB_BASES: &str = "480K";
 /// Everything about one run.
 pub struct Leg<'a> {
     pub name: &'a str,
+    /// Print no timeline.
+    pub is_quiet: bool,
     pub assay: &'a Assay,
     pub spec: Spec,
     pub dataset: &'a Dataset,
@@ -53,11 +55,11 @@ pub struct Outcome {
     pub is_correct: Option<bool>,
     pub floor_seconds: f64,
     pub small_job_seconds: Option<f64>,
+    pub lies: usize,
     payload: Payload,
     notary_bytes: BTreeMap<String, f64>,
     gauges: Gauges,
     given_up: GivenUp,
-    lies: usize,
     workers_replaced: usize,
 }
 
@@ -70,7 +72,7 @@ struct GivenUp {
 impl Payload {
     /// What `natural` reads come to, as measured at 6 Gbases. Runs are planned by this, and never judged by it.
     pub fn estimate(bases: u64) -> Self {
-        let [input, shuffle, tables, result] = [0.26, 0.65, 0.12, 0.045].map(|each| each * bases as f64);
+        let [input, shuffle, tables, result] = [0.25, 0.5, 0.072, 0.033].map(|each| each * bases as f64);
         Self { input, shuffle, tables, result }
     }
 
@@ -92,19 +94,24 @@ impl Payload {
 
 impl Leg<'_> {
     pub fn run(&self) -> Result<Outcome> {
+        self.run_on(&mut Cluster::start(self.assay, &self.spec)?)
+    }
+
+    /// Figures of bytes are right only for a cluster's first job.
+    pub fn run_on(&self, cluster: &mut Cluster) -> Result<Outcome> {
         let small = self
             .small_job_after
             .map(|_| Workload::make(self.assay, SMALL_JOB_BASES, "genome", self.spec.seed));
         let small = small.transpose()?;
-        let mut cluster = Cluster::start(self.assay, &self.spec)?;
-        let mut churn = self.spec.churn.map(|rate| Churn::begin(rate, self.spec.workers));
+        let mut troubles = Troubles::begin(&self.spec);
         let (mut gauges, mut payload, began) = (Gauges::begin(), Payload::default(), Instant::now());
         let (mut acknowledged, mut small_job, mut is_cancelled) = (None, None, false);
 
-        let submission = Submission { label: self.name, files: &self.dataset.files, widths: self.widths };
-        let timed = Timed::of(&mut cluster, &submission, |cluster, status| {
+        let label = (!self.is_quiet).then_some(self.name);
+        let submission = Submission { label, files: &self.dataset.files, widths: self.widths };
+        let timed = Timed::of(cluster, &submission, |cluster, status| {
             gauges.tick(cluster, status);
-            churn.as_mut().map_or(Ok(()), |churn| churn.tick(cluster))?;
+            troubles.tick(cluster)?;
             let Some(status) = status else { return Ok(()) };
             payload.see(status);
             let running = acknowledged.get_or_insert_with(Instant::now).elapsed();
@@ -122,21 +129,22 @@ impl Leg<'_> {
             copy_files(&cluster.dir().join("logs"), &logs.join(self.name))?;
         }
         let timed = timed?;
-        eprint!("{}, {:.1} s:\n{}", self.name, timed.seconds, gauges.table(&timed.status));
+        if !self.is_quiet {
+            eprint!("{}, {:.1} s:\n{}", self.name, timed.seconds, gauges.table(&timed.status));
+        }
 
         let small_job =
             small_job.map(|job| job.join().expect("the client's thread does not panic")).transpose()?;
         let is_small_right =
             small_job.as_ref().is_none_or(|(_, status)| status.root == small.map(|it| it.root));
-        let notary_bytes = notary_bytes(&cluster);
+        let notary_bytes = notary_bytes(cluster);
         payload.see(&timed.status);
         payload.input = notary_bytes.get("input").copied().unwrap_or_default();
         let uplinks = gauges.mean(|sample| sample.uplinks).unwrap_or_else(|| cluster.uplinks());
         let notary_link = self.spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
-        let (given_up, lies) = (GivenUp::in_logs(&cluster.dir().join("logs"))?, cluster.lies()?.len());
+        let given_up = GivenUp::in_logs(&cluster.dir().join("logs"))?;
+        let lies = cluster.lies()?.iter().filter(|lie| lie.job == timed.status.id).count();
         let is_just = cluster.wrongly_convicted()?.is_empty() && cluster.panicked().is_empty();
-        // Checking the root may take a run of the reference, which needs the memory.
-        drop(cluster);
         let is_correct = match timed.status.root {
             None if is_cancelled && is_just => None,
             _ => Some(is_just && is_small_right && self.dataset.is_answered_by(&timed.status)?),
@@ -151,7 +159,7 @@ impl Leg<'_> {
             gauges,
             given_up,
             lies,
-            workers_replaced: churn.map_or(0, |churn| churn.replaced()),
+            workers_replaced: troubles.replaced(),
         })
     }
 }

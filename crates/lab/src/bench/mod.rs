@@ -3,6 +3,7 @@
 //! Every run makes new reads from its seed, and holds every root against the reference's. CPU figures count
 //! every process, the killed ones and the client too, from the start of `job submit` until the job is final.
 
+mod attacks;
 mod dataset;
 mod dispatch;
 pub mod empty;
@@ -52,6 +53,8 @@ enum Profile {
     Miniature(volume::Options),
     /// 3 Gbases on 40 equal, honest workers, whose uplinks stay full for minutes. Nothing should be regenerated
     Saturated(volume::Options),
+    /// The longest that 2% of the workers can make a job of a second take, and one of ten minutes
+    Attacks(attacks::Options),
     /// The price of trust: 200 workers on slow links, with liars and churn, against no checks at all
     Home(home::Options),
     /// How many empty tasks a second are assigned, signed and replicated, on 8 cores
@@ -81,6 +84,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         Profile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         Profile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
         Profile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
+        Profile::Attacks(options) => attacks::run(assay, seed, &options),
         Profile::Home(options) => home::run(assay, seed, &options),
         Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
         Profile::Swarm(options) => swarm::run(assay, seed, &options),

@@ -48,8 +48,8 @@ impl Widths {
 
 /// A job to be timed.
 pub struct Submission<'a> {
-    /// Marks its lines on stderr, where several jobs run at once.
-    pub label: &'a str,
+    /// Marks its lines on stderr, where several jobs run at once. With none, nothing is printed.
+    pub label: Option<&'a str>,
     pub files: &'a [PathBuf],
     pub widths: &'a Widths,
 }
@@ -90,7 +90,7 @@ impl Timed {
         widths: &Widths,
         meddle: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
-        Self::of(cluster, &Submission { label: "", files: &[reads.into()], widths }, meddle)
+        Self::of(cluster, &Submission { label: Some(""), files: &[reads.into()], widths }, meddle)
     }
 
     /// Runs the job until it is finalized or has failed. `meddle` is called often, with the job's status from its
@@ -140,7 +140,7 @@ impl Timed {
         timeline.see(&status);
         timeline.print(&status);
         let explanation = block_on(cluster.client().explain(job))?;
-        for taint in explanation.convictions.iter().take(STORIES_MAX) {
+        for taint in explanation.convictions.iter().take(if label.is_some() { STORIES_MAX } else { 0 }) {
             eprintln!("  {}", taint.story.replace('\n', "\n    "));
         }
         let cpu = Cpu { coordinators, notaries, workers, client: client.as_secs_f64() };

@@ -10,16 +10,16 @@ const MARKS: [f64; 4] = [f64::MIN_POSITIVE, 0.5, 0.95, 1.0];
 /// When each stage's first, middle, 95th-percentile and last task was committed, and when they were proven.
 pub struct Timeline {
     pub began: Instant,
-    label: String,
+    label: Option<String>,
     told: Instant,
     acknowledged: Option<f64>,
     stages: Vec<[[Option<f64>; MARKS.len()]; 2]>,
 }
 
 impl Timeline {
-    pub fn begin(label: &str) -> Self {
+    pub fn begin(label: Option<&str>) -> Self {
         let now = Instant::now();
-        Self { began: now, label: label.into(), told: now, acknowledged: None, stages: Vec::new() }
+        Self { began: now, label: label.map(String::from), told: now, acknowledged: None, stages: Vec::new() }
     }
 
     pub fn see(&mut self, status: &JobStatus) {
@@ -35,13 +35,14 @@ impl Timeline {
                 });
             }
         }
-        if self.told.elapsed() >= PROGRESS_EVERY {
+        if let Some(label) = &self.label
+            && self.told.elapsed() >= PROGRESS_EVERY
+        {
             self.told = Instant::now();
             let stages = status.stages.iter().zip(&status.activity.stages);
             let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.standing));
             let (counts, activity) = (counts.collect::<Vec<_>>().join(", "), &status.activity);
             let (running, workers) = (activity.running, activity.workers_online);
-            let label = &self.label;
             eprintln!(
                 "{label}  {now:5.0} s  proven/standing: {counts}; {running} attempts on {workers} workers"
             );
@@ -52,8 +53,9 @@ impl Timeline {
         let times = |row: &[Option<f64>]| -> String {
             row.iter().map(|when| when.map_or(format!("{:>7}", "-"), |when| format!("{when:7.1}"))).collect()
         };
+        let Some(label) = &self.label else { return };
         let _whole_table = std::io::stderr().lock();
-        eprintln!("{}  acknowledged at {:.1} s", self.label, self.acknowledged.unwrap_or_default());
+        eprintln!("{label}  acknowledged at {:.1} s", self.acknowledged.unwrap_or_default());
         eprintln!(
             "  stage       tasks  redone  committed:  first   half    95%    all  proven:  first   half    95%    all"
         );

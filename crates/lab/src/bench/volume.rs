@@ -62,7 +62,7 @@ pub struct Setup {
     pub link_spread: f64,
     pub notary_mbit: Option<f64>,
     pub bases: Bases,
-    legs: &'static [Kind],
+    pub legs: &'static [Kind],
 }
 
 #[derive(clap::Args)]
@@ -86,6 +86,10 @@ pub struct Options {
     /// Give each worker this many times an even share of the job's outputs as its disk
     #[arg(long, value_name = "TIMES")]
     disk_factor: Option<f64>,
+    /// In every leg, make a tenth of the lines very slow; and in each `T`, halve a quarter of the lines, and put a
+    /// tenth of the PCs to sleep for a minute
+    #[arg(long)]
+    failing_lines: bool,
     /// In each leg, time a job of 1 MB that is submitted in mid-shuffle
     #[arg(long)]
     small_job: bool,
@@ -119,7 +123,7 @@ pub struct Common {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-enum Kind {
+pub enum Kind {
     /// No checks, liars or churn. Its time is `T`
     Unchecked,
     /// Sealed, with no liars or churn
@@ -138,6 +142,7 @@ pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<
         let t = t.or(options.t).unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds);
         let leg = Leg {
             name: kind.name(),
+            is_quiet: false,
             assay,
             spec: options.spec(setup, kind, seed, t)?,
             dataset: &dataset,
@@ -200,7 +205,9 @@ impl Options {
             Kind::Hostile if !self.liars.is_empty() => format!("--liars {}", self.liars),
             Kind::Calm | Kind::Hostile => String::new(),
         };
-        let mut spec = setup.spec(seed, &format!("{flags} {}", self.with))?;
+        let failing =
+            self.failing_lines.then(|| format!("--slow-lines 10 --halving 25/{t} --sleeping 10/{t}"));
+        let mut spec = setup.spec(seed, &format!("{flags} {} {}", failing.unwrap_or_default(), self.with))?;
         if kind == Kind::Hostile {
             spec.churn = Some(ChurnRate { percent: self.churn, period: Duration::from_secs_f64(t) });
         }

@@ -19,6 +19,7 @@ pub(crate) mod process;
 pub(crate) mod scratch;
 mod spec;
 pub(crate) mod supervisor;
+mod troubles;
 mod volunteers;
 
 use std::{
@@ -44,6 +45,7 @@ pub use process::Process;
 use rand::{SeedableRng, rngs::StdRng};
 pub use scratch::Scratch;
 pub use spec::{Link, Spec, bytes_per_second};
+pub use troubles::Troubles;
 
 use crate::{
     Assay,

@@ -43,6 +43,18 @@ pub struct Spec {
     /// Make the lines log-normal around --link, with this standard deviation of their logarithm
     #[arg(long, value_name = "SIGMA", value_parser = sigma)]
     pub link_spread: Option<f64>,
+    /// Give this share of the workers a line of between a twentieth and a fifth of --link
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub slow_lines: u8,
+    /// Halve the lines of this share of the workers in this time
+    #[arg(long, value_name = "PERCENT/SECONDS")]
+    pub halving: Option<ChurnRate>,
+    /// Put this share of the workers to sleep in this time, with SIGSTOP
+    #[arg(long, value_name = "PERCENT/SECONDS")]
+    pub sleeping: Option<ChurnRate>,
+    /// How long a worker sleeps, give or take a half
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub nap: u32,
     /// Each worker's limit on disk, as in 500MB
     #[arg(long, value_name = "SIZE")]
     pub disk: Option<ByteSize>,
@@ -77,9 +89,10 @@ impl Spec {
             liars <= self.workers,
             Usage(format!("{liars} liars do not fit among {} workers", self.workers))
         );
+        let shapes_lines = self.link_spread.is_some() || self.slow_lines > 0 || self.halving.is_some();
         ensure!(
-            self.link.is_some() || self.link_spread.is_none(),
-            Usage("--link-spread needs --link".into())
+            self.link.is_some() || !shapes_lines,
+            Usage("--link-spread, --slow-lines and --halving need --link".into())
         );
         let mut roles = vec![None; self.workers - liars];
         roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));
@@ -88,6 +101,11 @@ impl Spec {
 
     /// The line of the worker with this number. It depends on the seed alone, so every run of a seed has the same.
     pub fn line(&self, worker: u64) -> Option<Link> {
+        // Evenly spaced and not drawn, so that a small fleet has its share of them too.
+        let slow_lines = |workers: u64| (workers * u64::from(self.slow_lines) + 50) / 100;
+        if slow_lines(worker + 1) > slow_lines(worker) {
+            return Some(self.link?.scaled(0.05 + 0.15 * self.draw("slow", worker)));
+        }
         let [first, second] = ["radius", "angle"].map(|what| self.draw(what, worker));
         // The Box-Muller transform.
         let normal = (-2.0 * first.ln()).sqrt() * (std::f64::consts::TAU * second).cos();
@@ -119,6 +137,10 @@ pub struct Link {
 impl Link {
     /// The slowest line that a worker accepts.
     const SLOWEST: Self = Self { down_mbit: 1.0, up_mbit: 0.1 };
+
+    pub(super) fn halved(self) -> Self {
+        Self { down_mbit: self.down_mbit / 2.0, up_mbit: self.up_mbit / 2.0 }
+    }
 
     /// Faster or slower by one factor both ways, to the nearest kbit/s.
     pub fn scaled(self, factor: f64) -> Self {
@@ -174,5 +196,11 @@ mod tests {
             assert!(((ups[rank] / 20.0).ln() - 0.5 * sigmas).abs() < 0.03, "{} at {rank}", ups[rank]);
         }
         assert_eq!("--link 100/20".parse::<Spec>().unwrap().line(7), "100/20".parse().ok());
+    }
+
+    #[test]
+    fn a_tenth_of_the_lines_can_be_very_slow() {
+        let spec: Spec = "--link 100/20 --slow-lines 10".parse().unwrap();
+        assert_eq!((0..60).filter(|&worker| spec.line(worker).unwrap().up_mbit <= 4.0).count(), 6);
     }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Churn, Cluster, Manifest, Spec, census::Census};
+use super::{Cluster, Manifest, Spec, Troubles, census::Census};
 use crate::{Assay, waiting::pause};
 
 const READY: &str = "ready";
@@ -65,11 +65,11 @@ pub fn supervise(assay: &Assay, dir: &Path, spec: &Spec) -> Result<()> {
     // This fails if `up` was interrupted, and the cluster is then dropped.
     writeln!(io::stdout(), "{READY}")?;
 
-    let mut churn = spec.churn.map(|rate| Churn::begin(rate, spec.workers));
+    let mut troubles = Troubles::begin(spec);
     while Manifest::path(cluster.dir()).exists() {
         pause(Duration::from_millis(50))?;
         cluster.reap();
-        if let Some(Err(error)) = churn.as_mut().map(|churn| churn.tick(&mut cluster)) {
+        if let Err(error) = troubles.tick(&mut cluster) {
             tracing::warn!("a worker could not be replaced: {error:#}");
         }
     }

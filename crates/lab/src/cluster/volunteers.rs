@@ -30,7 +30,7 @@ impl Cluster {
         fs::write(&key_file, format!("{secret}\n"))?;
         fs::create_dir_all(&dir)?;
 
-        let mut args: Vec<OsString> = if liar.is_some() || self.spec.hooked {
+        let mut args: Vec<OsString> = if liar.is_some() || self.spec.hooked || self.spec.halving.is_some() {
             let seed = Hash::of_value("assay lab liar", &(self.spec.seed, number)).0;
             let seed = u32::from_le_bytes([seed[0], seed[1], seed[2], seed[3]]).to_string();
             vec![

@@ -7,11 +7,14 @@ use std::{
 };
 
 use anyhow::Result;
+use assay_api::JobStatus;
+use assay_client::{Client, Settings};
 use assay_commit::{Hash, NodeId, Piece};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use super::forgery::Forgery;
+use crate::Manifest;
 
 /// A line of `lies.jsonl`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,12 @@ impl Cabal {
 
     fn path(&self, subject: Subject) -> PathBuf {
         self.0.join("cabal").join(Hash::of_value("assay lab subject", &subject).to_string())
+    }
+
+    /// A job's status, so that liars can choose their moment.
+    pub async fn status(&self, job: JobId) -> Result<JobStatus> {
+        let Manifest { api, token, .. } = Manifest::read(&self.0)?;
+        Ok(Client::new(Settings { api, token, ca: None })?.status(job).await?)
     }
 
     /// One write in append mode, so that the lines of many liars never mix.

@@ -5,23 +5,28 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::pending,
     io,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use assay_commit::{Hash, NodeId, Piece, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_protocol::{Answer, Assignment, COMPLAINT_HOLDERS_MAX, Duty, INLINE_PIECES_MAX, Report, Table};
 use assay_runner::{Attempt, Inputs, Mischief, Outcome, Output, Serving, async_trait};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep};
 
 use super::{Cabal, Kind, Liar, Lie, cabal::Subject, forgery::Forgery};
 
 /// The honest runs with which a sleeper earns its good name.
 const SLEEPER_RUNS: usize = 12;
+/// A confession costs the most when at least this share of the reducers must be run again.
+const CONFESS_AT_PERCENT: u32 = 80;
+const CONFESS_POLL: Duration = Duration::from_millis(100);
 
 pub struct Conduct {
     liar: Liar,
@@ -34,6 +39,8 @@ pub struct Conduct {
     started: tokio::sync::Mutex<BTreeSet<(JobId, TaskId)>>,
     logged: Mutex<BTreeSet<(JobId, TaskId, Form)>>,
     done: Notify,
+    /// When it last began a task or sent a byte slowly, if it has since it last reconnected.
+    last_busy: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +55,18 @@ impl Mischief for Conduct {
         let assignment = attempt.assignment().clone();
         self.pipelines.lock().unwrap().insert(assignment.job, assignment.pipeline.clone());
         let is_target = self.aims_at(assignment.job, assignment.task);
+        *self.last_busy.lock().unwrap() = Some(Instant::now());
+        if is_target && self.liar.kind == Kind::Reconnect {
+            self.confess(assignment.job, assignment.task, Form::Unprovable, Vec::new()).ok()?;
+        }
         if is_target && self.liar.kind == Kind::Accuser {
             self.complain(attempt, &assignment);
         }
         let answer = match (self.liar.kind, assignment.duty) {
-            (Kind::Stall, Duty::Audit) if is_target => std::future::pending().await,
+            (Kind::Stall, Duty::Audit) if is_target => pending().await,
+            (Kind::Silent | Kind::Sink, duty) if is_target && duty.runs_kernel() => {
+                self.sit_on(attempt).await
+            }
             (Kind::Lazy, Duty::Audit) if is_target => self.guess(attempt).await,
             (Kind::Three | Kind::Everywhere, Duty::Produce) if self.is_past_target(&assignment) => {
                 Err(io::Error::other("declined"))
@@ -74,17 +88,47 @@ impl Mischief for Conduct {
             self.aims_at(job, task) && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
         if is_told { serving } else { Serving::Honest }
     }
+
+    fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
+        let rate = self.liar.bytes_per_second().filter(|_| self.aims_at(job, task))?;
+        *self.last_busy.lock().unwrap() = Some(Instant::now());
+        self.confess(job, task, Form::Unprovable, Vec::new()).ok().map(|()| rate)
+    }
 }
 
 impl Conduct {
     pub fn new(liar: Liar, id: NodeId, seed: u64, cabal: Cabal) -> Self {
-        let (pipelines, runs, started, logged, done) = Default::default();
-        Self { liar, id, seed, cabal, pipelines, runs, started, logged, done }
+        let (pipelines, runs, started, logged, done, last_busy) = Default::default();
+        Self { liar, id, seed, cabal, pipelines, runs, started, logged, done, last_busy }
     }
 
     /// Returns when a liar that means to leave has told its lie.
     pub async fn wants_to_leave(&self) {
         self.done.notified().await;
+    }
+
+    /// Whether it has been busy, but not for this long. It says so once.
+    pub fn has_rested(&self, rest: Duration) -> bool {
+        self.last_busy.lock().unwrap().take_if(|busy| busy.elapsed() >= rest).is_some()
+    }
+
+    /// Ends only in an error, or by being dropped.
+    async fn sit_on(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        self.confess(attempt.assignment().job, attempt.assignment().task, Form::Unprovable, Vec::new())?;
+        if self.liar.kind == Kind::Sink {
+            attempt.inputs().await?;
+        }
+        pending().await
+    }
+
+    /// Waits until most of the job's reducers have committed, or all but one.
+    async fn await_reducers(&self, job: JobId) {
+        while let Ok(status) = self.cabal.status(job).await
+            && let Some(reducers) = status.stages.get(1)
+            && reducers.committed < (reducers.tasks * CONFESS_AT_PERCENT / 100).min(reducers.tasks - 1)
+        {
+            sleep(CONFESS_POLL).await;
+        }
     }
 
     async fn run(&self, attempt: &mut Attempt) -> io::Result<Answer> {
@@ -113,6 +157,13 @@ impl Conduct {
         {
             return self.tell(attempt, inputs, truth, forgery).await.map(Some);
         }
+        if self.liar.kind == Kind::Confess && task.stage > 0 {
+            // A plain lie convicts the account, which voids the respelled output too.
+            if !self.started.lock().await.iter().any(|(its_job, its)| *its_job == job && its.stage == 0) {
+                return Ok(None);
+            }
+            self.await_reducers(job).await;
+        }
         let mut started = self.started.lock().await;
         // A task that comes back because its inputs changed gets the same lie again, which nobody has yet heard.
         let is_first = started.is_empty() || started.contains(&(job, task));
@@ -140,7 +191,7 @@ impl Conduct {
     fn is_tempted(&self, duty: Duty, is_first: bool) -> bool {
         let produces = duty == Duty::Produce;
         match self.liar.kind {
-            Kind::Always | Kind::Sybil => produces,
+            Kind::Always | Kind::Sybil | Kind::Confess => produces,
             Kind::Once | Kind::Three | Kind::Everywhere | Kind::Respell | Kind::Pad | Kind::Leave => {
                 produces && is_first
             }
@@ -148,6 +199,7 @@ impl Conduct {
             Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
             Kind::Accuser => duty == Duty::Audit,
             Kind::Voucher | Kind::Lazy | Kind::Corrupt | Kind::Withhold | Kind::Stall => false,
+            Kind::Slow | Kind::Silent | Kind::Sink | Kind::Reconnect => false,
         }
     }
 

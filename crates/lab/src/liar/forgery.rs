@@ -42,6 +42,7 @@ impl Forgery {
                 piece.push(0);
                 StdRng::seed_from_u64(seed).fill_bytes(piece);
             }),
+            Kind::Confess if task.stage == 0 => well_formed(Lie::Respell),
             Kind::Respell => well_formed(Lie::Respell),
             Kind::Pad => well_formed(Lie::Pad),
             Kind::Three => well_formed(Lie::InPieces(3)),

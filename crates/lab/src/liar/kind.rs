@@ -1,9 +1,17 @@
 //! The ways to lie, and how the command line names them.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, num::NonZero, str::FromStr};
 
 use clap::{ValueEnum, builder::PossibleValue};
 use serde::{Deserialize, Serialize};
+
+const SLOW_BYTES_PER_SECOND: u32 = 140;
+const RECONNECT_SUFFIX: &str = "+reconnect";
+const SUFFIXES_HELP: &str =
+    "A kind may be followed by these, in this order, as in pad@shuffle:21000+reconnect:
+  @STAGE      It misbehaves only in that stage
+  :RATE       It sends that stage's outputs to each reader at so many bytes a second
+  +reconnect  It reconnects whenever it has had work and is idle, to shed its record";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
@@ -33,6 +41,16 @@ pub enum Kind {
     Withhold,
     /// Commits to the truth, and leaves hanging whoever fetches it. Never answers an audit.
     Stall,
+    /// Commits to the truth, and sends it to each reader at 140 bytes a second, or at the rate given.
+    Slow,
+    /// Takes tasks, and neither fetches nor answers.
+    Silent,
+    /// Takes tasks and fetches all their inputs, but never answers.
+    Sink,
+    /// Works honestly, and then reconnects, in the hope of being first in line as a newcomer.
+    Reconnect,
+    /// Respells a mapper's output, and gets itself convicted only when most reducers have read it.
+    Confess,
     /// Commits to an output that is not in canonical form.
     Malformed,
     /// Claims an output as large as its stage allows, or far larger.
@@ -48,7 +66,8 @@ pub enum Kind {
 impl Kind {
     /// Whether it signs a false root. The others can only delay a job, and nothing can be proven against them.
     pub fn is_provable(self) -> bool {
-        !matches!(self, Self::Corrupt | Self::Withhold | Self::Stall)
+        use Kind::{Corrupt, Reconnect, Silent, Sink, Slow, Stall, Withhold};
+        !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Reconnect)
     }
 
     pub(crate) fn help() -> String {
@@ -56,7 +75,7 @@ impl Kind {
         let line = |kind: PossibleValue| {
             format!("  {:12}{}\n", kind.get_name(), kind.get_help().unwrap_or_default())
         };
-        format!("Kinds of liar:\n{}", kinds.map(line).collect::<String>())
+        format!("Kinds of liar:\n{}\n{SUFFIXES_HELP}", kinds.map(line).collect::<String>())
     }
 
     /// How many workers it shows the grid at once, all under one account.
@@ -65,13 +84,32 @@ impl Kind {
     }
 }
 
-/// `KIND` or `KIND@STAGE`.
+/// `KIND[@STAGE][:RATE][+reconnect]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Liar {
     pub kind: Kind,
     /// The only stage in which it starts a lie.
     pub stage: Option<String>,
+    bytes_per_second: Option<u32>,
+    reconnects: bool,
+}
+
+impl Liar {
+    /// A liar of this kind, with no further habits.
+    pub fn new(kind: Kind, stage: Option<String>) -> Self {
+        Self { kind, stage, bytes_per_second: None, reconnects: false }
+    }
+
+    /// The rate at which it sends to each reader, if it holds that down.
+    pub fn bytes_per_second(&self) -> Option<u32> {
+        self.bytes_per_second.or((self.kind == Kind::Slow).then_some(SLOW_BYTES_PER_SECOND))
+    }
+
+    /// Whether it leaves the grid and joins again whenever it has had work and is idle.
+    pub fn reconnects(&self) -> bool {
+        self.reconnects || self.kind == Kind::Reconnect
+    }
 }
 
 /// `KIND[@STAGE]=N`: so many liars alike.
@@ -85,7 +123,15 @@ impl FromStr for Liar {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (name, stage) = text.split_once('@').map_or((text, None), |(name, stage)| (name, Some(stage)));
+        fn split(text: &str, at: char) -> (&str, Option<&str>) {
+            text.split_once(at).map_or((text, None), |(before, after)| (before, Some(after)))
+        }
+        let reconnects = text.ends_with(RECONNECT_SUFFIX);
+        let (rest, rate) = split(text.trim_end_matches(RECONNECT_SUFFIX), ':');
+        let (name, stage) = split(rest, '@');
+        let bytes_per_second = rate.map(|rate| rate.parse().map(NonZero::get)).transpose();
+        let bytes_per_second = bytes_per_second
+            .map_err(|_| format!("\"{text}\" lacks a rate in bytes a second, as in {name}:140"))?;
         let kind = Kind::from_str(name, false).map_err(|_| {
             let kinds: Vec<_> = Kind::value_variants().iter().map(Kind::to_string).collect();
             format!("\"{name}\" is no kind of liar; the kinds are {}", kinds.join(", "))
@@ -93,7 +139,7 @@ impl FromStr for Liar {
         if stage == Some("") {
             return Err(format!("\"{text}\" lacks a stage, as in {name}@count"));
         }
-        Ok(Self { kind, stage: stage.map(String::from) })
+        Ok(Self { kind, stage: stage.map(String::from), bytes_per_second, reconnects })
     }
 }
 
@@ -115,10 +161,10 @@ impl fmt::Display for Kind {
 
 impl fmt::Display for Liar {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match &self.stage {
-            Some(stage) => write!(f, "{}@{stage}", self.kind),
-            None => self.kind.fmt(f),
-        }
+        write!(f, "{}", self.kind)?;
+        self.stage.iter().try_for_each(|stage| write!(f, "@{stage}"))?;
+        self.bytes_per_second.iter().try_for_each(|rate| write!(f, ":{rate}"))?;
+        f.write_str(if self.reconnects { RECONNECT_SUFFIX } else { "" })
     }
 }
 

@@ -12,6 +12,8 @@ mod notaries;
 mod outflow;
 mod pull;
 mod serve;
+#[cfg(feature = "lab")]
+mod trickle;
 
 use std::io;
 

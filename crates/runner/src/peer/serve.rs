@@ -119,7 +119,7 @@ impl Request {
     }
 
     /// The piece, with the output that it is part of.
-    async fn find(&self, Want { place, name }: Want) -> Option<(Option<Arc<Output>>, Piece)> {
+    pub(super) async fn find(&self, Want { place, name }: Want) -> Option<(Option<Arc<Output>>, Piece)> {
         let job = self.allows(place).then_some(self.ticket.job)?;
         match place {
             Place::Output { task, piece } => {
@@ -134,6 +134,10 @@ impl Request {
     }
 
     async fn send_pieces(&mut self, wants: &[Want]) -> io::Result<()> {
+        #[cfg(feature = "lab")]
+        if self.trickle(wants).await? {
+            return Ok(());
+        }
         let (mut draft, mut turn) = (self.draft(wants).await, None);
         for (at, &want) in wants.iter().enumerate() {
             let found = self.find(want).await;

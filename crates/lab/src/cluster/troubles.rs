@@ -1,0 +1,72 @@
+//! What befalls honest volunteers during a job: they leave, their lines slow down, and their PCs sleep.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rand::RngExt;
+
+use super::{Churn, Cluster, Spec};
+use crate::worker::congestion_note;
+
+/// The troubles of a cluster's [`Spec`], in progress. Call [`Troubles::tick`] often.
+pub struct Troubles {
+    leaving: Option<Churn>,
+    halving: Option<Churn>,
+    sleeping: Option<Churn>,
+    halved: BTreeSet<String>,
+    /// When each sleeper wakes.
+    asleep: BTreeMap<String, Instant>,
+}
+
+impl Troubles {
+    pub fn begin(spec: &Spec) -> Self {
+        let [leaving, halving, sleeping] =
+            [spec.churn, spec.halving, spec.sleeping].map(|rate| Some(Churn::begin(rate?, spec.workers)));
+        Self { leaving, halving, sleeping, halved: BTreeSet::new(), asleep: BTreeMap::new() }
+    }
+
+    /// How many workers have been replaced.
+    pub fn replaced(&self) -> usize {
+        self.leaving.as_ref().map_or(0, Churn::replaced)
+    }
+
+    pub fn tick(&mut self, cluster: &mut Cluster) -> Result<()> {
+        for name in victims(cluster, &mut self.halving, |name| self.halved.contains(name)) {
+            cluster.halve_line(&name)?;
+            self.halved.insert(name);
+        }
+        for name in victims(cluster, &mut self.sleeping, |name| self.asleep.contains_key(name)) {
+            cluster.pause(&name)?;
+            let nap =
+                Duration::from_secs(cluster.spec.nap.into()).mul_f64(cluster.random.random_range(0.5..1.5));
+            self.asleep.insert(name, Instant::now() + nap);
+        }
+        for (name, _) in self.asleep.extract_if(.., |_, wakes| *wakes <= Instant::now()) {
+            cluster.resume(&name)?;
+        }
+        self.leaving.as_mut().map_or(Ok(()), |churn| churn.tick(cluster))
+    }
+}
+
+/// As many honest workers as `pace` says are due, among those not yet hit.
+fn victims(cluster: &mut Cluster, pace: &mut Option<Churn>, is_hit: impl Fn(&String) -> bool) -> Vec<String> {
+    match pace.as_mut().map_or(0, Churn::take_due) {
+        0 => Vec::new(),
+        due => cluster.draw_workers(usize::MAX).into_iter().filter(|name| !is_hit(name)).take(due).collect(),
+    }
+}
+
+impl Cluster {
+    /// As when somebody else in the house starts to use the line.
+    fn halve_line(&mut self, name: &str) -> Result<()> {
+        let place = self.place_of(name)?;
+        let node = &mut self.manifest.nodes[place];
+        fs::write(congestion_note(&node.dir), "")?;
+        node.link = node.link.map(super::Link::halved);
+        self.manifest.write(&self.dir)
+    }
+}
