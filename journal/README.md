@@ -19,6 +19,7 @@ Entries record what was true when they were written. Start with the first three.
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
+| [user-seals](user-seals.md) | Running a stranger's check beside the grid's secrets, and noticing when it is unsound. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
 
 **Failure**

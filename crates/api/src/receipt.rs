@@ -55,7 +55,12 @@ impl StageProof {
             name: stage.name.clone(),
             tasks: stage.tasks,
             cover: stage.cover,
-            proven_by: Self::describe(stage.cover),
+            proven_by: match stage.cover {
+                Cover::Seal if pipeline.has_user_seals() => {
+                    "the submitter's own seal, run by a notary on every output".into()
+                }
+                cover => Self::describe(cover),
+            },
         };
         pipeline.stages.iter().map(proof).collect()
     }
@@ -76,8 +81,9 @@ impl StageProof {
 pub struct RemainingRisk {
     /// A bound on the chance that colluders filled every seat in some task's audit. 0 if no proof rests on a worker.
     pub collusion: f64,
-    /// The chance that one forged output passes a seal. 0 if nothing is sealed.
-    pub forgery_per_try: f64,
+    /// The chance that one forged output passes a seal. 0 if nothing is sealed, and null if the seals are the
+    /// submitter's own, since the grid cannot know how strong those are.
+    pub forgery_per_try: Option<f64>,
     pub assumptions: Vec<String>,
 }
 
@@ -92,7 +98,14 @@ impl RemainingRisk {
             "The grid's coordinators and notaries are honest, and their keys are secret.".into(),
             "BLAKE3 and Ed25519 are sound.".into(),
         ];
-        if sealed {
+        if sealed && pipeline.has_user_seals() {
+            assumptions.push("No worker learned the job's secret keys or tallies.".into());
+            assumptions.extend(pipeline.program.seals.iter().map(|module| {
+                format!(
+                    "The submitter's own seal, in module {module}, admits exactly one output of each task."
+                )
+            }));
+        } else if sealed {
             assumptions.push("AES is sound, and no worker learned the job's tally key or tallies.".into());
         }
         if unproven {
@@ -101,7 +114,9 @@ impl RemainingRisk {
             let percent = pipeline.risk.hostile_share * 100.0;
             assumptions.push(format!("At most {percent:.1}% of the accounts that answer audits collude."));
         }
-        Self { collusion, forgery_per_try: if sealed { TWO_TO_THE_MINUS_64 } else { 0.0 }, assumptions }
+        let forgery_per_try =
+            if sealed { (!pipeline.has_user_seals()).then_some(TWO_TO_THE_MINUS_64) } else { Some(0.0) };
+        Self { collusion, forgery_per_try, assumptions }
     }
 }
 

@@ -13,7 +13,7 @@ use assay_tidewater::{
 use assay_worker::KnownAnswer;
 
 const TIDEWATER_V4: &str = "17d611f466ba7eb3b4f8770393ef472f5522bcf108ce3a38495873833098790e";
-const SANDBOX_V2: &str = "58d7c2501335ddc670915410bc416134f5c4d33f54cf1e7c475acdcda1c710c1";
+const SANDBOX_V3: &str = "d66d8c765ee01f80abeb3470275a98abcbd6cf80f4d92a72cad5f5cbbf299901";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -53,7 +53,7 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: vec![module],
         parts: vec![part],
-        fingerprint: SANDBOX_V2.parse()?,
+        fingerprint: SANDBOX_V3.parse()?,
         // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
         is_optional: true,
     })

@@ -26,6 +26,9 @@ pub enum Command {
     Result(result::Command),
     /// Compute a job's result in one process, with no grid
     Reference(result::Reference),
+    /// Try out a pipeline of your own, offline
+    #[command(subcommand)]
+    Pipeline(pipeline::Command),
     /// See how the grid's own machines and its fleet are doing
     Cluster(Remote<admin::Cluster>),
     /// Invite volunteers
@@ -52,7 +55,8 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     match command {
         Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,
         Command::Result(command) => command.run(),
-        Command::Reference(reference) => reference.run(catalog.as_ref()),
+        Command::Reference(reference) => reference.run(),
+        Command::Pipeline(command) => command.run(),
         Command::Cluster(cluster) => cluster.command.run(&cluster.grid.connect()?, cluster.output).await,
         Command::Invitation(invite) => invite.command.run(&invite.grid.connect()?, invite.output).await,
         Command::Account(account) => account.command.run(&account.grid.connect()?, account.output).await,

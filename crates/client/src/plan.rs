@@ -78,6 +78,6 @@ impl Plan for UserPipeline {
     }
 
     fn attachments(&self) -> &[Piece] {
-        &self.modules
+        &self.attachments
     }
 }

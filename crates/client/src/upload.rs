@@ -41,6 +41,8 @@ use crate::{
 const BYTES_IN_FLIGHT: usize = 256 << 20;
 /// A notary tallies each part on one core, so this also bounds the cores that one client keeps busy.
 const PARTS_IN_FLIGHT_MAX: usize = 16;
+/// A side input's pieces are 64 MiB each.
+const ATTACHMENTS_AT_ONCE: usize = 4;
 /// Below this size, asking whether a part is saved costs about as much as sending it.
 const ASK_FIRST_BYTES: u64 = 256 << 10;
 /// The last line of an import describes every file.
@@ -109,7 +111,11 @@ impl Uploader {
             let (path, bytes) = (attachment_path(self.job, piece.name()), piece.to_bytes()?);
             Ok(self.notaries.run(|notary| put(notary, &path, bytes.clone())).await?)
         };
-        try_join_all(attachments.iter().map(attach)).await
+        let mut slips = Vec::new();
+        for batch in attachments.chunks(ATTACHMENTS_AT_ONCE) {
+            slips.extend(try_join_all(batch.iter().map(attach)).await?);
+        }
+        Ok(slips)
     }
 
     pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {

@@ -80,6 +80,13 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
                 shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
             Reply::NotariesOnline(online)
         }
+        (Asker::Notary, Ask::Producers { job, task, skip }) => {
+            let page = |ledger: &Replicated| {
+                let producers = ledger.running_job(job)?.proven_producers(task)?;
+                Some(producers.skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect())
+            };
+            Reply::Producers(replica.read(page).await?)
+        }
         (Asker::Relay, Ask::Admits { node, invitation }) => {
             Reply::Admits(admits(shared, node, invitation).await?)
         }

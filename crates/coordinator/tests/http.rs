@@ -97,7 +97,8 @@ fn pipeline() -> Pipeline {
         cover: Cover::FullAudit(5),
     };
     let attachments = vec![PieceRef::of(b"module")];
-    let program = ProgramRef { name: "module".into(), version: 1, params: "{}".into(), attachments };
+    let program =
+        ProgramRef { name: "module".into(), version: 1, params: "{}".into(), attachments, seals: Vec::new() };
     Pipeline { program, parts: 1, stages: vec![stage], risk: Default::default() }
 }
 

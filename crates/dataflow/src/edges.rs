@@ -107,6 +107,11 @@ impl Pipeline {
         (self.consumers(task).len() + self.stage(task.stage).extras.len()) as u32
     }
 
+    /// Whether this piece of `task`'s output is a witness.
+    pub fn is_witness(&self, task: TaskId, piece: u32) -> bool {
+        self.extras(task).any(|(at, extra)| at == piece && *extra == Extra::Witness)
+    }
+
     /// The pieces of `task` that no stage reads, each with its place in the piece table.
     pub fn extras(&self, task: TaskId) -> impl Iterator<Item = (u32, &Extra)> {
         (self.consumers(task).len() as u32..).zip(&self.stage(task.stage).extras)

@@ -22,8 +22,11 @@ pub struct ProgramRef {
     pub version: u32,
     /// JSON, so that a receipt can show it.
     pub params: String,
-    /// Code that is not built in. It is stored and delivered like the input.
+    /// Code that is not built in, and side inputs. They are stored and delivered like the input.
     pub attachments: Vec<PieceRef>,
+    /// The attachments that hold the submitter's own seals. A built-in program has none. Nobody has vouched for such
+    /// a seal, so the ledger watches for evidence that it is unsound, and the receipt names it.
+    pub seals: Vec<Hash>,
 }
 
 impl ProgramRef {
@@ -60,7 +63,7 @@ pub enum Edge {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Extra {
-    /// Only the stage's seal reads it.
+    /// Only the stage's seal reads it, and a seal need not admit only one.
     Witness,
     /// A file of the result. `{}` in the path stands for the task's index.
     File(String),
@@ -74,7 +77,7 @@ pub enum Extra {
 pub enum Cover {
     /// Not by itself: the next stage is sealed directly against the job's input.
     NextSeal,
-    /// A notary checks its form, and that it conserves a secret tally.
+    /// A notary checks its form, and either that it conserves a secret tally or that it fits its proven inputs.
     Seal,
     /// A notary runs it again from proven inputs.
     NotaryRun,
@@ -93,6 +96,30 @@ impl Pipeline {
 
     pub fn task_count(&self) -> u64 {
         self.stages.iter().map(|stage| u64::from(stage.tasks)).sum()
+    }
+
+    /// Whether the seals are the submitter's own code.
+    pub fn has_user_seals(&self) -> bool {
+        !self.program.seals.is_empty()
+    }
+
+    /// Whether notaries must copy `stage`'s outputs to the store: for the result, or for [the next stage's
+    /// seal](Self::feeds_seal_unsealed).
+    pub fn must_store(&self, stage: u8) -> bool {
+        self.stage(stage).is_kept() || self.feeds_seal_unsealed(stage)
+    }
+
+    /// Whether `stage` is proven by running it again, and read by a sealed stage. No notary has tallied its outputs,
+    /// so that stage's seal has to read them.
+    pub fn feeds_seal_unsealed(&self, stage: u8) -> bool {
+        matches!(self.stage(stage).cover, Cover::NotaryRun | Cover::FullAudit(_))
+            && self.consumer_stage(stage).is_some_and(|consumer| self.stage(consumer).cover == Cover::Seal)
+    }
+
+    /// Whether the proof of anything that `stage` descends from rests on workers' word, and so could be overturned.
+    pub fn descends_from_audits(&self, stage: u8) -> bool {
+        std::iter::successors(self.producer_stage(stage), |&stage| self.producer_stage(stage))
+            .any(|stage| matches!(self.stage(stage).cover, Cover::FullAudit(_)))
     }
 
     /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.

@@ -1,5 +1,7 @@
 //! What makes a pipeline fit to run. Nothing else in the grid has to doubt one that passed.
 
+use assay_commit::Hash;
+
 use crate::{Cover, Edge, Extra, Pipeline, Stage, paths};
 
 pub const STAGES_MAX: usize = 32;
@@ -9,6 +11,8 @@ const TASKS_MAX: u64 = 4_000_000;
 pub const PARTS_MAX: u32 = 262_144;
 /// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
 const PIECES_PER_TASK_MAX: u32 = 65_536;
+/// Every assignment lists them, at 40 bytes each. In chunks of 64 MiB, this is 64 GiB of side inputs.
+const ATTACHMENTS_MAX: usize = 1024;
 const PARAMS_BYTES_MAX: usize = 16 * 1024;
 const NAME_BYTES_MAX: usize = 128;
 const EXTRAS_MAX: usize = 16;
@@ -44,7 +48,12 @@ impl Pipeline {
         require(self.parts <= PARTS_MAX, format!("the input has more than {PARTS_MAX} parts"))?;
         require(program.name.len() <= NAME_BYTES_MAX, "the program's name is too long")?;
         require(program.params.len() <= PARAMS_BYTES_MAX, "the parameters are too long")?;
-        require(program.attachments.len() <= STAGES_MAX, "has too many modules")?;
+        require(program.attachments.len() <= ATTACHMENTS_MAX, "its modules and side inputs are too large")?;
+        let is_attached = |seal: &Hash| program.attachments.iter().any(|attachment| attachment.hash == *seal);
+        require(
+            program.seals.len() <= STAGES_MAX && program.seals.iter().all(is_attached),
+            "names a seal that is not attached",
+        )?;
         let is_fraction = |value: f64| value > 0.0 && value < 1.0;
         require(
             is_fraction(self.risk.accepted) && is_fraction(self.risk.hostile_share),
@@ -101,11 +110,7 @@ impl Pipeline {
                     "only a first stage that feeds a sealed shuffle, and no result, may go without proof",
                 )
             }
-            Cover::Seal => require(
-                at > 0 && matches!(self.stages[at - 1].cover, Cover::NextSeal | Cover::Seal),
-                "a seal needs a tally from the stage before it",
-            ),
-            Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
+            Cover::Seal | Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
         }
     }
 }

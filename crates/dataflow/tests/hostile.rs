@@ -36,8 +36,13 @@ fn stage() -> impl Strategy<Value = Stage> {
 fn pipeline() -> impl Strategy<Value = Pipeline> {
     let share = prop_oneof![9 => 0.001..0.999, 1 => any::<f64>()];
     (width(), vec(stage(), 0..4), share).prop_map(|(parts, stages, hostile_share)| {
-        let program =
-            ProgramRef { name: "any".into(), version: 1, params: String::new(), attachments: Vec::new() };
+        let program = ProgramRef {
+            name: "any".into(),
+            version: 1,
+            params: String::new(),
+            attachments: Vec::new(),
+            seals: Vec::new(),
+        };
         Pipeline { program, parts, stages, risk: Risk { hostile_share, ..Risk::default() } }
     })
 }
@@ -46,7 +51,13 @@ fn pipeline() -> impl Strategy<Value = Pipeline> {
 fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
     let extras = paths.iter().map(|&path| Extra::File(path.into())).collect();
     let (name, edge, cover) = (name.into(), Edge::FanIn, Cover::NotaryRun);
-    let program = ProgramRef { name: "any".into(), version: 1, params: String::new(), attachments: vec![] };
+    let program = ProgramRef {
+        name: "any".into(),
+        version: 1,
+        params: String::new(),
+        attachments: vec![],
+        seals: Vec::new(),
+    };
     let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, cover }];
     Pipeline { program, parts: 0, stages, risk: Risk::default() }
 }

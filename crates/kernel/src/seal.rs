@@ -1,7 +1,8 @@
 //! Seals: proving an output without running its task.
 //!
 //! Proven bytes *imply* a tally for each task that descends from them. A task's output is right if it is in
-//! canonical form and its own tally equals the sum of what was implied for it.
+//! canonical form and its own tally equals the sum of what was implied for it. A stage that conserves nothing may
+//! instead have its output checked against its proven inputs.
 
 use assay_commit::Piece;
 use assay_dataflow::TaskId;
@@ -11,7 +12,8 @@ use crate::{Fault, Room, Tally, TallyKey};
 /// Only notaries call these. Bytes that are not in canonical form give [`Fault::Rejected`].
 pub trait Seal: Send + Sync {
     /// What one input part implies for each task of the first sealed stage. It needs only that stage's width,
-    /// which is fixed before the upload begins.
+    /// which is fixed before the upload begins. If that stage reads the parts itself, there is one tally, for
+    /// whichever task reads this part.
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
 
     /// Checks the form of a sealed task's whole output, and tallies it.
@@ -26,6 +28,22 @@ pub trait Seal: Send + Sync {
     /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of
     /// a broken seal, compares it with what the producer's parts imply, by [`Tally::has_same_runs`].
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault>;
+
+    /// Whether `stage`, which is sealed, is proven by [`check`](Self::check) and not by tallies that were implied.
+    fn reads_inputs(&self, _stage: u8) -> bool {
+        false
+    }
+
+    /// Holds a task's output against its proven inputs. If it is right, returns what [`Tallied::implied`] holds.
+    fn check(
+        &self,
+        _key: &TallyKey,
+        _task: TaskId,
+        _inputs: &[Piece],
+        _output: &[Piece],
+    ) -> Result<Vec<Tally>, Fault> {
+        Err(Fault::Rejected("this program has no check".into()))
+    }
 
     /// The longest that a piece for `task`, of the first sealed stage, can be if its producer's parts imply this.
     /// A producer that claims a longer one fails its spot check, so no reader waits for it.
@@ -43,6 +61,6 @@ pub trait Seal: Send + Sync {
 
 pub struct Tallied {
     pub tally: Tally,
-    /// What the output implies for each of its consumers, in order. Empty unless they are sealed too.
+    /// What the output implies for each of its consumers, in order. Empty unless they are sealed by tallies.
     pub implied: Vec<Tally>,
 }

@@ -47,6 +47,11 @@ impl Tally {
     /// The length of a tally's stored form.
     pub const BYTES: usize = 32;
 
+    /// A tally that a program has summed by itself, modulo 2^128.
+    pub fn of_sum(sum: u128) -> Self {
+        Self { sum, ..Self::default() }
+    }
+
     /// Whether both have the same items, and had them in the same runs (see [`Tallier::add_lanes`]).
     pub fn has_same_runs(self, other: Self) -> bool {
         (self.sum, self.runs) == (other.sum, other.runs)

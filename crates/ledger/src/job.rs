@@ -176,6 +176,22 @@ impl Job {
         self.pipeline.tasks().zip(self.tasks.iter().flatten().map(Arc::as_ref))
     }
 
+    /// A task's name in a message for people.
+    pub(crate) fn describe(&self, id: TaskId) -> String {
+        format!("task {} of stage \"{}\"", id.index, self.pipeline.stage(id.stage).name)
+    }
+
+    /// A task's producers, if each is proven. They are in the store if the task's seal has to read them.
+    pub fn proven_producers(&self, id: TaskId) -> Option<impl Iterator<Item = KeptOutput>> {
+        let is_proven = self.pipeline.contains(id) && self.inputs_proven(id);
+        is_proven.then(|| self.pipeline.producers(id).filter_map(|producer| self.output_of(producer)))
+    }
+
+    fn output_of(&self, task: TaskId) -> Option<KeptOutput> {
+        let output = self.task(task).output.as_ref()?;
+        Some(KeptOutput { task, root: output.root, table: output.table.clone() })
+    }
+
     pub fn counts(&self, stage: u8) -> &StageCounts {
         &self.stages[usize::from(stage)]
     }
@@ -223,12 +239,8 @@ impl Job {
 
     /// The outputs of the stages that write the result, in task order, from the one at `first` on.
     pub fn kept_outputs(&self, first: usize) -> impl Iterator<Item = KeptOutput> {
-        self.tasks().filter(|(id, _)| self.pipeline.stage(id.stage).is_kept()).skip(first).filter_map(
-            |(id, task)| {
-                let output = task.output.as_ref()?;
-                Some(KeptOutput { task: id, root: output.root, table: output.table.clone() })
-            },
-        )
+        let kept = self.tasks().map(|(id, _)| id).filter(|id| self.pipeline.stage(id.stage).is_kept());
+        kept.skip(first).filter_map(|id| self.output_of(id))
     }
 
     /// Adds a task's runs to their accounts' earnings, or with `-1` takes them away.

@@ -114,7 +114,7 @@ impl Ledger {
                 work.verdict(task, verdict, first_conviction, &mut liars)
             }
             Finding::SpotChecked { root, passed } => work.spot_checked(task, root, passed),
-            Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds),
+            Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds, at),
             Finding::Oversized { root } => work.oversized(task, root),
             Finding::Kept { root } => work.kept(task, root),
             Finding::Published { revision, root, listing } => work.finalize(revision, root, listing, at),

@@ -34,7 +34,10 @@ pub struct Task {
     pub seal: SealState,
     /// The seal counts as broken only because the output was too long to be fetched on a worker's word.
     pub(crate) is_oversized: bool,
-    /// Its result files are in the store.
+    /// A notary's run put this output in the place of a different one whose seal held. If this one's holds too, the
+    /// seal admits two outputs.
+    pub(crate) has_displaced_sealed: bool,
+    /// Its result files are in the store, and so are the pieces that the next stage's seal has to read.
     pub stored: bool,
     /// Kept equal to what its stage's cover says of it.
     pub proven: bool,

@@ -56,6 +56,11 @@ impl Work<'_> {
         self.changes.push(Change::Task(self.job.id, id));
     }
 
+    /// Ends a job whose own seal is shown not to admit exactly one output.
+    fn fail_as_unsound(&mut self, cause: &str, at: UnixTime) -> Outcome {
+        self.fail(format!("this pipeline's check is unsound: {cause}; try `assay pipeline check`"), at)
+    }
+
     pub fn fail(&mut self, reason: String, at: UnixTime) -> Outcome {
         self.job.phase = Phase::Failed;
         self.job.ending = Some(Ending::Failed { reason, at });

@@ -3,7 +3,8 @@
 use assay_commit::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
 use assay_ledger::{
-    AccountId, Admin, AuditPolicy, Command, Job, Ledger, Outcome, Phase, Refusal, Silence, Submission, Upload,
+    AccountId, Admin, AuditPolicy, Command, Ending, Job, Ledger, Outcome, Phase, Refusal, Silence,
+    Submission, Upload,
 };
 use assay_protocol::{Answer, AttemptId, Commitment, Duty, Finding, JobState, Table};
 use proptest::prelude::*;
@@ -39,10 +40,21 @@ fn pipeline(first: Cover, last: Cover) -> Pipeline {
         output_bytes_max: 9,
         cover,
     };
-    let program =
-        ProgramRef { name: "test".into(), version: 1, params: String::new(), attachments: Vec::new() };
+    let program = ProgramRef {
+        name: "test".into(),
+        version: 1,
+        params: String::new(),
+        attachments: Vec::new(),
+        seals: Vec::new(),
+    };
     let stages = vec![stage(Edge::FanIn, vec![], first), stage(Edge::AllToAll, vec![Extra::Root], last)];
     Pipeline { program, parts: 0, stages, risk: Risk::default() }
+}
+
+fn with_users_seal(mut pipeline: Pipeline) -> Pipeline {
+    let module = PieceRef::of(b"module");
+    (pipeline.program.attachments, pipeline.program.seals) = (vec![module], vec![module.hash]);
+    pipeline
 }
 
 fn open(job: JobId, fingerprint: u8) -> Command {
@@ -62,7 +74,16 @@ fn open(job: JobId, fingerprint: u8) -> Command {
 
 impl Grid {
     fn new(first: Cover, last: Cover) -> Self {
-        let (mut grid, pipeline) = (Self { ledger: Ledger::default(), attempts: 0 }, pipeline(first, last));
+        Self::running(pipeline(first, last))
+    }
+
+    /// The last stage has a seal that the submitter wrote.
+    fn users(first: Cover) -> Self {
+        Self::running(with_users_seal(pipeline(first, Cover::Seal)))
+    }
+
+    fn running(pipeline: Pipeline) -> Self {
+        let mut grid = Self { ledger: Ledger::default(), attempts: 0 };
         for worker in 0..5 {
             grid.invite(worker, worker, None);
             grid.enroll(worker, worker, 0);
@@ -149,9 +170,110 @@ impl Grid {
         self.publish(self.job().revision)
     }
 
+    fn failure(&self) -> &str {
+        match &self.job().ending {
+            Some(Ending::Failed { reason, .. }) => reason,
+            _ => "",
+        }
+    }
+
     fn convicted(&self) -> Vec<NodeId> {
         self.ledger.convictions().iter().map(|conviction| conviction.worker()).collect()
     }
+}
+
+#[test]
+fn a_users_seal_that_accepts_two_outputs_fails_its_job() {
+    let mut grid = Grid::users(Cover::NextSeal);
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, LIE);
+    grid.draw(LAST, LIE, &[2]);
+    grid.seal(LIE, true);
+    assert_eq!(grid.end_audit(LAST, 2, Silence::Overdue), Outcome::Stale, "this seal waives no audit");
+    assert!(!grid.finalizes());
+    grid.answer(2, LAST, TRUTH);
+    grid.judge(LAST, TRUTH);
+    assert!(!grid.finalizes());
+    grid.seal(TRUTH, true);
+    assert!(
+        grid.failure().starts_with("this pipeline's check is unsound: it accepts two"),
+        "{}",
+        grid.failure()
+    );
+    assert_eq!(grid.convicted(), [node(1)]);
+}
+
+/// A mapper lies, and its friend signs the true output for the false input. The notary's run then contradicts a sealed
+/// output, though the seal is sound.
+#[test]
+fn colluders_cannot_make_a_sound_seal_look_unsound() {
+    let mut grid = Grid::users(Cover::NextSeal);
+    grid.answer(0, FIRST, LIE);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    grid.judge(LAST, LIE);
+    grid.seal(LIE, false);
+    let answer = grid.signed(NOTARY, LAST, LIE);
+    grid.find(LAST, Finding::Ran { answer, blame: Some(vec![0]), rejection: None });
+    grid.judge(FIRST, TRUTH);
+    grid.answer(2, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes(), "{}", grid.failure());
+}
+
+#[test]
+fn another_witness_for_the_same_output_is_no_sign_of_an_unsound_seal() {
+    let mut pipeline = with_users_seal(pipeline(Cover::NextSeal, Cover::Seal));
+    pipeline.stages[1].extras.push(Extra::Witness);
+    let mut grid = Grid::running(pipeline);
+    grid.answer(0, FIRST, TRUTH);
+    for (who, witness) in [(1, LIE), (NOTARY, TRUTH)] {
+        let table = PieceTable([table(TRUTH).0, table(witness).0].concat());
+        let (mut answer, root) = (grid.signed(who, LAST, TRUTH), table.root());
+        (answer.commitment.body.root, answer.table) = (root, Table::Inline(table));
+        match who {
+            NOTARY => grid.find(LAST, Finding::Ran { answer, blame: None, rejection: None }),
+            _ => grid.apply(Command::Answer { answer, duty: Duty::Produce }),
+        };
+        assert_eq!(grid.find(LAST, Finding::Sealed { root, tally_round: 0, holds: true }), Outcome::Done);
+    }
+    assert!(grid.finalizes(), "{}", grid.failure());
+}
+
+#[test]
+fn a_users_seal_that_refuses_a_notarys_own_output_fails_its_job_and_convicts_nobody() {
+    let mut grid = Grid::users(Cover::NextSeal);
+    grid.answer(0, FIRST, TRUTH);
+    grid.find(FIRST, Finding::SpotChecked { root: table(TRUTH).root(), passed: false });
+    grid.judge(FIRST, TRUTH);
+    assert_eq!((grid.failure(), grid.job().tally_round), ("", 1), "once, it may be a notary's slip");
+    grid.answer(1, LAST, TRUTH);
+    grid.find(LAST, Finding::Sealed { root: table(TRUTH).root(), tally_round: 1, holds: false });
+    let answer = grid.signed(NOTARY, LAST, TRUTH);
+    grid.find(LAST, Finding::Ran { answer, blame: Some(Vec::new()), rejection: None });
+    assert!(grid.failure().starts_with("this pipeline's check is unsound: it refuses"), "{}", grid.failure());
+    assert_eq!(grid.convicted(), []);
+}
+
+#[test]
+fn a_seal_after_an_audited_stage_waits_for_its_proof_and_falls_with_it() {
+    let mut grid = Grid::users(Cover::FullAudit(1));
+    grid.answer(0, FIRST, LIE);
+    grid.answer(2, LAST, LIE);
+    grid.draw(FIRST, LIE, &[1]);
+    assert_eq!(grid.seal(LIE, true), Outcome::Stale, "its input is not proven");
+    grid.answer(1, FIRST, LIE);
+    assert_eq!(grid.seal(LIE, true), Outcome::Stale, "no notary can read its input");
+    assert!(grid.job().proven_producers(LAST).is_none());
+    grid.find(FIRST, Finding::Kept { root: table(LIE).root() });
+    assert_eq!(grid.seal(LIE, true), Outcome::Done);
+
+    grid.judge(FIRST, TRUTH);
+    grid.find(FIRST, Finding::Kept { root: table(TRUTH).root() });
+    assert!(!grid.finalizes(), "the seal was held against a lie");
+    grid.answer(3, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes(), "{}", grid.failure());
 }
 
 #[test]

@@ -15,7 +15,12 @@ use crate::{
 
 impl Notary {
     pub async fn open_input(&self, job: JobId, name: PieceRef) -> Result<Piece, Error> {
-        let key = Kind::Input.key(job, name.hash);
+        self.open_stored(job, Kind::Input, name).await
+    }
+
+    /// Any object of the job, verified.
+    pub async fn open_stored(&self, job: JobId, kind: Kind, name: PieceRef) -> Result<Piece, Error> {
+        let key = kind.key(job, name.hash);
         let open = async {
             match self.own_copy(key, name).await {
                 Some(piece) => Ok(piece),

@@ -7,7 +7,7 @@ use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::Saved;
 use assay_store::Kind;
 
-use crate::{error::Error, notary::Notary, tallies::first_sealed};
+use crate::{error::Error, notary::Notary};
 
 impl Notary {
     /// A new slip for a part that an earlier try saved.
@@ -23,9 +23,7 @@ impl Notary {
         draft: &Arc<Pipeline>,
         part: Piece,
     ) -> Result<Signed<Saved>, Error> {
-        if first_sealed(draft).is_some() {
-            self.tally_part(draft, &self.vault(job, 0), part.clone()).await?;
-        }
+        self.tally_at_intake(job, draft, &part).await?;
         self.save_input(job, draft, &part).await
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_commit::{PieceRef, Root};
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_protocol::AttemptId;
 
 /// A job that was running when we last asked. Nothing that the ledger says of it here can change.
@@ -24,6 +24,12 @@ impl Job {
         let mut sorted_parts = parts.to_vec();
         sorted_parts.sort();
         Self { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }
+    }
+
+    /// The parts that a task of the first stage reads.
+    pub fn parts_of(&self, task: TaskId) -> &[PieceRef] {
+        let parts = self.pipeline.reads(task).producers;
+        &self.parts[parts.start as usize..parts.end as usize]
     }
 
     pub fn has_part(&self, name: PieceRef) -> bool {

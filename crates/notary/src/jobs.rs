@@ -2,18 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commit::{Hash, Piece, PieceRef};
+use assay_commit::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline};
 use assay_kernel::Program;
 use assay_protocol::{Ask, JobState, Reply};
 use assay_store::{Kind, Needed, Needs};
-use futures::future::{BoxFuture, try_join_all};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::timeout;
 
 use crate::{error::Error, job::Job, notary::Notary};
 
 /// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
 const CLIENT_HELD_MAX: Duration = Duration::from_secs(5);
+const ATTACHMENTS_AT_ONCE: usize = 4;
 
 impl Notary {
     async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
@@ -70,14 +71,11 @@ impl Notary {
 
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
         let load = async {
-            let stored = |name: &PieceRef| self.store.load(Kind::Input.key(job, name.hash));
-            let attachments = try_join_all(pipeline.program.attachments.iter().map(stored)).await?;
+            let names = pipeline.program.attachments.clone();
+            let opening = stream::iter(names).map(|name| self.open_input(job, name));
+            let attachments: Vec<_> = opening.buffered(ATTACHMENTS_AT_ONCE).try_collect().await?;
             let (catalog, pipeline) = (self.catalog.clone(), pipeline.clone());
-            self.compute(move || {
-                let attachments: Vec<_> = attachments.into_iter().map(Piece::from_bytes).collect();
-                Ok(catalog.load(&pipeline, &attachments)?)
-            })
-            .await
+            self.compute(move || Ok(catalog.load(&pipeline, &attachments)?)).await
         };
         self.caches.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
     }

@@ -4,6 +4,7 @@
 
 mod judge;
 mod mappers;
+mod proven_inputs;
 mod publish;
 mod seal;
 

@@ -90,7 +90,13 @@ mod tests {
         let (extras, cover) = (vec![Extra::Witness; 5], Cover::NotaryRun);
         let stage =
             Stage { name: "s".into(), tasks: 1, edge: Edge::FanIn, extras, output_bytes_max: 100, cover };
-        let program = ProgramRef { name: "p".into(), version: 1, params: "{}".into(), attachments: vec![] };
+        let program = ProgramRef {
+            name: "p".into(),
+            version: 1,
+            params: "{}".into(),
+            attachments: vec![],
+            seals: Vec::new(),
+        };
         let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
         Job::new(JobId(1), pipeline.into(), Arc::default())
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use assay_commit::{Piece, PieceRef};
-use assay_dataflow::{Cover, Pipeline, TaskId};
+use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
 use assay_kernel::{Program, Seal, Tally};
 use assay_protocol::FailureKind;
 use assay_store::Kind;
@@ -23,14 +23,14 @@ use crate::{
 
 const LOADS_AT_ONCE: usize = 16;
 
-/// The stage whose tallies the input parts imply, if there is one.
+/// The stage that is sealed against the input across a shuffle, if there is one.
 pub(crate) fn first_sealed(pipeline: &Pipeline) -> Option<u8> {
     pipeline.consumer_stage(pipeline.input_stage()).filter(|&stage| pipeline.is_sealed_against_input(stage))
 }
 
-/// How many tallies an input part implies.
+/// How many tallies an input part implies: one for each task across the shuffle, or one for the task that reads it.
 fn width(pipeline: &Pipeline) -> u32 {
-    first_sealed(pipeline).map_or(0, |stage| pipeline.stage(stage).tasks)
+    first_sealed(pipeline).map_or(1, |stage| pipeline.stage(stage).tasks)
 }
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
@@ -47,6 +47,9 @@ impl Notary {
             let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
             let sums = self.caches.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
+        }
+        if job.pipeline.producer_stage(task.stage).is_none() {
+            return Ok(self.implied_by_parts(job, vault, job.parts_of(task)).await?[0]);
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))
@@ -84,8 +87,27 @@ impl Notary {
         }
     }
 
+    /// Tallies a part that has just been uploaded, if a seal will need that.
+    pub async fn tally_at_intake(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        part: &Piece,
+    ) -> Result<(), Error> {
+        let stage = draft.input_stage();
+        let is_tallied = match draft.stage(stage).cover {
+            Cover::NextSeal => true,
+            Cover::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
+            Cover::NotaryRun | Cover::FullAudit(_) => false,
+        };
+        if is_tallied {
+            self.tally_part(draft, &self.vault(job, 0), part.clone()).await?;
+        }
+        Ok(())
+    }
+
     /// Tallies a part, and saves what it implies.
-    pub async fn tally_part(
+    async fn tally_part(
         &self,
         pipeline: &Arc<Pipeline>,
         vault: &Vault,
@@ -122,10 +144,6 @@ impl Notary {
         task: TaskId,
         implied: &[Tally],
     ) -> Result<(), Error> {
-        let next = job.pipeline.consumer_stage(task.stage);
-        if next.is_none_or(|next| job.pipeline.stage(next).cover != Cover::Seal) {
-            return Ok(());
-        }
         self.save_tallies(vault, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
     }
 

@@ -20,6 +20,8 @@ pub enum Ask {
     StoredJobs,
     /// Notaries only: which of them have a session, by the leader's latest word.
     NotariesOnline,
+    /// Notaries only: the outputs that a task reads, a page at a time, if all are proven.
+    Producers { job: JobId, task: TaskId, skip: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum Reply {
     /// Each with its listing, if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
     NotariesOnline(Vec<NodeId>),
+    /// `None` unless all are proven.
+    Producers(Option<Vec<KeptOutput>>),
 }
 
 /// What the store should hold for a job.

@@ -13,7 +13,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [_, pipeline, input, output] = &env::args().collect::<Vec<_>>()[..] else {
         return Err("usage: overhead PIPELINE INPUT OUTPUT".into());
     };
-    let UserPipeline { mut draft, modules, .. } = UserPipeline::read(Path::new(pipeline), Risk::default())?;
+    let UserPipeline { mut draft, attachments, .. } =
+        UserPipeline::read(Path::new(pipeline), Risk::default())?;
     draft.parts = draft.stages[0].tasks;
     let task = TaskId::new(0, 0);
     let input = Piece::from_bytes(fs::read(input)?);
@@ -21,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(env::temp_dir()) };
 
     let start = Instant::now();
-    Sandbox::default().load(&draft, &modules)?.run(task, &[input], &mut pieces, &room)?;
+    Sandbox::default().load(&draft, &attachments)?.run(task, &[input], &mut pieces, &room)?;
     println!("{:.3}", start.elapsed().as_secs_f64());
     Ok(fs::write(output, pieces.concat())?)
 }

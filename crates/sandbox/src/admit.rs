@@ -13,15 +13,15 @@ use wasmparser::{
     types::{EntityType, TypesRef},
 };
 
-use crate::{abi, depth, fault::rejected, params::Kernel};
+use crate::{abi, fault::rejected, params::Entry, rewrite};
 
-/// What today's C and Rust compilers emit, less floats. Without reference types no table can grow, and without
-/// tail calls or exceptions every frame is left by way of its caller, which `depth` relies on. Arithmetic in
+/// What today's C and Rust compilers emit, integer SIMD included. Without reference types no table can grow, and without
+/// tail calls or exceptions every frame is left by way of its caller, which `rewrite` relies on. Arithmetic in
 /// constants is code that no function's limits would bound, and only shared libraries have any.
 pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
     .union(WasmFeatures::BULK_MEMORY)
     .union(WasmFeatures::SIMD)
-    .difference(WasmFeatures::FLOATS.union(WasmFeatures::GC_TYPES).union(WasmFeatures::EXTENDED_CONST));
+    .difference(WasmFeatures::GC_TYPES.union(WasmFeatures::EXTENDED_CONST));
 
 // Compiling burns no fuel, so these bound what it can cost a volunteer.
 pub const MODULE_BYTES_MAX: u64 = 1 << 20;
@@ -82,18 +82,22 @@ fn check_size(bytes: u64) -> Result<(), String> {
 }
 
 fn describe(error: BinaryReaderError) -> String {
-    let hint = if error.message().contains("floating") { "; use integers or fixed point" } else { "" };
-    format!("at byte {:#x}: {}{hint}", error.offset(), error.message())
+    format!("at byte {:#x}: {}", error.offset(), error.message())
 }
 
-fn has_signature(types: TypesRef, entity: EntityType, params: usize, results: usize) -> bool {
+fn has_signature(types: TypesRef, entity: EntityType, params: &[ValType], results: &[ValType]) -> bool {
     let EntityType::Func(id) = entity else { return false };
     let function = types[id].unwrap_func();
-    function.params() == vec![ValType::I32; params] && function.results() == vec![ValType::I32; results]
+    (function.params(), function.results()) == (params, results)
 }
 
 fn check_imports(types: TypesRef) -> Result<(), String> {
+    let mut from_wasi = BTreeSet::new();
     for (module, name, entity) in types.core_imports().into_iter().flatten() {
+        // Each becomes a stub of the type that it asks for, and one name can have only one type.
+        if module == abi::WASI_MODULE && matches!(entity, EntityType::Func(_)) && from_wasi.insert(name) {
+            continue;
+        }
         let offered = abi::IMPORTS.iter().find(|import| (module, name) == (abi::MODULE, import.name));
         let Some(import) = offered else {
             let names = abi::IMPORTS.map(|import| import.name).join(", ");
@@ -178,7 +182,7 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
             _ => 0,
         };
     }
-    Ok(blocks * (blocks + 8 * u64::from(depth::locals(body)?)))
+    Ok(blocks * (blocks + 8 * u64::from(rewrite::locals(body)?)))
 }
 
 impl Exports {
@@ -187,9 +191,11 @@ impl Exports {
         let mut pages = None;
         for (name, entity) in types.core_exports().into_iter().flatten() {
             match entity {
-                _ if name == depth::ROOM_EXPORT => return Err(format!("exports the reserved name {name}")),
+                _ if name == rewrite::ROOM_EXPORT => return Err(format!("exports the reserved name {name}")),
                 EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
-                _ if has_signature(types, entity, abi::KERNEL_PARAMS, 0) => drop(kernels.insert(name.into())),
+                _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
+                    kernels.insert(name.into());
+                }
                 _ => {}
             }
         }
@@ -197,13 +203,16 @@ impl Exports {
         Ok(Self { kernels, initial_memory_bytes: pages << 16 })
     }
 
-    pub fn check(&self, kernel: &Kernel) -> Result<(), String> {
-        if !self.kernels.contains(&kernel.function) {
-            return Err(format!("exports no function {}(task, tasks, inputs, consumers)", kernel.function));
+    pub fn check(&self, entry: &Entry) -> Result<(), String> {
+        if !self.kernels.contains(&entry.function) {
+            return Err(format!("exports no function {}(task, tasks, inputs, consumers)", entry.function));
         }
-        if self.initial_memory_bytes > kernel.memory_bytes {
-            let mib = self.initial_memory_bytes.div_ceil(1 << 20);
-            return Err(format!("starts with {mib} MiB of memory, which is more than memory_mib"));
+        if self.initial_memory_bytes > entry.memory_bytes {
+            let (mib, limit) = (self.initial_memory_bytes.div_ceil(1 << 20), entry.memory_bytes >> 20);
+            return Err(format!(
+                "starts with {mib} MiB of memory, but {} may use {limit}; see memory_mib",
+                entry.function
+            ));
         }
         Ok(())
     }

@@ -15,12 +15,12 @@ use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 use crate::{
     abi::{self, Host},
     admit::{self, Exports},
-    depth,
     fault::{local, rejected},
+    rewrite,
 };
 
-/// Every stage of the longest pipeline.
-const CACHED_MODULES_MAX: usize = assay_dataflow::STAGES_MAX;
+/// Every kernel and seal of the longest pipeline.
+const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 
 pub struct Compiled {
     pub code: InstancePre<Host>,
@@ -87,8 +87,8 @@ impl Cache {
             .wasm_features(admit::FEATURES, true)
             .consume_fuel(true)
             .epoch_interruption(true)
-            .max_wasm_stack(depth::NATIVE_STACK_BYTES)
-            .async_stack_size(depth::NATIVE_STACK_BYTES)
+            .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
+            .async_stack_size(rewrite::NATIVE_STACK_BYTES)
             .wasm_backtrace_max_frames(None);
         Ok(self.engine.insert(Engine::new(&config).map_err(local)?).clone())
     }
@@ -98,9 +98,11 @@ fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
     let wasm = admit::read(module)?;
     let admitted = admit::admit(&wasm).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
-    let module = Module::from_binary(engine, &depth::limit(admitted.wasm, admitted.globals).map_err(local)?)
-        .map_err(local)?;
-    let code = abi::linker(engine).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
+    let module =
+        Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.globals).map_err(local)?)
+            .map_err(local)?;
+    let code =
+        abi::linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
     Ok(Compiled { code, exports: admitted.exports })
 }
 

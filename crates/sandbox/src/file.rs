@@ -1,6 +1,7 @@
 //! Pipeline files. All that can be known to be wrong before a job runs is refused here, with place and cause.
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::Read,
     ops::Range,
@@ -13,8 +14,9 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::{
-    admit,
-    params::{Input, Kernel, Params},
+    admit::{self, Exports},
+    params::{Input, Kernel, Params, SealCode, SealKind},
+    side,
 };
 
 /// What the first stage names in `from`.
@@ -28,10 +30,10 @@ const DEFAULT_OUTPUT_MIB: u32 = 256;
 pub struct UserPipeline {
     /// Its `parts` is 0, as the input is not cut yet.
     pub draft: Pipeline,
-    /// The draft's attachments.
-    pub modules: Vec<Piece>,
+    /// The draft's attachments: its modules, and the pieces of its side inputs.
+    pub attachments: Vec<Piece>,
     pub part_bytes: usize,
-    /// How many accounts must repeat each task, to bring the job under its risk.
+    /// How many accounts must repeat each task that has no seal, to bring the job under its risk.
     pub auditors: u8,
 }
 
@@ -69,6 +71,23 @@ struct StageEntry {
     fuel: Option<u64>,
     memory_mib: Option<u32>,
     output_mib: Option<u32>,
+    /// Files that every task of the stage can read.
+    #[serde(default)]
+    side_inputs: Vec<PathBuf>,
+    /// Without one, the stage is fully audited.
+    seal: Option<SealKind>,
+    /// By default, `module`.
+    seal_module: Option<PathBuf>,
+    /// Whether the kernel has one more output, which only its seal reads.
+    #[serde(default)]
+    witness: bool,
+}
+
+/// What a pipeline's stages need besides the input, each only once.
+#[derive(Default)]
+struct Attachments {
+    pieces: Vec<Piece>,
+    sides: BTreeMap<PathBuf, Range<usize>>,
 }
 
 impl UserPipeline {
@@ -91,14 +110,17 @@ impl Source<'_> {
         input.check().map_err(|cause| self.refuse_at(document.input.span(), cause))?;
         let entries = self.chain(&document.stage)?;
 
-        let mut modules = Vec::new();
+        let mut attachments = Attachments::default();
         let mut kernel = |entry: &&Spanned<StageEntry>| {
-            self.kernel(entry.get_ref(), &mut modules).map_err(|cause| self.refuse_stage(entry, cause))
+            self.kernel(entry.get_ref(), input, &mut attachments)
+                .map_err(|cause| self.refuse_stage(entry, cause))
         };
         let params = Params { input, kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()? };
-        let program = params.program(modules.iter().map(Piece::name).collect());
+        let attachments = attachments.pieces;
+        let program = params.program(attachments.iter().map(Piece::name).collect());
 
-        let tasks = entries.iter().map(|entry| u64::from(entry.get_ref().tasks)).sum();
+        let unsealed = entries.iter().map(|entry| entry.get_ref()).filter(|entry| entry.seal.is_none());
+        let tasks = unsealed.map(|entry| u64::from(entry.tasks)).sum();
         let too_strict =
             "no number of audits reaches this --risk at this --hostile-share; raise one or lower the other";
         let auditors = risk.auditors(tasks).ok_or_else(|| self.refuse(too_strict))?;
@@ -111,7 +133,10 @@ impl Source<'_> {
                 None => self.refuse(invalid),
             }
         })?;
-        Ok(UserPipeline { draft, modules, part_bytes: input.part_bytes as usize, auditors })
+        for (at, entry) in (0..).zip(entries) {
+            params.check_cover(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
+        }
+        Ok(UserPipeline { draft, attachments, part_bytes: input.part_bytes as usize, auditors })
     }
 
     /// Puts the stages in the order that data flows through them.
@@ -144,28 +169,79 @@ impl Source<'_> {
             .collect())
     }
 
-    /// Checks a stage's module, and adds it to `modules` unless it is there.
-    fn kernel(&self, entry: &StageEntry, modules: &mut Vec<Piece>) -> Result<Kernel, String> {
-        let in_module = |cause| format!("{}: {cause}", entry.module.display());
-        let wasm = read_module(&self.path.with_file_name(&entry.module)).map_err(in_module)?;
-        let exports = admit::admit(&wasm).map_err(in_module)?.exports;
-        let module = Piece::from_bytes(wasm);
-        let hash = module.name().hash;
-        if entry.blake3.is_some_and(|pinned| pinned != hash) {
-            return Err(in_module(format!("has hash {hash}, which is not the one pinned by `blake3`")));
+    /// Checks a stage's modules, and adds them and its side inputs to `attachments`.
+    fn kernel(
+        &self,
+        entry: &StageEntry,
+        input: Input,
+        attachments: &mut Attachments,
+    ) -> Result<Kernel, String> {
+        if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
+            return Err("seal_module and witness need a seal".into());
         }
-        let known = modules.iter().position(|known| known.name().hash == hash);
+        if entry.seal == Some(SealKind::Next) && entry.witness {
+            return Err("nothing would read its witness".into());
+        }
+        let seal_path = entry.seal_module.as_ref().unwrap_or(&entry.module);
+        let (module, exports) = self.module(&entry.module, entry.blake3, attachments)?;
+        let (seal_module, seal_exports) = self.module(seal_path, None, attachments)?;
+        let sides = entry.side_inputs.iter().map(|path| self.side_input(path, input, attachments));
         let kernel = Kernel {
-            module: known.unwrap_or(modules.len()),
+            module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
             params: entry.params.clone(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
+            sides: sides.collect::<Result<_, _>>()?,
+            seal: entry.seal.map(|kind| SealCode { kind, module: seal_module }),
         };
         kernel.check()?;
-        exports.check(&kernel).map_err(in_module)?;
-        modules.extend(known.is_none().then_some(module));
+        for called in kernel.entries() {
+            let (path, exports) =
+                if called.module == module { (&entry.module, &exports) } else { (seal_path, &seal_exports) };
+            exports.check(&called).map_err(|cause| format!("{}: {cause}", path.display()))?;
+        }
         Ok(kernel)
+    }
+
+    /// Admits a module. Returns its place among the attachments.
+    fn module(
+        &self,
+        path: &Path,
+        pinned: Option<Hash>,
+        Attachments { pieces, .. }: &mut Attachments,
+    ) -> Result<(usize, Exports), String> {
+        let in_module = |cause| format!("{}: {cause}", path.display());
+        let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
+        let exports = admit::admit(&wasm).map_err(in_module)?.exports;
+        let module = Piece::from_bytes(wasm);
+        let hash = module.name().hash;
+        if pinned.is_some_and(|pinned| pinned != hash) {
+            return Err(in_module(format!("has hash {hash}, which is not the one pinned by `blake3`")));
+        }
+        let place = pieces.iter().position(|known| known.name().hash == hash).unwrap_or_else(|| {
+            pieces.push(module);
+            pieces.len() - 1
+        });
+        Ok((place, exports))
+    }
+
+    /// Returns the attachments that it is cut into.
+    fn side_input(
+        &self,
+        path: &Path,
+        input: Input,
+        attachments: &mut Attachments,
+    ) -> Result<Range<usize>, String> {
+        let Attachments { pieces, sides } = attachments;
+        if !sides.contains_key(path) {
+            let first = pieces.len();
+            pieces.extend(
+                side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?,
+            );
+            sides.insert(path.into(), first..pieces.len());
+        }
+        Ok(sides[path].clone())
     }
 
     fn refuse(&self, cause: impl ToString) -> Refusal {
@@ -197,9 +273,15 @@ impl StageEntry {
             name: self.name.clone(),
             tasks: self.tasks,
             edge: self.edge.unwrap_or(Edge::FanIn),
-            extras: self.files.iter().cloned().map(Extra::File).collect(),
+            extras: self
+                .files
+                .iter()
+                .cloned()
+                .map(Extra::File)
+                .chain(self.witness.then_some(Extra::Witness))
+                .collect(),
             output_bytes_max: u64::from(self.output_mib.unwrap_or(DEFAULT_OUTPUT_MIB)) << 20,
-            cover: Cover::FullAudit(auditors),
+            cover: self.seal.map_or(Cover::FullAudit(auditors), SealKind::cover),
         }
     }
 }

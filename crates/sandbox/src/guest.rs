@@ -8,68 +8,77 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, Receiver, RecvTimeoutError},
+        mpsc::{Receiver, RecvTimeoutError},
     },
     thread,
     time::Duration,
 };
 
-use assay_commit::Piece;
-use assay_dataflow::{Pipeline, TaskId};
-use assay_kernel::{Fault, Room, Sink};
+use assay_kernel::{Fault, Sink};
 use wasmtime::{Error, Instance, Store, Trap, UpdateDeadline};
 
 use crate::{
-    abi::{self, Batch, Host, Inputs, Outputs},
-    depth,
+    abi::{self, Host, Role},
     engine::Compiled,
     fault::{local, rejected},
-    memory::MemoryLimit,
-    params::Kernel,
+    rewrite,
+    streams::{Batch, Inputs},
 };
 
 /// For our own frames, under and over the module's.
 const HOST_STACK_BYTES: usize = 2 << 20;
-const BATCHES_QUEUED_MAX: usize = 4;
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
 const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
+/// A call of one of a module's functions, in fresh memory.
 pub struct Guest<'a> {
     pub module: &'a Compiled,
-    pub kernel: &'a Kernel,
-    pub pipeline: &'a Pipeline,
-    pub task: TaskId,
+    pub function: &'a str,
+    /// `task`, `tasks`, `inputs` and `consumers`.
+    pub arguments: (u32, u32, u32, u32),
+    pub fuel: u64,
+}
+
+/// What is left of a run that returned.
+pub struct Returned {
+    pub inputs: Inputs,
+    pub fuel_left: u64,
+    pub memory_bytes: u64,
+    /// A seal's. A kernel has none.
+    pub tallies: Vec<assay_kernel::Tally>,
 }
 
 impl Guest<'_> {
-    /// The module gets a thread of its own, because the caller's stack is of unknown size.
-    pub fn run(&self, inputs: &[Piece], sink: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-        let (to_sink, batches) = mpsc::sync_channel(BATCHES_QUEUED_MAX);
-        let bytes_max = self.pipeline.stage(self.task.stage).output_bytes_max;
-        let host = Host {
-            memory: None,
-            memory_limit: MemoryLimit { job: self.kernel.memory_bytes, machine: room.memory_bytes },
-            params: self.kernel.params.clone(),
-            inputs: Inputs::new(inputs),
-            outputs: Outputs::new(self.pipeline.pieces(self.task), bytes_max, to_sink),
-        };
+    /// Runs a kernel, whose `host` sends what it writes to `batches`.
+    pub fn run_kernel(&self, host: Host, batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+        self.run(host, || deliver(batches, sink)).map(drop)
+    }
+
+    /// Runs a function of a seal. Nothing but its fuel stops it.
+    pub fn run_seal(&self, host: Host) -> Result<Returned, Fault> {
+        self.run(host, || Ok(()))
+    }
+
+    /// The module gets a thread of its own, because the caller's stack is of unknown size. It is stopped if what
+    /// the caller does `meanwhile` fails.
+    fn run(&self, host: Host, meanwhile: impl FnOnce() -> Result<(), Fault>) -> Result<Returned, Fault> {
         let stopped = Arc::new(AtomicBool::new(false));
         thread::scope(|scope| {
-            let thread = thread::Builder::new().stack_size(depth::NATIVE_STACK_BYTES + HOST_STACK_BYTES);
+            let thread = thread::Builder::new().stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES);
             let running =
                 thread.name("sandbox".into()).spawn_scoped(scope, || self.call(host, stopped.clone()))?;
-            let delivered = deliver(batches, sink);
+            let attended = meanwhile();
             // One epoch is not enough: it may pass just before the module's next deadline is set.
-            while delivered.is_err() && !running.is_finished() {
+            while attended.is_err() && !running.is_finished() {
                 stopped.store(true, Relaxed);
                 self.module.code.module().engine().increment_epoch();
                 thread::sleep(Duration::from_millis(1));
             }
-            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
+            attended.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
         })
     }
 
-    fn call(&self, host: Host, stopped: Arc<AtomicBool>) -> Result<(), Fault> {
+    fn call(&self, host: Host, stopped: Arc<AtomicBool>) -> Result<Returned, Fault> {
         let mut store = Store::new(self.module.code.module().engine(), host);
         store.limiter(|host| &mut host.memory_limit);
         stop_when(&mut store, stopped);
@@ -77,24 +86,27 @@ impl Guest<'_> {
         store.set_fuel(u64::MAX).map_err(local)?;
         let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
-        store.set_fuel(self.kernel.fuel).map_err(local)?;
-        let function = instance.get_typed_func(&mut store, &self.kernel.function).map_err(local)?;
-        match function.call(&mut store, self.arguments()) {
-            Ok(()) => Ok(store.data_mut().outputs.flush()?),
-            Err(_) if is_too_deep(&instance, &mut store) => Err(rejected("nested its calls too deeply")),
-            Err(error) => Err(self.blame(error)),
+        store.set_fuel(self.fuel).map_err(local)?;
+        let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
+        if let Err(error) = function.call(&mut store, self.arguments) {
+            return Err(match planted_trap(&instance, &mut store).unwrap_or_else(|| self.blame(error)) {
+                Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
+                local => local,
+            });
         }
-    }
-
-    fn arguments(&self) -> (u32, u32, u32, u32) {
-        let Self { pipeline, task, .. } = *self;
-        let inputs = pipeline.reads(task).producers.len() as u32;
-        (task.index, pipeline.stage(task.stage).tasks, inputs, pipeline.consumers(task).len() as u32)
+        let fuel_left = store.get_fuel().map_err(local)?;
+        let memory_bytes = store.data().memory.map_or(0, |memory| memory.data_size(&store) as u64);
+        let Host { inputs, role, .. } = store.into_data();
+        let tallies = match role {
+            Role::Kernel(mut outputs) => outputs.flush().map(|()| Vec::new())?,
+            Role::Seal(accounts) => accounts.finish(),
+        };
+        Ok(Returned { inputs, fuel_left, memory_bytes, tallies })
     }
 
     fn blame(&self, error: Error) -> Fault {
         match error.downcast_ref::<Trap>() {
-            Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.kernel.fuel)),
+            Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
             Some(
                 trap @ (Trap::UnreachableCodeReached
                 | Trap::MemoryOutOfBounds
@@ -134,7 +146,13 @@ fn ended() -> Fault {
     io::Error::other("the attempt was ended").into()
 }
 
-fn is_too_deep(instance: &Instance, store: &mut Store<Host>) -> bool {
-    let counter = instance.get_global(&mut *store, depth::ROOM_EXPORT);
-    counter.and_then(|counter| counter.get(store).i32()).is_some_and(|room| room < 0)
+/// The reason for a trap, if it is one of those that [`rewrite`] put in.
+fn planted_trap(instance: &Instance, store: &mut Store<Host>) -> Option<Fault> {
+    match instance.get_global(&mut *store, rewrite::ROOM_EXPORT)?.get(store).i32()? {
+        rewrite::REACHED_FLOAT => {
+            Some(rejected("reached floating-point arithmetic; use integers or fixed point"))
+        }
+        room if room < 0 => Some(rejected("nested its calls too deeply")),
+        _ => None,
+    }
 }

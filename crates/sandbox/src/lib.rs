@@ -5,25 +5,35 @@
 //!
 //! | What could differ | Closed by |
 //! |---|---|
-//! | floats, threads, clocks, randomness, files, network | `admit`: a module that could reach them is refused |
-//! | how deep the native stack goes | `depth`: the module counts its own frames |
+//! | threads, clocks, randomness, files, network | `admit`: a module that could reach them is refused |
+//! | floating-point arithmetic; how deep the native stack goes | `rewrite`: the first traps, and the module counts its own frames |
 //! | where a buffer ends, how long I/O takes | `abi`: reads are always whole, and priced by their arguments |
 //! | time and free memory | `guest`, `memory`: the job's limits reject; the host's are local faults, never signed |
+//!
+//! A stage may also bring a seal, which notaries run in the same sandbox (`seal`), and which its author can try out
+//! on mutated outputs first ([`check`]).
 
 mod abi;
+mod accounts;
 mod admit;
+mod check;
 mod cut;
-mod depth;
 mod engine;
 mod fault;
 mod file;
 mod guest;
+mod log;
 mod memory;
 mod params;
 mod program;
 mod reference;
+mod rewrite;
 mod sample;
+mod seal;
+mod side;
+mod streams;
 
+pub use check::{Flaw, StageReport, check};
 pub use file::{Refusal, UserPipeline};
 pub use params::{NAME, VERSION};
 pub use program::Sandbox;

@@ -1,22 +1,42 @@
 //! The sandbox as the engine sees it: one more [`Program`].
 
-use std::{io, sync::Arc};
+use std::{
+    io, slice,
+    sync::{Arc, mpsc},
+};
 
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
 
 use crate::{
+    abi::{Host, Role},
     admit, cut,
-    engine::Compiler,
+    engine::{Compiled, Compiler},
     fault::rejected,
     guest::Guest,
-    params::{Kernel, NAME, Params, VERSION},
+    log::{Log, Show},
+    memory::MemoryLimit,
+    params::{Entry, Kernel, NAME, Params, VERSION},
+    streams::{Inputs, Outputs, total_bytes},
 };
+
+const BATCHES_QUEUED_MAX: usize = 4;
 
 /// Loads users' pipelines. A process needs only one, and its jobs then share compiled modules.
 #[derive(Clone, Default)]
-pub struct Sandbox(Arc<Compiler>);
+pub struct Sandbox {
+    compiler: Arc<Compiler>,
+    author: Option<Show>,
+}
+
+impl Sandbox {
+    /// A sandbox for the author's own machine. It passes every line that a module logs to `show`, and says why a seal
+    /// refuses something. **A notary must never use it**, since a seal could then tell its secrets.
+    pub fn for_author(show: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { author: Some(Arc::new(show)), ..Self::default() }
+    }
+}
 
 impl Catalog for Sandbox {
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
@@ -24,35 +44,30 @@ impl Catalog for Sandbox {
         if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
             return Err(io::Error::other("these are not the modules that the job pins").into());
         }
-        Ok(Arc::new(Modules {
-            compiler: self.0.clone(),
-            params,
-            pipeline: pipeline.clone(),
-            modules: attachments.to_vec(),
-        }))
+        let (sandbox, pipeline, attachments) = (self.clone(), pipeline.clone(), attachments.to_vec());
+        Ok(Arc::new(Modules { sandbox, params, pipeline, attachments }))
     }
 
     fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         let kernels = params_of(pipeline)?.kernels;
-        for module in at_hand {
-            let wasm = admit::read(module)?;
-            let exports = admit::admit(&wasm).map_err(rejected)?.exports;
-            let is_its_own = |kernel: &&Kernel| pipeline.program.attachments[kernel.module] == module.name();
-            kernels
-                .iter()
-                .filter(is_its_own)
-                .try_for_each(|kernel| exports.check(kernel))
-                .map_err(rejected)?;
+        for piece in at_hand {
+            let is_in_it = |entry: &Entry| pipeline.program.attachments[entry.module] == piece.name();
+            let entries: Vec<_> = kernels.iter().flat_map(Kernel::entries).filter(is_in_it).collect();
+            if !entries.is_empty() {
+                let exports = admit::admit(&admit::read(piece)?).map_err(rejected)?.exports;
+                entries.iter().try_for_each(|entry| exports.check(entry)).map_err(rejected)?;
+            }
         }
         Ok(())
     }
 }
 
-struct Modules {
-    compiler: Arc<Compiler>,
+/// One pipeline, loaded.
+pub struct Modules {
+    sandbox: Sandbox,
     params: Params,
-    pipeline: Pipeline,
-    modules: Vec<Piece>,
+    pub pipeline: Pipeline,
+    attachments: Vec<Piece>,
 }
 
 fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
@@ -61,18 +76,60 @@ fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
         let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
         return Err(io::Error::other(cause).into());
     }
-    parse_params(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
+    Params::of(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
 }
 
-fn parse_params(pipeline: &Pipeline) -> Result<Params, String> {
-    let params: Params = serde_json::from_str(&pipeline.program.params).map_err(|error| error.to_string())?;
-    params.input.check()?;
-    params.kernels.iter().try_for_each(Kernel::check)?;
-    let has_module = |kernel: &Kernel| kernel.module < pipeline.program.attachments.len();
-    if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(has_module) {
-        return Err("each stage needs one module".into());
+impl Modules {
+    pub fn kernel(&self, stage: u8) -> &Kernel {
+        &self.params.kernels[usize::from(stage)]
     }
-    Ok(params)
+
+    pub fn is_on_authors_machine(&self) -> bool {
+        self.sandbox.author.is_some()
+    }
+
+    /// The size of all side inputs and modules.
+    pub fn attached_bytes(&self) -> u64 {
+        total_bytes(&self.attachments)
+    }
+
+    /// A stage's side inputs, each as the pieces that it is cut into.
+    fn sides(&self, stage: u8) -> impl Iterator<Item = &[Piece]> {
+        self.kernel(stage).sides.iter().map(|side| &self.attachments[side.clone()])
+    }
+
+    pub fn compile(&self, entry: &Entry) -> Result<Arc<Compiled>, Fault> {
+        let module = self.sandbox.compiler.compile(&self.attachments[entry.module])?;
+        module.exports.check(entry).map_err(rejected)?;
+        Ok(module)
+    }
+
+    /// What `entry` sees when it is called for `task`.
+    pub fn host(
+        &self,
+        entry: &Entry,
+        task: TaskId,
+        inputs: &[Piece],
+        role: Role,
+        machine_bytes: usize,
+    ) -> Host {
+        Host {
+            memory: None,
+            memory_limit: MemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
+            params: self.kernel(task.stage).params.clone(),
+            output_count: self.pipeline.pieces(task),
+            inputs: Inputs::new("input", inputs.iter().map(slice::from_ref)),
+            sides: Inputs::new("side input", self.sides(task.stage)),
+            log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
+            role,
+        }
+    }
+
+    /// The `task`, `tasks`, `inputs` and `consumers` of a function that is given so many inputs.
+    pub fn arguments(&self, task: TaskId, inputs: usize) -> (u32, u32, u32, u32) {
+        let (tasks, consumers) = (self.pipeline.stage(task.stage).tasks, self.pipeline.consumers(task).len());
+        (task.index, tasks, inputs as u32, consumers as u32)
+    }
 }
 
 impl Program for Modules {
@@ -87,9 +144,15 @@ impl Program for Modules {
     }
 
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-        let kernel = &self.params.kernels[usize::from(task.stage)];
-        let module = self.compiler.compile(&self.modules[kernel.module])?;
-        module.exports.check(kernel).map_err(rejected)?;
-        Guest { module: &module, kernel, pipeline: &self.pipeline, task }.run(inputs, output, room)
+        let (kernel, bytes_max) = (self.kernel(task.stage), self.pipeline.stage(task.stage).output_bytes_max);
+        let (entry, (to_sink, batches)) = (kernel.entry(), mpsc::sync_channel(BATCHES_QUEUED_MAX));
+        let role = Role::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
+        let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
+        let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
+        guest.run_kernel(self.host(&entry, task, inputs, role, room.memory_bytes), batches, output)
+    }
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        self.pipeline.has_user_seals().then_some(self)
     }
 }

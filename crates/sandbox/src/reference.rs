@@ -7,6 +7,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use assay_commit::{Extent, Piece};
@@ -37,7 +38,7 @@ pub enum ReferenceError {
 /// Runs a pipeline on `files` and leaves its result files in `out`. The root is the hash of their listing.
 pub fn reference(
     catalog: &dyn Catalog,
-    UserPipeline { draft, modules, part_bytes, .. }: &UserPipeline,
+    user: &UserPipeline,
     files: &[InputFile],
     out: &Path,
     threads: usize,
@@ -48,51 +49,81 @@ pub fn reference(
     }
     // Beside the result, since the system's temporary folder is often in memory.
     let scratch = tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?;
-    let disk = Disk(scratch.path());
-
-    let mut pipeline = Pipeline { parts: 0, ..draft.clone() };
-    catalog.load(draft, modules)?.cut(files, *part_bytes, &mut |part| {
-        pipeline.parts += 1;
-        fs::write(disk.part(pipeline.parts - 1), part)
-    })?;
-    pipeline.validate()?;
-
-    let run = Run { program: &*catalog.load(&pipeline, modules)?, pipeline: &pipeline, disk };
-    (0..pipeline.stages.len() as u8).try_for_each(|stage| run.stage(stage, threads))?;
+    let run = Run::start(catalog, user, files, scratch.path())?;
+    for stage in 0..run.pipeline.stages.len() as u8 {
+        run.each_task(stage, threads, |task| {
+            run.execute(task)?;
+            Ok(run.input_paths(task).try_for_each(fs::remove_file)?)
+        })?;
+    }
     Ok(run.publish(out)?)
 }
 
-struct Run<'a> {
-    program: &'a dyn Program,
-    pipeline: &'a Pipeline,
+/// A job whose parts and pieces are files in one folder.
+pub(crate) struct Run<'a> {
+    pub program: Arc<dyn Program>,
+    pub pipeline: Pipeline,
     disk: Disk<'a>,
 }
 
-impl Run<'_> {
-    fn stage(&self, at: u8, threads: usize) -> Result<(), ReferenceError> {
-        let stage = self.pipeline.stage(at);
-        let run = |index| {
-            let failed = |fault| ReferenceError::Task { stage: stage.name.clone(), index, fault };
-            self.task(TaskId::new(at, index)).map_err(failed)
-        };
-        in_parallel(stage.tasks, threads, run).map(drop)
+impl<'a> Run<'a> {
+    /// Cuts the input.
+    pub fn start(
+        catalog: &dyn Catalog,
+        UserPipeline { draft, attachments, part_bytes, .. }: &UserPipeline,
+        files: &[InputFile],
+        folder: &'a Path,
+    ) -> Result<Self, ReferenceError> {
+        let (disk, mut pipeline) = (Disk(folder), Pipeline { parts: 0, ..draft.clone() });
+        catalog.load(draft, attachments)?.cut(files, *part_bytes, &mut |part| {
+            pipeline.parts += 1;
+            fs::write(disk.part(pipeline.parts - 1), part)
+        })?;
+        pipeline.validate()?;
+        Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
     }
 
-    fn task(&self, task: TaskId) -> Result<(), Fault> {
-        let reads = self.pipeline.reads(task);
-        let path_from = |producer| match self.pipeline.producer_stage(task.stage) {
-            None => self.disk.part(producer),
-            Some(before) => self.disk.piece(TaskId::new(before, producer), reads.piece),
-        };
-        let paths: Vec<_> = reads.producers.clone().map(path_from).collect();
-        let inputs = paths.iter().map(|path| piece_at(path)).collect::<io::Result<Vec<_>>>()?;
+    /// Does `work` for every task of a stage, and names the task if it fails.
+    pub fn each_task<T: Send>(
+        &self,
+        at: u8,
+        threads: usize,
+        work: impl Fn(TaskId) -> Result<T, Fault> + Sync,
+    ) -> Result<Vec<T>, ReferenceError> {
+        let stage = self.pipeline.stage(at);
+        in_parallel(stage.tasks, threads, |index| {
+            let failed = |fault| ReferenceError::Task { stage: stage.name.clone(), index, fault };
+            work(TaskId::new(at, index)).map_err(failed)
+        })
+    }
 
+    /// Runs a task whose producers have run.
+    pub fn execute(&self, task: TaskId) -> Result<(), Fault> {
         let pending = vec![Vec::new(); self.pipeline.pieces(task) as usize];
         let mut output = Output { disk: self.disk, task, pending, pending_bytes: 0 };
-        let room = Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) };
-        self.program.run(task, &inputs, &mut output, &room)?;
-        output.spill()?;
-        Ok(paths.iter().try_for_each(fs::remove_file)?)
+        self.program.run(task, &self.inputs(task)?, &mut output, &self.room())?;
+        Ok(output.spill()?)
+    }
+
+    pub fn room(&self) -> Room {
+        Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) }
+    }
+
+    pub fn inputs(&self, task: TaskId) -> io::Result<Vec<Piece>> {
+        self.input_paths(task).map(|path| piece_at(&path)).collect()
+    }
+
+    /// What a task that has run wrote.
+    pub fn output(&self, task: TaskId) -> io::Result<Vec<Piece>> {
+        (0..self.pipeline.pieces(task)).map(|piece| piece_at(&self.disk.piece(task, piece))).collect()
+    }
+
+    fn input_paths(&self, task: TaskId) -> impl Iterator<Item = PathBuf> {
+        let (reads, from) = (self.pipeline.reads(task), self.pipeline.producer_stage(task.stage));
+        reads.producers.map(move |producer| match from {
+            None => self.disk.part(producer),
+            Some(stage) => self.disk.piece(TaskId::new(stage, producer), reads.piece),
+        })
     }
 
     /// Nothing reaches `out` until every task has run, so a failure leaves no half result.

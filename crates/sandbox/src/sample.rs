@@ -25,6 +25,8 @@ pub fn sample() -> Sample {
         params: String::new(),
         fuel,
         memory_bytes: 1 << 20,
+        sides: Vec::new(),
+        seal: None,
     };
     let params = Params {
         input: Input { split: Split::RecordBytes(8), part_bytes: PART_BYTES, inflate: false },

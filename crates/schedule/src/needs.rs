@@ -269,6 +269,6 @@ pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<Duty> {
         _ if !task.is_readable() => None,
         Cover::NextSeal => job.awaits_spot_check(id).then_some(Duty::SpotCheck),
         Cover::Seal => (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(Duty::Seal),
-        _ => (stage.is_kept() && !task.stored).then_some(Duty::Keep),
+        _ => (job.pipeline.must_store(id.stage) && !task.stored).then_some(Duty::Keep),
     }
 }

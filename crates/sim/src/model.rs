@@ -88,6 +88,7 @@ impl JobModel {
                 version: 1,
                 params: "{}".into(),
                 attachments: Vec::new(),
+                seals: Vec::new(),
             },
             parts: self.parts,
             stages: self.stages.iter().map(stage).collect(),

@@ -48,6 +48,6 @@ impl Params {
 
     pub(crate) fn program(self) -> ProgramRef {
         let params = serde_json::to_string(&self).expect("two numbers always serialize");
-        ProgramRef { name: NAME.into(), version: VERSION, params, attachments: Vec::new() }
+        ProgramRef { name: NAME.into(), version: VERSION, params, attachments: Vec::new(), seals: Vec::new() }
     }
 }

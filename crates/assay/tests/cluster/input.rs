@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use super::{pipelines::EXAMPLE, *};
+use super::{pipelines::BUILD, *};
 
 /// Counts reads and bases as most FASTQ kernels would: by taking every fourth line of a part for a sequence.
 const KERNELS: &str = r#"
@@ -45,7 +45,7 @@ fn a_pipeline_gets_whole_fastq_records_from_gzip_and_its_user_hears_of_mistakes(
     let (cluster, dir) = (cluster("--workers 3"), tempfile::tempdir().unwrap());
     let (dir, record) = (dir.path(), "@read\nACGTACGTACGTACGTACGT\n+\n@@@@@@@@@@++++++++++\n");
     fs::write(dir.join("reads.c"), KERNELS).unwrap();
-    Command::new(Path::new(EXAMPLE).join("build")).arg(dir.join("reads.c")).succeed().unwrap();
+    Command::new(BUILD).arg(dir.join("reads.c")).succeed().unwrap();
     fs::write(dir.join("fastq.toml"), STAGES).unwrap();
     fs::write(dir.join("lines.toml"), STAGES.replace("fastq", "lines")).unwrap();
     fs::write(dir.join("torn.fq"), format!("{record}@read\nACGT\n")).unwrap();

@@ -15,6 +15,7 @@ mod lineage;
 mod machines;
 mod outages;
 mod pipelines;
+mod user_seals;
 mod volunteer;
 
 use std::{

@@ -10,6 +10,7 @@ use assay_sandbox::{Sandbox, UserPipeline};
 use super::*;
 
 pub const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/pipeline");
+pub const BUILD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/c/build");
 
 /// The example, built in a folder of its own, with some text to count.
 struct Words(TempDir);
@@ -29,7 +30,7 @@ impl Words {
         };
         copy("words.c", "KERNEL(merge) {", mischief);
         copy("words.toml", "name = \"merge\"", "\nfuel = 500_000_000\noutput_mib = 4");
-        Command::new(Path::new(EXAMPLE).join("build")).arg(words.path("words.c")).succeed().unwrap();
+        Command::new(BUILD).arg(words.path("words.c")).succeed().unwrap();
         fs::write(words.path("text"), include_str!("../../../../Cargo.lock").repeat(4)).unwrap();
         words
     }
@@ -71,7 +72,7 @@ fn the_guides_kernel_works_and_its_defaults_and_price_are_true() {
         fs::write(dir.path().join(name), text).unwrap();
         dir.path().join(name)
     };
-    Command::new(Path::new(EXAMPLE).join("build")).arg(write("bytes.c", block("c\n"))).succeed().unwrap();
+    Command::new(BUILD).arg(write("bytes.c", block("c\n"))).succeed().unwrap();
     let (stages, out) = (block("toml\n"), dir.path().join("result"));
     let mut reference = assay().command(["reference", "--pipeline"]);
     reference
@@ -86,10 +87,22 @@ fn the_guides_kernel_works_and_its_defaults_and_price_are_true() {
 
     let read = |stages: &str| UserPipeline::read(&write("bytes.toml", stages), Default::default()).unwrap();
     let defaults =
-        "from = 'tally'\nedge = 'fan-in'\nfuel = 20_000_000_000\nmemory_mib = 64\noutput_mib = 256";
+        "from = 'count'\nedge = 'fan-in'\nfuel = 20_000_000_000\nmemory_mib = 64\noutput_mib = 256";
     assert_eq!(read(&format!("{stages}{defaults}")).draft, read(stages).draft);
     assert_eq!(read(stages).part_bytes, 4 << 20);
     assert_eq!(1 + read(&stages.replace("tasks = 8", "tasks = 999")).auditors, 7);
+}
+
+#[test]
+fn the_guides_seal_passes_pipeline_check() {
+    let (guide, dir) = (include_str!("../../../../docs/pipelines.md"), tempfile::tempdir().unwrap());
+    let blocks = |language| guide.split("```").filter_map(move |block| block.strip_prefix(language));
+    let stages = blocks("toml\n").next().unwrap().replace("[[stage]]", "[[stage]]\nseal = 'tally'");
+    fs::write(dir.path().join("bytes.c"), blocks("c\n").collect::<String>()).unwrap();
+    fs::write(dir.path().join("bytes.toml"), stages).unwrap();
+    Command::new(BUILD).arg(dir.path().join("bytes.c")).succeed().unwrap();
+    let mut check = assay().command("pipeline check --mutations 100 bytes.toml bytes.c".split(' '));
+    assert!(check.current_dir(&dir).succeed().unwrap().contains("LIES REFUSED"));
 }
 
 #[test]
@@ -141,7 +154,7 @@ fn a_module_that_traps_loops_or_floods_fails_its_job_and_convicts_nobody() {
 fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
     let (cluster, words) = (cluster("--workers 1"), Words::new());
     let spoilers: [(fn(&mut UserPipeline), _); 2] = [
-        (|user| user.modules[0] = Piece::from_bytes(b"junk".to_vec()), "not a WebAssembly module"),
+        (|user| user.attachments[0] = Piece::from_bytes(b"junk".to_vec()), "not a WebAssembly module"),
         (
             |user| user.draft.program.params = user.draft.program.params.replace("merge", "mangle"),
             "no function",
@@ -150,7 +163,7 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
     for (spoil, cause) in spoilers {
         let mut user = UserPipeline::read(&words.path("words.toml"), Default::default()).unwrap();
         spoil(&mut user);
-        user.draft.program.attachments = user.modules.iter().map(Piece::name).collect();
+        user.draft.program.attachments = user.attachments.iter().map(Piece::name).collect();
         let input = Input::inspect(&[words.path("text")]).unwrap();
         let request = JobRequest { plan: Box::new(user), input, key: JobRequest::fresh_key() };
         let submitted =

@@ -1,11 +1,79 @@
-//! `--pipeline`, for `assay job submit` and `assay reference`.
+//! `assay pipeline`, and `--pipeline` for `assay job submit` and `assay reference`.
 
-use std::path::PathBuf;
+use std::{num::NonZero, path::PathBuf, thread};
 
-use assay_dataflow::Risk;
-use assay_sandbox::UserPipeline;
+use anyhow::bail;
+use assay_dataflow::{Cover, Risk};
+use assay_sandbox::{Sandbox, StageReport, UserPipeline};
+use indicatif::ProgressBar;
+use serde_json::json;
 
-use super::Usage;
+use super::{Usage, output::Output};
+use crate::LocalFile;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Try a pipeline's seals on honest outputs and on many false ones. Exit 1 if one is unsound
+    Check(Check),
+}
+
+#[derive(clap::Args)]
+pub struct Check {
+    /// The pipeline's stages
+    #[arg(value_name = "FILE.toml")]
+    pipeline: PathBuf,
+    /// A small sample of its input
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// How many false outputs to make up for each sealed stage
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    mutations: u32,
+    /// Chooses the secret key and the mutations
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    seed: u64,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Command {
+    pub(super) fn run(self) -> anyhow::Result<()> {
+        let Self::Check(Check { pipeline, files, mutations, seed, output }) = self;
+        let user = UserPipeline::read(&pipeline, Risk::default())?;
+        let open = |path: &PathBuf| Ok(LocalFile::inspect(path)?.counted(&ProgressBar::hidden()));
+        let files = files.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+        let threads = thread::available_parallelism().map_or(1, NonZero::get);
+        let stages = assay_sandbox::check(&authors_sandbox(), &user, &files, (mutations, seed), threads)?;
+        let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));
+        output.print(&json!({ "flawed": flaw.is_some(), "stages": stages }), table(&stages))?;
+        match flaw {
+            Some((stage, flaw)) => bail!("stage \"{stage}\": {flaw}"),
+            None => {
+                eprintln!("No flaw was found. That is no proof: docs/pipelines.md lists what a seal must do.")
+            }
+        }
+        Ok(())
+    }
+}
+
+fn table(stages: &[StageReport]) -> String {
+    let tried = stages.iter().position(|stage| stage.flaw.is_some()).map_or(stages.len(), |last| last + 1);
+    let row = |stage: &StageReport| {
+        let StageReport { stage: name, kernel_seconds, seal_seconds, mutations_refused, .. } = stage;
+        match (stage.sealed, &stage.flaw) {
+            (false, _) => format!("\n{name}\t{kernel_seconds:.2} s\tnone\t"),
+            (true, Some(_)) => format!("\n{name}\t{kernel_seconds:.2} s\tUNSOUND\t"),
+            (true, None) => {
+                format!("\n{name}\t{kernel_seconds:.2} s\t{seal_seconds:.2} s\t{mutations_refused}")
+            }
+        }
+    };
+    format!("STAGE\tKERNEL\tSEAL\tLIES REFUSED{}", stages[..tried].iter().map(row).collect::<String>())
+}
+
+/// Modules' logs go to stderr, and seals say why they refuse.
+pub(super) fn authors_sandbox() -> Sandbox {
+    Sandbox::for_author(|line| eprintln!("{line}"))
+}
 
 #[derive(clap::Args)]
 pub(super) struct PipelineFile {
@@ -39,18 +107,33 @@ impl Terms {
     }
 }
 
-/// What proof by full audit will cost, said before anything is uploaded. `accounts` are online now.
+/// What proof will cost, said before anything is uploaded. `accounts` are online now.
 pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
-    let (tasks, runs) = (user.draft.task_count(), u64::from(user.auditors) + 1);
+    let audited = user.draft.stages.iter().filter(|stage| matches!(stage.cover, Cover::FullAudit(_)));
+    let audited: u64 = audited.map(|stage| u64::from(stage.tasks)).sum();
+    let by_seal = format!(
+        "{} sealed tasks will cost one run each, and a few random audits. They are right even if every worker lies, \
+         provided that your seals admit only one output.",
+        user.draft.task_count() - audited
+    );
+    match (audited, user.draft.has_user_seals()) {
+        (0, _) => by_seal,
+        (_, false) => price_of_audits(user, "task", audited, accounts),
+        (_, true) => format!("{by_seal}\n{}", price_of_audits(user, "unsealed task", audited, accounts)),
+    }
+}
+
+fn price_of_audits(user: &UserPipeline, task: &str, tasks: u64, accounts: u64) -> String {
+    let runs = u64::from(user.auditors) + 1;
     if accounts < runs {
         return format!(
-            "warning: proving a task takes runs by {runs} different accounts, and {accounts} are online. Until there \
-             are {runs}, the grid's notaries will run every task themselves, after a volunteer has: up to {tasks} \
+            "warning: proving each {task} takes runs by {runs} different accounts, and {accounts} are online. Until there \
+             are {runs}, the grid's notaries will run every {task} themselves, after a volunteer has: up to {tasks} \
              runs on trusted machines. The result will be right, but volunteers will save no work."
         );
     }
     format!(
-        "Each task will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
+        "Each {task} will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
          If {:.1}% of accounts collude, the chance of a wrong result is at most {:.1e}, under your risk of {:e}.",
         tasks * runs,
         user.draft.risk.hostile_share * 100.0,

@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_dataflow::Risk;
-use assay_kernel::Catalog;
 use assay_tidewater::Export;
 use bytesize::ByteSize;
 use serde_json::json;
@@ -17,7 +16,7 @@ use serde_json::json;
 use super::{
     connect::Pin,
     output::{Output, bytes_bar},
-    pipeline::PipelineFile,
+    pipeline::{PipelineFile, authors_sandbox},
     show,
     submit::Counting,
 };
@@ -121,7 +120,7 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub(super) fn run(self, catalog: &dyn Catalog) -> anyhow::Result<()> {
+    pub(super) fn run(self) -> anyhow::Result<()> {
         let (params, user) = (self.counting.params()?, self.pipeline.read(Risk::default())?);
         let files = self.files.iter().map(|path| LocalFile::inspect(path)).collect::<Result<Vec<_>, _>>()?;
         let bar = bytes_bar("reading");
@@ -129,7 +128,7 @@ impl Reference {
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let root = match user {
-            Some(user) => assay_sandbox::reference(catalog, &user, &files, &self.out, threads)
+            Some(user) => assay_sandbox::reference(&authors_sandbox(), &user, &files, &self.out, threads)
                 .map(|listing| listing.hash())
                 .map_err(anyhow::Error::from),
             None => {

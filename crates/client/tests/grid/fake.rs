@@ -225,8 +225,13 @@ impl Plan for Verbatim {
             output_bytes_max: 1 << 20,
             cover: Cover::FullAudit(3),
         };
-        let program =
-            ProgramRef { name: "verbatim".into(), version: 1, params: "{}".into(), attachments: vec![] };
+        let program = ProgramRef {
+            name: "verbatim".into(),
+            version: 1,
+            params: "{}".into(),
+            attachments: vec![],
+            seals: Vec::new(),
+        };
         Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
     }
 

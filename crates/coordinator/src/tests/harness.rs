@@ -126,8 +126,13 @@ impl Grid {
     pub async fn submit(&self, tasks: u32) {
         let (edge, extras, cover) = (Edge::FanIn, vec![Extra::File("{}".into())], Cover::FullAudit(0));
         let stage = Stage { name: "only".into(), tasks, edge, extras, output_bytes_max: 1, cover };
-        let program =
-            ProgramRef { name: "none".into(), version: 1, params: "{}".into(), attachments: vec![] };
+        let program = ProgramRef {
+            name: "none".into(),
+            version: 1,
+            params: "{}".into(),
+            attachments: vec![],
+            seals: Vec::new(),
+        };
         let pipeline = Pipeline { program, parts: tasks, stages: vec![stage], risk: Risk::default() };
         let (draft, fingerprint) = (Arc::new(pipeline.clone()), Hash::of(b""));
         self.commit(Command::Open(

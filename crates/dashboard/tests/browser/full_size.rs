@@ -45,7 +45,13 @@ fn pipeline() -> Pipeline {
     };
     let params = r#"{"k":31,"min_count":2}"#.into();
     Pipeline {
-        program: ProgramRef { name: "tidewater".into(), version: 1, params, attachments: vec![] },
+        program: ProgramRef {
+            name: "tidewater".into(),
+            version: 1,
+            params,
+            attachments: vec![],
+            seals: Vec::new(),
+        },
         parts: 2000,
         risk: Risk::default(),
         stages: vec![

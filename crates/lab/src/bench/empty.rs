@@ -51,7 +51,13 @@ pub(super) fn pipeline(tasks: u32) -> Pipeline {
         cover: Cover::NotaryRun,
     };
     let widths = std::iter::successors(Some(tasks), |&width| (width > 1).then(|| width.div_ceil(FAN_IN)));
-    let program = ProgramRef { name: NAME.into(), version: 1, params: "{}".into(), attachments: Vec::new() };
+    let program = ProgramRef {
+        name: NAME.into(),
+        version: 1,
+        params: "{}".into(),
+        attachments: Vec::new(),
+        seals: Vec::new(),
+    };
     Pipeline { program, parts: 0, stages: widths.map(stage).collect(), risk: Risk::default() }
 }
 

@@ -13,9 +13,10 @@ impl Job {
     fn is_covered(&self, id: TaskId) -> bool {
         let task = self.task(id);
         task.is_readable()
+            && (task.stored || !self.pipeline.feeds_seal_unsealed(id.stage))
             && match self.pipeline.stage(id.stage).cover {
                 Cover::NextSeal => false,
-                Cover::Seal => task.seal == SealState::Holds,
+                Cover::Seal => task.seal == SealState::Holds && self.is_anchored(id),
                 Cover::NotaryRun => task.judged && self.inputs_proven(id),
                 Cover::FullAudit(_) => {
                     let is_unanimous = task.promised.is_some() && task.auditors.is_empty() && !task.disputed;
@@ -29,11 +30,13 @@ impl Job {
     pub fn is_sealed(&self, id: TaskId) -> bool {
         match self.pipeline.stage(id.stage).cover {
             Cover::NextSeal => self.is_proven_by_next(id.stage),
+            // Only an audit can show that a user's seal is unsound, so one that was drawn is seen through.
+            _ if self.pipeline.has_user_seals() && !self.task(id).auditors.is_empty() => false,
             _ => self.task(id).seal == SealState::Holds,
         }
     }
 
-    /// Whether the tally that the task's seal is checked against comes from proven bytes.
+    /// Whether what the task's seal is checked against, a tally or the inputs themselves, comes from proven bytes.
     pub fn is_anchored(&self, id: TaskId) -> bool {
         self.pipeline.stage(id.stage).cover == Cover::Seal
             && (self.pipeline.is_sealed_against_input(id.stage) || self.inputs_proven(id))
@@ -77,11 +80,15 @@ impl Work<'_> {
         }
     }
 
-    pub fn sealed(&mut self, id: TaskId, root: Root, tally_round: u8, holds: bool) -> Outcome {
+    pub fn sealed(&mut self, id: TaskId, root: Root, tally_round: u8, holds: bool, at: UnixTime) -> Outcome {
         let task = self.job.task(id);
         let is_current = task.root() == Some(root) && tally_round == self.job.tally_round;
         if !is_current || task.seal != SealState::Unchecked || !self.job.is_anchored(id) {
             return Outcome::Stale;
+        }
+        if holds && task.has_displaced_sealed {
+            let cause = format!("it accepts two different outputs of {}", self.job.describe(id));
+            return self.fail_as_unsound(&cause, at);
         }
         let stored = holds && self.job.pipeline.stage(id.stage).is_kept();
         self.update(id, |task| {

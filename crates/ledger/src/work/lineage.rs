@@ -22,7 +22,10 @@ impl Work<'_> {
         let consumers = self.job.pipeline.consumers(producer);
         for reader in changed_pieces.iter().filter_map(|&piece| consumers.clone().nth(piece as usize)) {
             let task = self.job.task(reader);
-            let is_tainted = task.standing == Standing::Good && task.seal != SealState::Holds;
+            // A seal that was held against audited outputs is worth nothing once one of those is overturned.
+            let is_spared =
+                task.seal == SealState::Holds && !self.job.pipeline.descends_from_audits(reader.stage);
+            let is_tainted = task.standing == Standing::Good && !is_spared;
             if task.output.is_some() || task.disputed {
                 self.update(reader, |task| task.forget_testimony());
             }

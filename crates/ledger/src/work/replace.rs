@@ -13,7 +13,7 @@ use crate::{Output, Phase, SealState, Standing, Task};
 /// An output ready to be installed, and how it differs from the one before.
 pub(super) struct Replacement {
     output: Output,
-    changed_pieces: Vec<u32>,
+    pub changed_pieces: Vec<u32>,
 }
 
 pub(super) enum Unfit {

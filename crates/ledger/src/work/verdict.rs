@@ -33,6 +33,11 @@ impl Work<'_> {
         };
         let (task, caught_by) = (self.job.task(id), self.caught_by(id));
         let is_upheld = task.root() == Some(truth.body.root);
+        // A user's seal is not taken on trust. A witness proves its output, and may be one of many that do.
+        let pipeline = &self.job.pipeline;
+        let differs = replacement.changed_pieces.iter().any(|&piece| !pipeline.is_witness(id, piece));
+        let displaces_sealed = pipeline.has_user_seals() && task.seal == SealState::Holds && differs;
+        let failed_its_own = pipeline.has_user_seals() && task.spot_check == SpotCheck::Failed && is_upheld;
         let testimony = task.signers.iter().chain(&task.dissenters).cloned();
         let (honest, liars): (Vec<_>, Vec<_>) =
             testimony.partition(|signer| signer.commitment.body.root == truth.body.root);
@@ -57,6 +62,10 @@ impl Work<'_> {
         self.update(id, |task| {
             task.forget_testimony();
             (task.signers, task.judged) = (honest, judged);
+            task.has_displaced_sealed |= displaces_sealed;
+            if failed_its_own {
+                task.spot_check = SpotCheck::NotMade;
+            }
             if std::mem::take(&mut task.is_oversized) {
                 task.seal = SealState::Unchecked;
             }
@@ -64,6 +73,8 @@ impl Work<'_> {
         self.job.progress.notary_runs += 1;
         if !judged || self.job.task(id).seal == SealState::Broken {
             self.look_upstream(id, &verdict);
+        } else if failed_its_own {
+            self.doubt_the_seal(id, verdict.at);
         }
         Outcome::Done
     }
@@ -106,16 +117,25 @@ impl Work<'_> {
                 return;
             }
         }
-        let place = format!("task {} of stage \"{}\"", id.index, self.job.pipeline.stage(id.stage).name);
         if self.job.task(id).is_rejection() {
             let why = verdict.rejection.as_deref().unwrap_or("it rejected its input");
-            self.fail(format!("{place} fails on a notary too: {why}"), verdict.at);
-        } else if self.job.tally_round == 0 {
+            self.fail(format!("{} fails on a notary too: {why}", self.job.describe(id)), verdict.at);
+        } else {
+            self.doubt_the_seal(id, verdict.at);
+        }
+    }
+
+    /// The seal refuses a notary's own output, and no worker is to blame. Once, that may be a notary's slip.
+    fn doubt_the_seal(&mut self, id: TaskId, at: UnixTime) {
+        let place = self.job.describe(id);
+        if self.job.tally_round == 0 {
             self.tally_afresh();
+        } else if self.job.pipeline.has_user_seals() {
+            self.fail_as_unsound(&format!("it refuses a notary's own output of {place}"), at);
         } else {
             let reason =
                 format!("the seal of {place} broke under two keys with nobody to blame; check the notaries");
-            self.fail(reason, verdict.at);
+            self.fail(reason, at);
         }
     }
 

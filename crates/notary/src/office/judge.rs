@@ -6,7 +6,7 @@ use assay_runner::{Attempt, Outcome};
 use crate::{error::Error, notary::Notary};
 
 /// The reason goes into the ledger, and a user's kernel chooses it.
-const REJECTION_CHARS_MAX: usize = 500;
+const REJECTION_CHARS_MAX: usize = 2000;
 
 impl Notary {
     pub(super) async fn judge(&self, attempt: &mut Attempt) -> Result<Finding, Error> {

@@ -76,8 +76,7 @@ impl Notary {
 
     /// A tally for each reducer.
     async fn implied_by_mapper(&self, job: &Job, vault: &Vault, mapper: u32) -> Result<Vec<Tally>, Error> {
-        let parts = job.pipeline.reads(TaskId::new(job.pipeline.input_stage(), mapper)).producers;
-        self.implied_by_parts(job, vault, &job.parts[parts.start as usize..parts.end as usize]).await
+        self.implied_by_parts(job, vault, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
     }
 }
 

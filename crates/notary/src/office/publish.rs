@@ -83,7 +83,7 @@ impl Notary {
         Ok((files, root))
     }
 
-    async fn table_of(&self, job: JobId, output: KeptOutput) -> Result<Arc<PieceTable>, Error> {
+    pub(super) async fn table_of(&self, job: JobId, output: KeptOutput) -> Result<Arc<PieceTable>, Error> {
         match output.table {
             Some(table) => Ok(Arc::new(table)),
             None => self.load_table(job, output.root).await,

@@ -37,7 +37,13 @@ pub fn pipeline(parts: u32) -> Pipeline {
         stage("shard", 2 * u32::from(REDUCERS), Edge::FanOut, vec![Extra::File("{}".into())], Cover::Seal),
         stage("hash", 1, Edge::FanIn, vec![Extra::Root], Cover::NotaryRun),
     ];
-    let program = ProgramRef { name: "toy".into(), version: 1, params: "{}".into(), attachments: vec![] };
+    let program = ProgramRef {
+        name: "toy".into(),
+        version: 1,
+        params: "{}".into(),
+        attachments: vec![],
+        seals: Vec::new(),
+    };
     Pipeline { program, parts, stages, risk: Risk::default() }
 }
 

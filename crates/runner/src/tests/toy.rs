@@ -36,6 +36,7 @@ pub fn pipeline() -> Arc<Pipeline> {
             version: 1,
             params: String::new(),
             attachments: Vec::new(),
+            seals: Vec::new(),
         },
         parts: MAPPERS,
         stages: vec![

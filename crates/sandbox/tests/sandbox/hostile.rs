@@ -113,14 +113,17 @@ fn a_full_disk_stops_the_module_and_is_not_its_fault() {
 /// A job that never went through our client.
 fn smuggle(wasm: Vec<u8>) -> UserPipeline {
     let mut user = read(ONE_STAGE, &module("", "")).unwrap();
-    user.modules = vec![Piece::from_bytes(wasm)];
-    user.draft.program.attachments = vec![user.modules[0].name()];
+    user.attachments = vec![Piece::from_bytes(wasm)];
+    user.draft.program.attachments = vec![user.attachments[0].name()];
     user
 }
 
 #[test]
 fn runners_reject_what_the_client_would_have_refused() {
-    assert_rejected(run_in(1 << 30, smuggle(module("(drop (f32.const 1))", "")), &[]), "floating");
+    assert_rejected(
+        run_in(1 << 30, smuggle(module("(drop (i32.atomic.load (i32.const 0)))", "")), &[]),
+        "threads",
+    );
     let mut greedy = smuggle(module("", ""));
     greedy.draft.program.params = greedy.draft.program.params.replace("20000000000", "20000000000000000");
     assert_rejected(run_in(1 << 30, greedy, &[]), "fuel is over");
@@ -130,7 +133,7 @@ fn runners_reject_what_the_client_would_have_refused() {
 fn another_version_is_this_machines_problem() {
     let mut user = smuggle(module("", ""));
     user.draft.program.version += 1;
-    assert!(matches!(Sandbox::default().load(&user.draft, &user.modules), Err(Fault::Local(_))));
+    assert!(matches!(Sandbox::default().load(&user.draft, &user.attachments), Err(Fault::Local(_))));
 }
 
 proptest::proptest! {
@@ -178,7 +181,7 @@ fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
         ["(i32.const 1)", "(local.tee $n (i32.add (local.get $n) (i32.const 16)))"].map(|goes_on| {
             let wasm = module(&format!("{write} (loop $again (br_if $again {goes_on}))"), "");
             let user = read(&format!("{ONE_STAGE}fuel = 2_000_000_000_000"), &wasm).unwrap();
-            sandbox.load(&user.draft, &user.modules).unwrap()
+            sandbox.load(&user.draft, &user.attachments).unwrap()
         });
     thread::scope(|scope| {
         let bystander = scope.spawn(|| patient.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &room));

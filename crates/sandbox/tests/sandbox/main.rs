@@ -4,6 +4,7 @@ mod cutting;
 mod hostile;
 mod reference;
 mod refusals;
+mod seals;
 
 use std::{fs, path::PathBuf, sync::Arc};
 
@@ -46,7 +47,7 @@ fn read(toml: &str, wasm: &[u8]) -> Result<UserPipeline, Refusal> {
 }
 
 fn load(user: &UserPipeline) -> Arc<dyn Program> {
-    Sandbox::default().load(&user.draft, &user.modules).unwrap()
+    Sandbox::default().load(&user.draft, &user.attachments).unwrap()
 }
 
 /// Runs the first task on a machine that spares `memory_bytes`.
@@ -54,7 +55,7 @@ fn run_in(memory_bytes: usize, mut user: UserPipeline, inputs: &[&[u8]]) -> Resu
     user.draft.parts = inputs.len() as u32;
     let inputs: Vec<_> = inputs.iter().map(|input| Piece::from_bytes(input.to_vec())).collect();
     let mut output = vec![Vec::new()];
-    Sandbox::default().load(&user.draft, &user.modules)?.run(
+    Sandbox::default().load(&user.draft, &user.attachments)?.run(
         TaskId::new(0, 0),
         &inputs,
         &mut output,
@@ -114,7 +115,71 @@ fn fuel_is_counted_to_the_unit_as_this_version_always_has() {
         (call $write (i32.const 0) (i32.const 0) (i32.const 1))";
     let with = |fuel: u64| run(&format!("fuel = {fuel}"), &module(body, ""), &[&[1; 15], &[2; 100]]);
     const ENOUGH: u64 = 807_653;
-    assert_eq!(assay_sandbox::VERSION, 2);
+    assert_eq!(assay_sandbox::VERSION, 3);
     assert_eq!(with(ENOUGH).unwrap(), [2]);
     assert_rejected(with(ENOUGH - 1), "fuel");
+}
+
+#[test]
+fn integer_simd_runs_and_floats_may_be_carried_but_not_computed() {
+    let body = "(v128.store (i32.const 0) (i8x16.popcnt (v128.const i8x16 0 1 3 7 0 0 0 0 0 0 0 0 0 0 0 0)))
+        (f32.store (i32.const 4) (call $carry (f32.const nan:0x200001)))
+        (call $write (i32.const 0) (i32.const 0) (i32.const 8))
+        (if (local.get 2) (then (drop (call $root (f64.const 2)))))";
+    let more = "(func $carry (param f32) (result f32) (local.get 0))
+        (func $root (param f64) (result f64) (f64.sqrt (local.get 0)))";
+    assert_eq!(run("", &module(body, more), &[]).unwrap(), [0, 1, 2, 3, 1, 0, 0xa0, 0x7f]);
+    assert_rejected(run("", &module(body, more), &[b""]), "reached floating-point arithmetic");
+    for arithmetic in [
+        "(f32x4.div (v128.const i64x2 0 0) (v128.const i64x2 0 0))",
+        "(i32.trunc_sat_f32_s (f32.const 1))",
+        "(f64.convert_i32_u (i32.const 1))",
+        "(f64.eq (f64.const 1) (f64.const 1))",
+    ] {
+        assert_rejected(run("", &module(&format!("(drop {arithmetic})"), ""), &[]), "floating-point");
+    }
+}
+
+#[test]
+fn a_c_librarys_system_calls_may_be_linked_but_not_made() {
+    let clock = r#"(import "wasi_snapshot_preview1" "clock_time_get" (func $clock (param i32 i64 i32) (result i32)))"#;
+    let wasm = module(
+        "(if (local.get 2) (then (drop (call $clock (i32.const 0) (i64.const 0) (i32.const 0)))))",
+        clock,
+    );
+    run("", &wasm, &[]).unwrap();
+    assert_rejected(run("", &wasm, &[b""]), "called clock_time_get");
+}
+
+#[test]
+fn a_rejection_brings_the_last_lines_of_the_log() {
+    let more = r#"(import "assay" "log" (func $log (param i32 i32))) (data (i32.const 0) "abcd")"#;
+    let lines: String = (0..4).map(|at| format!("(call $log (i32.const {at}) (i32.const 1))")).collect();
+    assert_rejected(
+        run("", &module(&format!("{lines} unreachable"), more), &[]),
+        "(its log ends: b | c | d)",
+    );
+}
+
+#[test]
+fn a_side_input_of_several_attachments_is_read_from_anywhere() {
+    const CHUNK: u64 = 64 << 20;
+    let more = r#"(import "assay" "side_bytes" (func $size (param i32) (result i64)))
+        (import "assay" "read_side" (func $side (param i32 i64 i32 i32) (result i32)))"#;
+    let copy = |side, offset: &str| {
+        format!(
+            "(call $write (i32.const 0) (i32.const 0) (call $side (i32.const {side}) {offset} (i32.const 0) (i32.const 4)))"
+        )
+    };
+    let near_the_end = "(i64.sub (call $size (i32.const 0)) (i64.const 1))";
+    let across = format!("(i64.const {})", CHUNK - 2);
+    let body = [copy(0, &across), copy(1, "(i64.const 1)"), copy(0, near_the_end), copy(0, "(i64.const -1)")];
+
+    let dir = tempfile::tempdir().unwrap();
+    let (large, small) = (dir.path().join("large"), dir.path().join("small"));
+    fs::write(&large, [&vec![0; CHUNK as usize - 2][..], b"abcdef"].concat()).unwrap();
+    fs::write(&small, "XYZ").unwrap();
+    let keys = format!("side_inputs = [{large:?}, {small:?}]");
+    assert_eq!(run(&keys, &module(&body.concat(), more), &[]).unwrap(), b"abcdYZf");
+    assert_rejected(run(&keys, &module(&copy(2, &across), more), &[]), "side input 2, but has only 2");
 }

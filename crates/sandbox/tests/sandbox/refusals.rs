@@ -22,8 +22,6 @@ fn stages(stages: &[(&str, &str)]) -> String {
 fn unfit_modules_are_refused() {
     let tangle = format!("(func (local {}) {})", "i32 ".repeat(2000), "(block) ".repeat(1000));
     let cases = [
-        (module("(drop (f64.const 1))", ""), "floating"),
-        (module("(drop (f32x4.sqrt (v128.const i64x2 0 0)))", ""), "floating"),
         (
             module("(drop (i8x16.relaxed_swizzle (v128.const i64x2 0 0) (v128.const i64x2 0 0)))", ""),
             "relaxed",
@@ -102,7 +100,7 @@ fn stages_run_in_the_order_of_their_data_and_are_fully_audited() {
     // 2 * 1,000 tasks * 7 * 0.02^6 / 0.98^2 is just under one in a million.
     let stages: Vec<_> = user.draft.stages.iter().map(|stage| (stage.name.as_str(), stage.cover)).collect();
     assert_eq!(stages, [("a", Cover::FullAudit(6)), ("b", Cover::FullAudit(6))]);
-    assert_eq!(user.modules.len(), 1);
+    assert_eq!(user.attachments.len(), 1);
 }
 
 proptest::proptest! {

@@ -1,9 +1,13 @@
-//! A stack limit that is the same on every machine.
+//! Two changes to a module before it is compiled, each of which hides a difference between processors.
 //!
-//! How deep a module can recurse natively depends on the processor and the register allocator. Left alone, a
+//! **A stack limit.** How deep a module can recurse natively depends on the processor and the register allocator. Left alone, a
 //! module that recurses just deep enough would finish on one honest PC and trap on another. So before it is
 //! compiled it is rewritten to keep count: around each call it takes its frame's weight from a counter and puts
 //! it back, and it traps when the counter runs out. The native stack is made far larger than the counter allows.
+//!
+//! **No floating-point arithmetic.** Its NaNs differ between processors. But standard libraries are full of it, in code
+//! that an integer kernel never reaches, so each such instruction is replaced by a trap. Floats may still be loaded,
+//! stored and passed on, since that keeps their bits.
 
 use std::convert::Infallible;
 
@@ -18,6 +22,8 @@ use wasmparser::{
 
 /// The counter. It is negative after a trap only if it caused the trap.
 pub const ROOM_EXPORT: &str = "assay.stack";
+/// What the counter is set to before the trap that stands for floating-point arithmetic.
+pub const REACHED_FLOAT: i32 = i32::MIN;
 /// A frame weighs 64, plus its locals, plus its bytes of code: about 10,000 calls of a small function.
 const WEIGHT_MAX: i32 = 1 << 20;
 const FRAME_WEIGHT: u32 = 64;
@@ -28,7 +34,7 @@ pub const NATIVE_STACK_BYTES: usize = 64 * WEIGHT_MAX as usize;
 type Rewritten = Result<(), reencode::Error>;
 
 /// Rewrites an admitted module, which defines so many `globals`.
-pub fn limit(wasm: &[u8], globals: u32) -> Result<Vec<u8>, reencode::Error> {
+pub fn rewrite(wasm: &[u8], globals: u32) -> Result<Vec<u8>, reencode::Error> {
     let mut module = Module::new();
     let mut rewriter = Rewriter { counter: globals, declared: false };
     rewriter.parse_core_module(&mut module, Parser::new(0), wasm)?;
@@ -37,6 +43,21 @@ pub fn limit(wasm: &[u8], globals: u32) -> Result<Vec<u8>, reencode::Error> {
 
 pub fn locals(body: &FunctionBody) -> wasmparser::Result<u32> {
     body.get_locals_reader()?.into_iter().map(|group| Ok(group?.0)).sum()
+}
+
+/// It goes by the instruction's name, so that none can be forgotten: all that touch a float have `F32` or `F64` in it.
+fn is_float_arithmetic(operator: &Operator) -> bool {
+    macro_rules! name_of {
+        ($(@$proposal:ident $name:ident $({ $($field:tt)* })? => $visit:ident ($($arity:tt)*))*) => {
+            match operator {
+                $(Operator::$name { .. } => stringify!($name),)*
+                _ => unreachable!("the macro lists every operator"),
+            }
+        };
+    }
+    let name = wasmparser::for_each_operator!(name_of);
+    let keeps_bits = ["Const", "Load", "Store", "Reinterpret"].iter().any(|verb| name.contains(verb));
+    (name.contains("F32") || name.contains("F64")) && !keeps_bits
 }
 
 struct Rewriter {
@@ -62,6 +83,10 @@ impl Reencode for Rewriter {
         let mut function = self.new_function_with_parsed_locals(&body)?;
         for operator in body.get_operators_reader()? {
             let operator = operator?;
+            if is_float_arithmetic(&operator) {
+                function.instructions().i32_const(REACHED_FLOAT).global_set(counter).unreachable();
+                continue;
+            }
             let calls = matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. });
             if calls {
                 let mut code = function.instructions();

@@ -1,0 +1,42 @@
+//! What a module says to its author.
+//!
+//! On the author's own machine every line is shown at once. On the grid only the last few are kept, and they come
+//! back with a rejection: a notary repeats every run that fails, so they are the words of an honest run.
+
+use std::{collections::VecDeque, sync::Arc};
+
+/// At 500 bytes each, these and a reason fit in what the ledger keeps of a failure.
+const LINES_KEPT: usize = 3;
+
+/// Shows a line to a pipeline's author.
+pub type Show = Arc<dyn Fn(&str) + Send + Sync>;
+
+pub struct Log {
+    /// With the words that go before each line.
+    shown: Option<(Show, String)>,
+    last_lines: VecDeque<String>,
+}
+
+impl Log {
+    pub fn new(show: Option<&Show>, prefix: impl FnOnce() -> String) -> Self {
+        Self { shown: show.map(|show| (show.clone(), prefix())), last_lines: VecDeque::new() }
+    }
+
+    pub fn add(&mut self, line: String) {
+        if let Some((show, prefix)) = &self.shown {
+            return show(&format!("{prefix}: {line}"));
+        }
+        if self.last_lines.len() == LINES_KEPT {
+            self.last_lines.pop_front();
+        }
+        self.last_lines.push_back(line);
+    }
+
+    /// The reason for a rejection, with the lines that led up to it.
+    pub fn append_to(&self, reason: String) -> String {
+        if self.last_lines.is_empty() {
+            return reason;
+        }
+        format!("{reason} (its log ends: {})", Vec::from(self.last_lines.clone()).join(" | "))
+    }
+}
