@@ -5,6 +5,7 @@
 
 mod coordinators;
 mod notaries;
+mod outages;
 mod workers;
 
 use std::{cell::RefCell, time::Duration};

@@ -5,12 +5,12 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -23,6 +23,10 @@ use crate::{
     disk::LoopDisk,
     grid::{assay, output},
 };
+
+/// The room on a small disk before it is filled, and the file that fills it.
+const SPARE_BYTES: u64 = 64 << 20;
+const BALLAST: &str = "ballast";
 
 /// `cluster.json`.
 #[derive(Deserialize)]
@@ -123,6 +127,51 @@ impl Node {
 
     pub fn restore(&self) -> Result<()> {
         Ok(mirror(&self.dir.with_extension("backup"), &self.dir)?)
+    }
+
+    /// Restarts the node with its files on a small file system. That takes a mount namespace of our own.
+    pub async fn move_to_small_disk(&mut self) -> Result<()> {
+        self.kill().await?;
+        let used: u64 = self
+            .files()
+            .iter()
+            .flat_map(|file| self.dir.join(file).metadata())
+            .map(|file| file.len() + 4096)
+            .sum();
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", &format!("size={}", used + SPARE_BYTES), "tmpfs"]);
+        self.change_disk(mount).await
+    }
+
+    /// Undoes [`Self::move_to_small_disk`], and keeps what was written since.
+    pub async fn move_back(&mut self) -> Result<()> {
+        self.kill().await?;
+        self.change_disk(Command::new("umount")).await
+    }
+
+    async fn change_disk(&mut self, mut mounting: Command) -> Result<()> {
+        let aside = self.dir.with_extension("moving");
+        mirror(&self.dir, &aside)?;
+        output(mounting.arg(&self.dir)).await?;
+        mirror(&aside, &self.dir)?;
+        fs::remove_dir_all(aside)?;
+        self.start()
+    }
+
+    /// Leaves no room on a small disk.
+    pub fn fill_disk(&self) -> Result<()> {
+        let mut zeros = io::repeat(0).take(u32::MAX.into());
+        let filled =
+            File::create(self.dir.join(BALLAST)).and_then(|mut file| io::copy(&mut zeros, &mut file));
+        ensure!(
+            filled.is_err_and(|error| error.kind() == io::ErrorKind::StorageFull),
+            "the disk did not fill"
+        );
+        Ok(())
+    }
+
+    pub fn free_disk(&self) -> Result<()> {
+        Ok(fs::remove_file(self.dir.join(BALLAST))?)
     }
 }
 

@@ -16,6 +16,9 @@ pub(crate) struct Load {
     /// The size of the largest job
     #[arg(long, default_value_t = 4_000_000)]
     pub bases: u64,
+    /// After the other faults, two notaries are down for this long, and then all disks are full [default: a quarter of --seconds]
+    #[arg(long, value_name = "SECONDS")]
+    outage: Option<u64>,
     /// Seconds without recovery that count as a stall
     #[arg(long, default_value_t = 180)]
     patience: u64,
@@ -37,9 +40,16 @@ pub(crate) struct Cluster {
     link: String,
     #[arg(long, default_value = "sealed")]
     assurance: String,
+    /// With a few in place of 26, a short outage shows whether its failures are counted against a job
+    #[arg(long, value_name = "N", default_value_t = 26)]
+    failures_max: u8,
 }
 
 impl Load {
+    pub fn outage(&self) -> Duration {
+        Duration::from_secs(self.outage.unwrap_or(self.seconds / 4))
+    }
+
     pub fn patience(&self) -> Duration {
         Duration::from_secs(self.patience)
     }
@@ -47,8 +57,8 @@ impl Load {
 
 impl Cluster {
     pub fn options(&self, seed: u64) -> String {
-        let Self { coordinators, workers, liars, link, assurance } = self;
+        let Self { coordinators, workers, liars, link, assurance, failures_max } = self;
         let nodes = format!("--coordinators {coordinators} --workers {workers} --liars {liars}");
-        format!("{nodes} --link {link} --assurance {assurance} --seed {seed}")
+        format!("{nodes} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}")
     }
 }

@@ -53,6 +53,10 @@ pub async fn torture(
         faults.roll_call().await?;
         eprintln!("{} of {} s of faults are done", load.seconds - left.as_secs(), load.seconds);
     }
+    if healthy && !load.outage().is_zero() {
+        let end = Instant::now() + Faults::outages_last(load.outage());
+        round(grid, clients, load, end, rng, faults.outages(load.outage())).await?;
+    }
     faults.expect_repair().await;
     clients.last_look().await;
     faults.roll_call().await
