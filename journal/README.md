@@ -27,6 +27,7 @@ Entries record what was true when they were written. Start with the first three.
 | | |
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
+| [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [replication](replication.md) | The log's speed, failover and space. |
 | [store](store.md) | Keeping what cannot be recomputed. |

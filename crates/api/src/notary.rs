@@ -19,7 +19,7 @@
 
 use assay_commit::{PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_kernel::InputSummary;
+use assay_kernel::{InputSummary, PartPlace, Share};
 use assay_protocol::{Pass, Saved};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
@@ -67,9 +67,12 @@ pub fn parse_bearer(word: &str) -> Option<Signed<Pass>> {
 /// Asks a notary to cut files that lie in a bucket, so that they need not pass through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
-    /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key.
+    /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key, and so
+    /// does one with `*` or `?` for every object that it matches.
     pub urls: Vec<String>,
     pub part_bytes: u64,
+    /// This notary's share of the work. Without one, it only says how large the input is.
+    pub share: Option<Share>,
 }
 
 /// News of an import. It stops if the client hangs up or does not read, and a repeat skips the parts already saved.
@@ -78,11 +81,11 @@ pub struct Import {
 pub enum Imported {
     /// Sent first, and then about once a second.
     Progress { read_bytes: u64, total_bytes: u64 },
-    /// The next part, in order.
-    Part(Signed<Saved>),
+    /// A part that is saved, and its place among those of the share. They come in any order.
+    Part(PartPlace, Signed<Saved>),
     /// Something in a file is legal, but probably not what the user meant.
     Warning(String),
-    /// The last line of a success.
+    /// The last line of a success: every file, and how much of it the share held.
     Done(Vec<InputSummary>),
     /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
     Failed { error: String, retry: bool },

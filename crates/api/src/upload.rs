@@ -14,7 +14,8 @@ pub struct NewUpload {
     /// Any hash of the request. The same key with another fingerprint, or another program, is refused.
     #[schema(value_type = String)]
     pub fingerprint: Hash,
-    /// The program and the width of the first sealed stage are final; the rest may change at submission.
+    /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width. The rest may
+    /// change at submission.
     #[schema(value_type = Object)]
     pub draft: Pipeline,
 }

@@ -4,7 +4,7 @@
 //! raise that program's `VERSION`, and only then pin the new one.
 
 use assay_commit::Piece;
-use assay_kernel::InputFile;
+use assay_kernel::{Cutting, InputFile, collect_parts};
 use assay_sandbox::Sample;
 use assay_tidewater::{
     Params,
@@ -30,12 +30,10 @@ pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
 
 fn tidewater() -> anyhow::Result<KnownAnswer> {
     let draft = plan::draft(Params::new(31, 3)?, 0, Fleet::default(), WIDTHS);
-    let reads = READS.map(|(name, bytes)| InputFile::new(name, move || Ok(Box::new(bytes))));
-    let mut parts = Vec::new();
-    assay_tidewater::load(&draft.pipeline)?.cut(&reads, draft.part_bytes, &mut |part| {
-        parts.push(Piece::from_bytes(part));
-        Ok(())
-    })?;
+    let reads = READS.map(|(name, bytes)| InputFile::in_memory(name, bytes));
+    let program = assay_tidewater::load(&draft.pipeline)?;
+    let parts = collect_parts(|emit| program.cut(&reads, &Cutting::new(draft.part_bytes), emit))?;
+    let parts: Vec<_> = parts.into_iter().map(Piece::from_bytes).collect();
     let sizes: Vec<_> = parts.iter().map(|part| part.name().bytes).collect();
     let pipeline = plan::finish(&draft.pipeline, WIDTHS, &sizes);
     Ok(KnownAnswer {

@@ -1,8 +1,8 @@
 //! A job's input, looked at before anything is asked of the grid.
 
 use std::{
-    fs::{self, File},
-    io::Read,
+    fs,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
@@ -11,27 +11,33 @@ use assay_kernel::InputFile;
 use indicatif::ProgressBar;
 
 const BUCKET_SCHEME: &str = "s3://";
-/// A pipe has no size to plan by. Too high a guess costs a few idle tasks; too low, a part for every kilobyte.
-const PIPE_BYTES_GUESS: u64 = 1 << 30;
+const STDIN: &str = "-";
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub enum Input {
     Files(Vec<LocalFile>),
-    /// `s3://` URLs. A notary reads them, so they never pass through this machine.
+    /// `s3://` URLs. Notaries read them, so they never pass through this machine.
     Bucket(Vec<String>),
 }
 
-#[derive(Clone, Debug)]
+/// A file or a pipe on this machine.
+#[derive(Clone)]
 pub struct LocalFile {
-    pub path: PathBuf,
-    /// For a pipe, a guess.
-    pub bytes: u64,
+    file: InputFile,
+    /// `None` for a pipe.
+    pub bytes: Option<u64>,
     /// The first byte, which tells a planner the format.
     pub head: Vec<u8>,
 }
 
 impl Input {
+    /// `-` is the standard input, and `@LIST` stands for the names in the file `LIST`, one a line.
     pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {
+        let names = expand_lists(names)?;
+        ensure!(
+            names.iter().filter(|name| **name == *STDIN).count() < 2,
+            "the standard input can be read only once"
+        );
         let urls = names.iter().flat_map(|name| name.to_str()).filter(|name| name.starts_with(BUCKET_SCHEME));
         let urls: Vec<String> = urls.map(String::from).collect();
         match urls.len() {
@@ -44,28 +50,55 @@ impl Input {
     }
 }
 
+fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    let mut expanded = Vec::new();
+    for name in names {
+        let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
+            expanded.push(name.clone());
+            continue;
+        };
+        let text = fs::read_to_string(list).with_context(|| format!("cannot read the list {list}"))?;
+        ensure!(!text.trim().is_empty(), "the list {list} names no file");
+        expanded.extend(text.lines().filter(|line| !line.trim().is_empty()).map(PathBuf::from));
+    }
+    Ok(expanded)
+}
+
 impl LocalFile {
     pub fn inspect(path: &Path) -> anyhow::Result<Self> {
-        let unreadable = || format!("cannot read {}", path.display());
-        let metadata = fs::metadata(path).with_context(unreadable)?;
-        ensure!(!metadata.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
-        let mut head = Vec::new();
-        // What is read from a pipe is gone, so a pipe is left alone until its turn.
-        if metadata.is_file() {
-            File::open(path).and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
+        if path == STDIN {
+            let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));
+            return Ok(Self { file, bytes: None, head: Vec::new() });
         }
-        Ok(Self {
-            path: path.into(),
-            bytes: if metadata.is_file() { metadata.len() } else { PIPE_BYTES_GUESS },
-            head,
-        })
+        let unreadable = || format!("cannot read {}", path.display());
+        ensure!(!path.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
+        let (file, mut head) = (InputFile::at(path).with_context(unreadable)?, Vec::new());
+        // What is read from a pipe is gone, so a pipe is left alone until its turn.
+        if file.bytes().is_some() {
+            file.open().and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
+        }
+        Ok(Self { bytes: file.bytes(), file, head })
     }
 
     /// The file as a program reads it, advancing `progress` as it does.
     pub fn counted(&self, progress: &ProgressBar) -> InputFile {
-        let (path, reading, progress) = (self.path.clone(), progress.clone(), progress.clone());
-        let open = move || Ok(Box::new(reading.wrap_read(File::open(&path)?)) as Box<dyn Read + Send>);
-        InputFile::new(self.path.display().to_string(), open).on_warning(move |text| warn(&progress, &text))
+        let (reading, warning) = (progress.clone(), progress.clone());
+        self.file
+            .clone()
+            .on_progress(move |bytes| reading.inc(bytes))
+            .on_warning(move |text| warn(&warning, &text))
+    }
+}
+
+/// Gives a bar the size of the input, or has it count without one if there is a pipe.
+pub(crate) fn set_length(progress: &ProgressBar, sizes: impl Iterator<Item = Option<u64>>) {
+    match sizes.sum() {
+        Some(bytes) => progress.set_length(bytes),
+        None => {
+            progress.unset_length();
+            let style = progress.style().template("{prefix:>10} {bytes}  {bytes_per_sec}");
+            progress.set_style(style.expect("our own template"));
+        }
     }
 }
 

@@ -60,6 +60,10 @@ pub(crate) struct Notary {
 }
 
 impl Notary {
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.pass)
     }
@@ -77,6 +81,10 @@ impl Notaries {
             ids: admission.notary_ids,
             pass: Mutex::new(admission.pass),
         }
+    }
+
+    pub fn urls(&self) -> &[String] {
+        &self.urls
     }
 
     /// Runs `transfer` against one notary after another, until it succeeds or is refused for good.

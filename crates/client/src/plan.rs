@@ -1,24 +1,30 @@
 //! What the submit path needs to know about a kind of job, and the answers for Tidewater and for users' own.
 
 use assay_api::Fleet;
-use assay_commit::Piece;
+use assay_commit::{Piece, PieceRef};
 use assay_dataflow::Pipeline;
+use assay_kernel::Cutting;
 use assay_sandbox::UserPipeline;
 use assay_tidewater::{Params, plan};
 
-/// A file's size, and its first byte if it has one.
-pub type Sample = (u64, Vec<u8>);
+/// A file's size, unless it is a pipe, and its first byte if it has one.
+pub type Sample = (Option<u64>, Vec<u8>);
 
 /// A pipeline is planned in two steps, because notaries tally the input while it is still being cut.
 pub trait Plan: Send + Sync {
     /// The pipeline for about this much input, before it is cut.
     fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline;
 
-    /// The size to cut parts to. It must depend on nothing else, so that a resumed upload is cut as before.
-    fn part_bytes(&self, draft: &Pipeline, input: &[Sample]) -> usize;
+    /// How to cut. It must depend on nothing else, so that a resumed upload is cut as before.
+    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting;
+
+    /// Puts the parts in the order that the job reads them in. It too must depend on nothing else.
+    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
+        parts
+    }
 
     /// The pipeline for the parts that were really cut.
-    fn finish(&self, draft: &Pipeline, part_sizes: &[u64]) -> Pipeline;
+    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
 
     /// The user's choices that the program's parameters do not show. A retry must make the same ones.
     fn choices(&self) -> String;
@@ -37,17 +43,32 @@ pub struct TidewaterPlan {
 
 impl Plan for TidewaterPlan {
     fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline {
-        let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
-        let fleet = plan::Fleet { workers: narrow(fleet.workers), cores: narrow(fleet.cores) };
-        plan::draft(self.params, bases(input), fleet, self.widths).pipeline
+        match pipes(input) {
+            0 => plan::draft(self.params, bases(input), narrow(fleet), self.widths).pipeline,
+            _ => plan::draft_for_pipes(self.params, narrow(fleet), self.widths),
+        }
     }
 
-    fn part_bytes(&self, draft: &Pipeline, input: &[Sample]) -> usize {
-        plan::part_bytes(draft, bases(input))
+    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting {
+        let part_bytes = plan::part_bytes(draft, bases(input));
+        match pipes(input) {
+            0 => Cutting::new(part_bytes),
+            pipes => Cutting {
+                pipe_growth: plan::pipe_growth(draft, pipes),
+                ..Cutting::new(part_bytes.max(plan::PIPE_PART_BYTES_MIN))
+            },
+        }
     }
 
-    fn finish(&self, draft: &Pipeline, part_sizes: &[u64]) -> Pipeline {
-        plan::finish(draft, self.widths, part_sizes)
+    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
+        plan::interleave(parts, |part| part.bytes)
+    }
+
+    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
+        match pipes(input) {
+            0 => plan::finish(draft, self.widths, part_sizes),
+            _ => plan::finish_for_pipes(draft, self.params, narrow(fleet), self.widths, part_sizes),
+        }
     }
 
     fn choices(&self) -> String {
@@ -55,8 +76,18 @@ impl Plan for TidewaterPlan {
     }
 }
 
+fn narrow(fleet: Fleet) -> plan::Fleet {
+    let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
+    plan::Fleet { workers: narrow(fleet.workers), cores: narrow(fleet.cores) }
+}
+
+/// In the files, leaving out the pipes.
 fn bases(input: &[Sample]) -> u64 {
-    input.iter().map(|(bytes, head)| plan::estimate_bases(*bytes, head)).sum()
+    input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
+}
+
+pub(crate) fn pipes(input: &[Sample]) -> usize {
+    input.iter().filter(|(bytes, _)| bytes.is_none()).count()
 }
 
 /// The user has chosen every width, and the size of a part too, so there is nothing left to plan.
@@ -65,11 +96,11 @@ impl Plan for UserPipeline {
         self.draft.clone()
     }
 
-    fn part_bytes(&self, _: &Pipeline, _: &[Sample]) -> usize {
-        self.part_bytes
+    fn cutting(&self, _: &Pipeline, _: &[Sample]) -> Cutting {
+        Cutting::new(self.part_bytes)
     }
 
-    fn finish(&self, _: &Pipeline, part_sizes: &[u64]) -> Pipeline {
+    fn finish(&self, _: &Pipeline, _: &[Sample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
         Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..self.draft.clone() }
     }
 

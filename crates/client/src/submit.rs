@@ -4,7 +4,7 @@
 //! same parts, saved parts are skipped, and submitting finds the same job. So a run that was killed at any point
 //! is finished by running it again, and never makes a second job.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{Cause, Fleet, NewUpload, Submission, Upload};
@@ -15,7 +15,8 @@ use indicatif::ProgressBar;
 
 use crate::{
     Client, Error, Input, Plan,
-    plan::Sample,
+    input::set_length,
+    plan::{Sample, pipes},
     upload::{Cutter, Uploader},
 };
 
@@ -24,6 +25,8 @@ pub struct JobRequest {
     pub input: Input,
     /// The idempotency key. [`JobRequest::fresh_key`] makes one.
     pub key: String,
+    /// How many threads read local files. The parts do not depend on it.
+    pub threads: usize,
 }
 
 impl JobRequest {
@@ -41,13 +44,13 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<JobId> {
-        let JobRequest { plan, input, key } = request;
+        let JobRequest { plan, input, key, .. } = request;
         let fleet = self.fleet().await?;
         let samples = match input {
             Input::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
             Input::Bucket(urls) => vec![self.measure(urls, plan.as_ref()).await?],
         };
-        progress.set_length(samples.iter().map(|(bytes, _)| bytes).sum());
+        set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
         let draft = valid(plan.draft(&samples, fleet))?;
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let Input::Bucket(urls) = input { urls.as_slice() } else { &[] };
@@ -55,12 +58,12 @@ impl Client {
         let opening = NewUpload { key: key.clone(), fingerprint, draft };
 
         let mut upload = self.open_upload(&opening).await?;
-        let mut outcome = self.complete(request, &upload, &samples, program.clone(), progress).await;
+        let mut outcome = self.complete(request, &upload, &samples, fleet, program.clone(), progress).await;
         // Notaries take no more parts once there is a job, and a twin with the same key may have got there first.
         if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
             upload = self.open_upload(&opening).await?;
             progress.reset();
-            outcome = self.complete(request, &upload, &samples, program, progress).await;
+            outcome = self.complete(request, &upload, &samples, fleet, program, progress).await;
         }
         if upload.submitted_input.is_none() && outcome.as_ref().is_err_and(|error| !is_outage(error)) {
             // If this fails too, the upload expires by itself. The first error is the one to report.
@@ -71,18 +74,19 @@ impl Client {
 
     async fn complete(
         &self,
-        JobRequest { plan, input, key }: &JobRequest,
+        JobRequest { plan, input, key, threads }: &JobRequest,
         upload: &Upload,
         samples: &[Sample],
+        fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let part_bytes = plan.part_bytes(&upload.draft, samples);
-        let cutter = |files| Cutter::start(program, files, part_bytes, progress);
+        let cutting = plan.cutting(&upload.draft, samples).threads(*threads);
+        let cutter = |files| Cutter::start(program, files, cutting, progress);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. Objects in a bucket are taken by their URLs and size.
             let Input::Files(files) = input else { return Ok(()) };
-            let parts = PieceTable(cutter(files).names().await?);
+            let parts = PieceTable(plan.arrange(cutter(files).names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
             return Ok(());
         }
@@ -91,11 +95,20 @@ impl Client {
         let attachments = uploader.attach(plan.attachments()).await?;
         let (parts, inputs) = match input {
             Input::Files(files) => uploader.send(cutter(files)).await?,
-            Input::Bucket(urls) => uploader.import(urls, part_bytes).await?,
+            Input::Bucket(urls) => uploader.import(urls, cutting.part_bytes, samples[0].0).await?,
         };
-        let sizes: Vec<u64> = parts.iter().map(|slip| slip.body.piece.bytes).collect();
-        let pipeline = valid(plan.finish(&upload.draft, &sizes))?;
-        match self.submit_upload(&Submission { id: upload.id, pipeline, parts, attachments, inputs }).await {
+        let slips: BTreeMap<_, _> = parts.iter().map(|slip| (slip.body.piece, slip)).collect();
+        let names = plan.arrange(parts.iter().map(|slip| slip.body.piece).collect());
+        let parts = names.iter().map(|name| slips[name].clone()).collect();
+        let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
+        let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
+        let submission = Submission { id: upload.id, pipeline, parts, attachments, inputs };
+        // Files can be read again, to resume. What came through a pipe may not come again.
+        let acknowledged = match pipes(samples) {
+            0 => self.submit_upload(&submission).await,
+            _ => uploader.outlasting_outages(|| self.submit_upload(&submission)).await,
+        };
+        match acknowledged {
             Err(error @ Error::Unavailable(_)) => Err(error)
                 .context("the input is saved, but no acknowledgement came, so the job may or may not exist"),
             acknowledged => Ok(acknowledged.map(drop)?),
@@ -112,14 +125,14 @@ impl Client {
         let bytes =
             async { uploader.attach(plan.attachments()).await.and(uploader.measure(urls).await) }.await;
         self.abandon_upload(scout.id).await?;
-        Ok((bytes?, guess_head(&urls[0])))
+        Ok((Some(bytes?), guess_head(&urls[0])))
     }
 }
 
 /// Only the widths of the plan depend on this guess. The format itself is told by content.
 fn guess_head(url: &str) -> Vec<u8> {
     match url.rsplit('.').next() {
-        Some("gz") => vec![0x1f],
+        Some("gz" | "bgz" | "bam" | "zst" | "xz" | "bz2") => vec![0x1f],
         Some("fa" | "fasta" | "fna") => vec![b'>'],
         _ => Vec::new(),
     }

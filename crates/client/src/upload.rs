@@ -1,9 +1,12 @@
 //! Getting a job's input into the store.
 //!
-//! One thread cuts while several parts travel, each to the next notary in turn. Memory is bounded by the parts in
-//! flight, whatever the size of the input.
+//! Every core cuts while several parts travel to each notary. Memory is bounded by the parts being filled and those
+//! in flight, whatever the size of the input.
+
+mod import;
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -14,77 +17,81 @@ use std::{
 
 use assay_api::{
     Cause, Upload,
-    notary::{Import, Imported, PART_BYTES_MAX, attachment_path, import_path, part_path},
+    notary::{attachment_path, part_path},
 };
 use assay_commit::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_kernel::{CutError, InputSummary, Program};
+use assay_kernel::{CutError, Cutting, InputSummary, PartPlace, Program};
 use assay_protocol::Saved;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
-use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
-use tokio_util::{
-    codec::{FramedRead, LinesCodec},
-    io::StreamReader,
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinHandle,
+    time::sleep,
 };
 
 use crate::{
     Client, Error, LocalFile,
     error::{Miss, send},
-    input::warn,
     notaries::{Direction, Notaries, Notary},
 };
 
-/// With two more parts in the cutter's hands, a client stays under 400 MB.
-const BYTES_IN_FLIGHT: usize = 256 << 20;
-/// A notary tallies each part on one core, so this also bounds the cores that one client keeps busy.
-const PARTS_IN_FLIGHT_MAX: usize = 16;
+/// A notary tallies each part on one core, so these bound the cores of each notary that one client keeps busy.
+const PARTS_IN_FLIGHT_EACH: usize = 16;
+const BYTES_IN_FLIGHT_EACH: usize = 256 << 20;
+/// However many notaries there are. At 64 MiB a part, 32 cores tally 20 Gbit/s.
+const PARTS_IN_FLIGHT_MAX: usize = 128;
+const BYTES_IN_FLIGHT_MAX: usize = 2 << 30;
 /// A side input's pieces are 64 MiB each.
 const ATTACHMENTS_AT_ONCE: usize = 4;
 /// Below this size, asking whether a part is saved costs about as much as sending it.
 const ASK_FIRST_BYTES: u64 = 256 << 10;
-/// The last line of an import describes every file.
-const NEWS_BYTES_MAX: usize = 64 << 20;
 /// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 type Slip = Signed<Saved>;
 
-/// A thread that cuts files into parts, no faster than they are taken. It stops when this is dropped.
+/// Threads that cut files into parts, no faster than they are taken. They stop when this is dropped.
 pub(crate) struct Cutter {
-    parts: mpsc::Receiver<(PieceRef, Bytes)>,
+    parts: mpsc::Receiver<Part>,
     thread: JoinHandle<Result<Vec<InputSummary>, CutError>>,
-    part_bytes: usize,
+}
+
+struct Part {
+    place: PartPlace,
+    name: PieceRef,
+    bytes: Bytes,
 }
 
 impl Cutter {
     pub fn start(
         program: Arc<dyn Program>,
         files: &[LocalFile],
-        part_bytes: usize,
+        cutting: Cutting,
         read: &ProgressBar,
     ) -> Self {
         let files: Vec<_> = files.iter().map(|file| file.counted(read)).collect();
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
-            program.cut(&files, part_bytes, &mut |part| {
-                let named = (PieceRef::of(&part), part.into());
-                sender.blocking_send(named).map_err(|_| io::Error::other("the upload has stopped"))
+            program.cut(&files, &cutting, &|place, bytes| {
+                let part = Part { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
+                sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
             })
         });
-        Self { parts, thread, part_bytes }
+        Self { parts, thread }
     }
 
     /// The parts' names, with nothing uploaded.
     pub async fn names(mut self) -> anyhow::Result<Vec<PieceRef>> {
-        let names = self.parts().map(|(name, _)| name).collect().await;
+        let names: BTreeMap<_, _> = self.parts().map(|part| (part.place, part.name)).collect().await;
         self.thread.await??;
-        Ok(names)
+        Ok(names.into_values().collect())
     }
 
-    fn parts(&mut self) -> impl Stream<Item = (PieceRef, Bytes)> {
+    fn parts(&mut self) -> impl Stream<Item = Part> {
         stream::poll_fn(|context| self.parts.poll_recv(context))
     }
 }
@@ -119,14 +126,22 @@ impl Uploader {
     }
 
     pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
-        let in_flight = (BYTES_IN_FLIGHT / cutter.part_bytes.max(1)).clamp(2, PARTS_IN_FLIGHT_MAX);
-        let saving = cutter.parts().enumerate().map(|(index, (name, bytes))| async move {
-            Ok::<_, Error>((index, self.save(name, bytes).await?))
+        let notaries = self.notaries.urls().len().max(1);
+        let room_bytes = BYTES_IN_FLIGHT_MAX.min(BYTES_IN_FLIGHT_EACH * notaries);
+        let room = Arc::new(Semaphore::new(room_bytes >> 10));
+        // The next part is not taken from the cutter until this one has room.
+        let admitted = cutter.parts().then(move |part| {
+            let kib = (part.bytes.len().min(room_bytes) >> 10) as u32;
+            room.clone().acquire_many_owned(kib).map(|room| (part, room))
+        });
+        let saving = admitted.map(|(Part { place, name, bytes }, room)| async move {
+            let _room = room;
+            Ok::<_, Error>((place, self.save(name, bytes).await?))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
-        let mut slips: Vec<_> = saving.buffer_unordered(in_flight).try_collect().await?;
-        slips.sort_by_key(|&(index, _)| index);
-        Ok((slips.into_iter().map(|(_, slip)| slip).collect(), cutter.thread.await??))
+        let in_flight = PARTS_IN_FLIGHT_MAX.min(PARTS_IN_FLIGHT_EACH * notaries);
+        let slips: BTreeMap<_, _> = saving.buffer_unordered(in_flight).try_collect().await?;
+        Ok((slips.into_values().collect(), cutter.thread.await??))
     }
 
     async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<Slip, Error> {
@@ -143,8 +158,8 @@ impl Uploader {
         self.outlasting_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }
 
-    /// Repeats `transfer` for as long as the notaries are down or full, unless nothing has been saved yet.
-    async fn outlasting_outages<T, F: Future<Output = Result<T, Error>>>(
+    /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.
+    pub async fn outlasting_outages<T, F: Future<Output = Result<T, Error>>>(
         &self,
         transfer: impl Fn() -> F,
     ) -> Result<T, Error> {
@@ -164,64 +179,8 @@ impl Uploader {
             sleep(OUTAGE_RETRY_DELAY).await;
         }
     }
-
-    /// Has a notary cut objects in a bucket. If it dies, the next skips the parts that were saved.
-    pub async fn import(
-        &self,
-        urls: &[String],
-        part_bytes: usize,
-    ) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
-        let import = Import { urls: urls.into(), part_bytes: part_bytes as u64 };
-        let follow = |notary| async {
-            let (mut news, mut slips) = (self.start_import(notary, &import).await?, Vec::new());
-            loop {
-                match next_news(&mut news).await? {
-                    Imported::Warning(warning) => warn(&self.progress, &warning),
-                    Imported::Progress { read_bytes, .. } => self.progress.set_position(read_bytes),
-                    Imported::Part(slip) => {
-                        self.has_begun.store(true, Relaxed);
-                        slips.push(slip);
-                    }
-                    Imported::Done(inputs) => return Ok((slips, inputs)),
-                    Imported::Failed { error, retry } => return Err(failed_import(error, retry)),
-                }
-            }
-        };
-        Ok(self.outlasting_outages(|| self.notaries.run(follow)).await?)
-    }
-
-    /// The size of objects in a bucket. It is the first news of an import, which stops when we hang up.
-    pub async fn measure(&self, urls: &[String]) -> anyhow::Result<u64> {
-        let import = Import { urls: urls.into(), part_bytes: PART_BYTES_MAX / 2 };
-        let first_news = |notary| async {
-            match next_news(&mut self.start_import(notary, &import).await?).await? {
-                Imported::Progress { total_bytes, .. } => Ok(total_bytes),
-                Imported::Failed { error, retry } => Err(failed_import(error, retry)),
-                _ => Err(Miss::Silence("it did not say how large the input is".into())),
-            }
-        };
-        Ok(self.notaries.run(first_news).await?)
-    }
-
-    async fn start_import(&self, notary: Notary, import: &Import) -> Result<impl Lines + use<>, Miss> {
-        let response = send(notary.request(Method::POST, &import_path(self.job)).json(import)).await?;
-        let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
-        Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(NEWS_BYTES_MAX)).map(Result::ok))
-    }
 }
 
 async fn put(notary: Notary, path: &str, bytes: Bytes) -> Result<Slip, Miss> {
     Ok(send(notary.request(Method::PUT, path).body(bytes)).await?.json().await?)
-}
-
-trait Lines: Stream<Item = Option<String>> + Unpin {}
-impl<S: Stream<Item = Option<String>> + Unpin> Lines for S {}
-
-async fn next_news(lines: &mut impl Lines) -> Result<Imported, Miss> {
-    let news = lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
-    news.ok_or_else(|| Miss::Silence("the import was cut short".into()))
-}
-
-fn failed_import(error: String, retry: bool) -> Miss {
-    Miss::Problem(if retry { Cause::Unavailable } else { Cause::Invalid }.because(error))
 }

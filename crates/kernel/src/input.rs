@@ -1,29 +1,84 @@
 //! The files that a job starts from.
 
-use std::io::{self, Read};
+use std::{
+    fs::{self, File},
+    io::{self, Cursor, Read, Seek, SeekFrom},
+    ops::Range,
+    path::Path,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-/// A file on a client's disk or in a bucket. It is opened when its turn comes, as there may be thousands.
+type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
+
+/// A file on a client's disk or in a bucket, or a pipe. It is opened when its turn comes, as there may be thousands.
+#[derive(Clone)]
 pub struct InputFile {
+    /// What errors, warnings and the receipt call it.
     pub name: String,
-    pub open: Box<dyn Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync>,
-    /// Tells the user of something in the file that is legal, but probably not what they meant.
-    on_warning: Box<dyn Fn(String) + Send + Sync>,
+    bytes: Option<u64>,
+    open: Arc<Open>,
+    on_warning: Arc<dyn Fn(String) + Send + Sync>,
+    pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
 }
 
 impl InputFile {
-    /// A file whose warnings nobody hears.
+    /// A pipe: its size is not known, and it is read once, from start to end.
     pub fn new(
         name: impl Into<String>,
         open: impl Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
     ) -> Self {
-        Self { name: name.into(), open: Box::new(open), on_warning: Box::new(drop) }
+        Self { bytes: None, ..Self::seekable(name, 0, move |_| open()) }
+    }
+
+    /// A file of which `open` reads any range of bytes. A range may reach past the end.
+    pub fn seekable(
+        name: impl Into<String>,
+        bytes: u64,
+        open: impl Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
+    ) -> Self {
+        let (on_warning, on_progress) = (Arc::new(drop), Arc::new(drop));
+        Self { name: name.into(), bytes: Some(bytes), open: Arc::new(open), on_warning, on_progress }
+    }
+
+    /// A file or a named pipe on this machine.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let (name, metadata, path) = (path.display().to_string(), fs::metadata(path)?, path.to_owned());
+        if !metadata.is_file() {
+            return Ok(Self::new(name, move || Ok(Box::new(File::open(&path)?))));
+        }
+        Ok(Self::seekable(name, metadata.len(), move |range| read_range(File::open(&path)?, range)))
+    }
+
+    /// A file that is held in memory.
+    pub fn in_memory(name: impl Into<String>, bytes: &[u8]) -> Self {
+        let bytes: Arc<[u8]> = bytes.into();
+        Self::seekable(name, bytes.len() as u64, move |range| read_range(Cursor::new(bytes.clone()), range))
     }
 
     /// Has each warning passed to `tell` as soon as it arises, with the file's name in front.
     pub fn on_warning(self, tell: impl Fn(String) + Send + Sync + 'static) -> Self {
-        Self { on_warning: Box::new(tell), ..self }
+        Self { on_warning: Arc::new(tell), ..self }
+    }
+
+    /// Has `advance` told of the bytes that are read. They add up to the file's size.
+    pub fn on_progress(self, advance: impl Fn(u64) + Send + Sync + 'static) -> Self {
+        Self { on_progress: Arc::new(advance), ..self }
+    }
+
+    /// Its size, unless it is a pipe.
+    pub fn bytes(&self) -> Option<u64> {
+        self.bytes
+    }
+
+    /// Reads all of it, as it is.
+    pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
+        self.open_range(0..u64::MAX)
+    }
+
+    pub(crate) fn open_range(&self, range: Range<u64>) -> io::Result<Box<dyn Read + Send>> {
+        (self.open)(range)
     }
 
     /// Reports something that is legal, but probably not what the user meant.
@@ -35,6 +90,19 @@ impl InputFile {
     pub fn malformed(&self, place: impl Into<String>, cause: impl Into<String>) -> CutError {
         CutError::Malformed { file: self.name.clone(), place: place.into(), cause: cause.into() }
     }
+
+    /// The error for a failure to read, which may pass.
+    pub fn unreadable(&self, cause: io::Error) -> CutError {
+        CutError::Unreadable { file: self.name.clone(), cause }
+    }
+}
+
+fn read_range(
+    mut file: impl Read + Seek + Send + 'static,
+    range: Range<u64>,
+) -> io::Result<Box<dyn Read + Send>> {
+    file.seek(SeekFrom::Start(range.start))?;
+    Ok(Box::new(file.take(range.end - range.start)))
 }
 
 /// What was read of one file.
@@ -43,6 +111,19 @@ pub struct InputSummary {
     pub name: String,
     pub bytes: u64,
     pub records: u64,
+}
+
+impl InputSummary {
+    /// For a file of which nothing was read.
+    pub fn unread(file: &InputFile) -> Self {
+        Self { name: file.name.clone(), bytes: 0, records: 0 }
+    }
+
+    /// Counts in another slice or share of the same file.
+    pub fn add(&mut self, other: &Self) {
+        self.bytes += other.bytes;
+        self.records += other.records;
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

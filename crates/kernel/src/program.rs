@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 
-use crate::{CutError, InputFile, InputSummary, Scratch, Seal};
+use crate::{CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -21,13 +21,10 @@ pub trait Catalog: Send + Sync {
 }
 
 pub trait Program: Send + Sync {
-    /// Cuts files into parts of about `part_bytes`. The same files give the same parts, so uploads can resume.
-    fn cut(
-        &self,
-        files: &[InputFile],
-        part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError>;
+    /// Cuts files into parts, and says how much of each file it read. The same files give the same parts, whatever
+    /// the number of threads, so uploads can resume. A program that cannot share its input gives all to the first share.
+    fn cut(&self, files: &[InputFile], cutting: &Cutting, emit: &Emit)
+    -> Result<Vec<InputSummary>, CutError>;
 
     /// Runs one task on its inputs, which come in their producers' order. The bytes written, or the fact of a
     /// rejection, depend on nothing else: not on `room`, the processor or the time. A difference convicts.

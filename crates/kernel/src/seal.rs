@@ -16,6 +16,12 @@ pub trait Seal: Send + Sync {
     /// whichever task reads this part.
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
 
+    /// Whether the tallies of a part for a stage of `n * m` tasks, added up `m` at a time, are those for a stage of
+    /// `n`. The stage can then be narrowed once the input's size is known, without tallying the input again.
+    fn tallies_nest(&self) -> bool {
+        false
+    }
+
     /// Checks the form of a sealed task's whole output, and tallies it.
     fn tally_output(
         &self,

@@ -1,99 +1,20 @@
-//! Reading a job's input files: gzip, FASTA and FASTQ. Every program reads its input through this module.
+//! Reading a job's input files: FASTA and FASTQ, compressed or not. Every program reads its input through this module.
 //!
 //! Formats are told apart by content, never by a file's name. No line is ever held whole, since one may be a
 //! chromosome. The parsers on crates.io hold a record at a time, which is why this one is ours.
 
-use std::io::{self, BufRead, BufReader, Chain, Cursor, ErrorKind, Read, Take};
+mod bam;
+mod contents;
+mod decode;
+mod read_ahead;
+pub(crate) mod split;
 
-use flate2::bufread::MultiGzDecoder;
+use std::io::{self, BufRead};
 
-use crate::{CutError, InputFile, InputSummary};
+use memchr::memchr;
 
-const BUFFER_BYTES: usize = 128 << 10;
-const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
-/// Compressed files that we cannot read. Passed on as they are, they would give a wrong answer and no error.
-const UNSUPPORTED_MAGIC: [(&str, &[u8]); 4] =
-    [("zstd", &[0x28, 0xb5, 0x2f, 0xfd]), ("xz", b"\xfd7zXZ\0"), ("bzip2", b"BZh"), ("zip", b"PK\x03\x04")];
-const MAGIC_BYTES_MAX: u64 = 6;
-
-/// The bytes that were looked at to tell the format, then the rest of the file. `Take` counts what passes.
-type Raw = Chain<Cursor<Vec<u8>>, Take<Box<dyn Read + Send>>>;
-
-/// An open input file, whose contents are read after decompression.
-pub struct Contents<'a> {
-    file: &'a InputFile,
-    reader: BufReader<Decoder>,
-}
-
-enum Decoder {
-    Plain(Raw),
-    Gzip(Box<MultiGzDecoder<BufReader<Raw>>>),
-}
-
-impl Read for Decoder {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        match self {
-            Self::Plain(raw) => raw.read(into),
-            Self::Gzip(inflater) => inflater.read(into),
-        }
-    }
-}
-
-impl<'a> Contents<'a> {
-    /// Opens a file, and inflates it if it is gzip. A file in another compressed format is refused.
-    pub fn open(file: &'a InputFile) -> Result<Self, CutError> {
-        let raw = open_raw(file)?;
-        let head = raw.get_ref().0.get_ref();
-        if let Some((format, _)) = UNSUPPORTED_MAGIC.iter().find(|(_, magic)| head.starts_with(magic)) {
-            let cause = format!("is compressed with {format}; decompress it, or use gzip");
-            return Err(file.malformed("byte 0", cause));
-        }
-        let decoder = match head.starts_with(GZIP_MAGIC) {
-            true => Decoder::Gzip(MultiGzDecoder::new(BufReader::with_capacity(BUFFER_BYTES, raw)).into()),
-            false => Decoder::Plain(raw),
-        };
-        Ok(Self { file, reader: BufReader::with_capacity(BUFFER_BYTES, decoder) })
-    }
-
-    /// Opens a file whose bytes are wanted as they are, even if they look compressed.
-    pub fn open_verbatim(file: &'a InputFile) -> Result<Self, CutError> {
-        Ok(Self { file, reader: BufReader::with_capacity(BUFFER_BYTES, Decoder::Plain(open_raw(file)?)) })
-    }
-
-    /// The contents. Pass its errors to [`Self::explain`].
-    pub fn reader(&mut self) -> &mut impl BufRead {
-        &mut self.reader
-    }
-
-    /// Tells a damaged file, for which `place` is reported, from a failure to read it, which may pass.
-    #[cold]
-    pub fn explain(&self, place: String, cause: io::Error) -> CutError {
-        let is_gzip = matches!(self.reader.get_ref(), Decoder::Gzip(_));
-        match cause.kind() {
-            ErrorKind::UnexpectedEof if is_gzip => self.file.malformed(place, "the gzip data is cut short"),
-            ErrorKind::InvalidData | ErrorKind::InvalidInput if is_gzip => {
-                self.file.malformed(place, format!("the gzip data is corrupt ({cause})"))
-            }
-            _ => CutError::Unreadable { file: self.file.name.clone(), cause },
-        }
-    }
-
-    /// Describes a file that was read to its end. Its size is that before decompression.
-    pub fn summary(&self, records: u64) -> InputSummary {
-        let raw = match self.reader.get_ref() {
-            Decoder::Plain(raw) => raw,
-            Decoder::Gzip(inflater) => inflater.get_ref().get_ref(),
-        };
-        InputSummary { name: self.file.name.clone(), bytes: u64::MAX - raw.get_ref().1.limit(), records }
-    }
-}
-
-fn open_raw(file: &InputFile) -> Result<Raw, CutError> {
-    let unreadable = |cause| CutError::Unreadable { file: file.name.clone(), cause };
-    let (mut rest, mut head) = ((file.open)().map_err(unreadable)?.take(u64::MAX), Vec::new());
-    rest.by_ref().take(MAGIC_BYTES_MAX).read_to_end(&mut head).map_err(unreadable)?;
-    Ok(Cursor::new(head).chain(rest))
-}
+pub use self::contents::Contents;
+use crate::{CutError, InputSummary};
 
 /// A text format for sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +63,7 @@ pub fn read_records(
 ) -> Result<InputSummary, CutError> {
     let mut parser = Parser { contents, line: 1, records };
     let count = parser.all(only)?;
+    parser.contents.note_lines(parser.line - 1);
     Ok(parser.contents.summary(count))
 }
 
@@ -187,10 +109,32 @@ impl<R: Records> Parser<'_, R> {
             if first != b'@' {
                 return Err(self.malformed(self.line, NO_HEADER));
             }
-            self.fastq_record()?;
-            records += 1;
+            records += match self.ordinary_fastq_records()? {
+                0 => self.fastq_record().map(|()| 1)?,
+                many => many,
+            };
         }
         Ok(records)
+    }
+
+    /// The fast path: takes records for as long as they are whole in the buffer, and have nothing unusual in them.
+    fn ordinary_fastq_records(&mut self) -> Result<u64, CutError> {
+        let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
+        let (mut rest, mut records, mut outcome) = (buffer, 0, Ok(()));
+        while outcome.is_ok()
+            && let Some([header, bases, separator, qualities]) = split_off_fastq_record(&mut rest)
+        {
+            outcome = (self.records.text(Line::Header, header))
+                .and_then(|()| self.records.text(Line::Sequence, bases))
+                .and_then(|()| self.records.text(Line::Separator, separator))
+                .and_then(|()| self.records.text(Line::Qualities, qualities))
+                .and_then(|()| self.records.end_record());
+            records += u64::from(outcome.is_ok());
+        }
+        let used = buffer.len() - rest.len();
+        self.contents.text.consume(used);
+        self.line += 4 * records;
+        outcome.map(|()| records).map_err(|stop| self.stopped(stop))
     }
 
     fn fastq_record(&mut self) -> Result<(), CutError> {
@@ -200,10 +144,11 @@ impl<R: Records> Parser<'_, R> {
         match self.peek()? {
             Some(b'+') => self.read_line(Some(Line::Separator))?,
             Some(_) => return Err(self.malformed(self.line, "expected '+': a FASTQ record has four lines")),
-            None => return Err(self.malformed(start, "the file ends within this record")),
+            None => return Err(self.torn(start)),
         };
-        if bases > 0 && self.peek()?.is_none() {
-            return Err(self.malformed(start, "the file ends within this record"));
+        // Only at the very end of a file may an empty line of qualities be left out.
+        if (bases > 0 || self.contents.is_cut_off) && self.peek()?.is_none() {
+            return Err(self.torn(start));
         }
         match self.read_line(Some(Line::Qualities))? {
             qualities if qualities == bases => self.end_record(),
@@ -231,8 +176,8 @@ impl<R: Records> Parser<'_, R> {
         // A CR at the end of the buffer may be half of a line end, so it waits for the next byte.
         let (mut length, mut held_cr) = (0, false);
         while self.peek()?.is_some() {
-            let buffer = self.contents.reader.buffer();
-            let end = memchr::memchr(b'\n', buffer);
+            let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
+            let end = memchr(b'\n', buffer);
             let fragment = &buffer[..end.unwrap_or(buffer.len())];
             let mut pass_on = |text: &[u8]| {
                 length += text.len() as u64;
@@ -240,11 +185,10 @@ impl<R: Records> Parser<'_, R> {
             };
             let released = if held_cr && !fragment.is_empty() { pass_on(b"\r") } else { Ok(()) };
             held_cr = fragment.ends_with(b"\r");
-            released
-                .and_then(|()| pass_on(&fragment[..fragment.len() - usize::from(held_cr)]))
-                .map_err(|stop| self.stopped(stop))?;
+            let passed = released.and_then(|()| pass_on(&fragment[..fragment.len() - usize::from(held_cr)]));
             let used = fragment.len() + usize::from(end.is_some());
-            self.contents.reader.consume(used);
+            passed.map_err(|stop| self.stopped(stop))?;
+            self.contents.text.consume(used);
             if end.is_some() {
                 break;
             }
@@ -255,12 +199,15 @@ impl<R: Records> Parser<'_, R> {
 
     #[inline]
     fn peek(&mut self) -> Result<Option<u8>, CutError> {
-        loop {
-            match self.contents.reader.fill_buf() {
-                Ok(buffer) => return Ok(buffer.first().copied()),
-                Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
-                Err(cause) => return Err(self.contents.explain(format!("line {}", self.line), cause)),
-            }
+        let first = self.contents.fill().map(|buffer| buffer.first().copied());
+        first.map_err(|cause| self.contents.explain(format!("line {}", self.line), cause))
+    }
+
+    #[cold]
+    fn torn(&self, line: u64) -> CutError {
+        match self.contents.is_cut_off {
+            true => self.malformed(line, "this record lacks some of its four lines"),
+            false => self.malformed(line, "the file ends within this record"),
         }
     }
 
@@ -276,4 +223,20 @@ impl<R: Records> Parser<'_, R> {
     fn malformed(&self, line: u64, cause: &str) -> CutError {
         self.contents.file.malformed(format!("line {line}"), cause)
     }
+}
+
+/// The four lines of the record that `text` begins with, if it is whole and well formed, and its lines end in LF alone.
+#[inline(always)]
+fn split_off_fastq_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 4]> {
+    let mut rest = *text;
+    let mut line = || {
+        let end = if rest.starts_with(b"+\n") { 1 } else { memchr(b'\n', rest)? };
+        let line = &rest[..end];
+        rest = &rest[end + 1..];
+        Some(line).filter(|line| !line.ends_with(b"\r"))
+    };
+    let lines @ [header, bases, separator, qualities] = [line()?, line()?, line()?, line()?];
+    let is_ordinary =
+        header.starts_with(b"@") && separator.starts_with(b"+") && bases.len() == qualities.len();
+    is_ordinary.then(|| *text = rest).map(|()| lines)
 }

@@ -14,6 +14,7 @@
 
 mod bench;
 mod binary;
+mod bucket;
 mod campaign;
 pub mod cli;
 mod cluster;
@@ -26,6 +27,7 @@ mod worker;
 
 pub use bench::empty::WithEmpty;
 pub use binary::{Assay, Run};
+pub use bucket::Bucket;
 pub use campaign::Trial;
 pub use cluster::{
     Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, Troubles,

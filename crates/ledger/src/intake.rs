@@ -55,7 +55,11 @@ impl Ledger {
     pub fn job_state(&self, id: JobId) -> JobState {
         match (self.job(id), self.upload(id)) {
             (Some(job), _) => match &job.ending {
-                None => JobState::Running { pipeline: job.pipeline.clone(), parts: job.parts.clone() },
+                None => JobState::Running {
+                    pipeline: job.pipeline.clone(),
+                    draft: job.draft.clone(),
+                    parts: job.parts.clone(),
+                },
                 Some(Ending::Finalized { listing, .. }) => JobState::Finalized { listing: *listing },
                 Some(Ending::Failed { .. }) => JobState::Discarded,
             },
@@ -127,7 +131,11 @@ impl Submission {
         let sealed_width = |pipeline: &Pipeline| {
             pipeline.stages.iter().find(|stage| stage.cover == Cover::Seal).map(|stage| stage.tasks)
         };
-        if self.pipeline.program != draft.program || sealed_width(&self.pipeline) != sealed_width(draft) {
+        let can_use_tallies = match (sealed_width(draft), sealed_width(&self.pipeline)) {
+            (Some(tallied), Some(sealed)) => tallied.is_multiple_of(sealed),
+            (tallied, sealed) => tallied == sealed,
+        };
+        if self.pipeline.program != draft.program || !can_use_tallies {
             return Err("the program or the sealed stage differs from the draft that was tallied".into());
         }
         Ok(())

@@ -13,6 +13,8 @@ use assay_protocol::AttemptId;
 pub(crate) struct Job {
     pub id: JobId,
     pub pipeline: Arc<Pipeline>,
+    /// The pipeline that its parts were tallied for, as they came.
+    pub draft: Arc<Pipeline>,
     pub parts: Arc<Vec<PieceRef>>,
     sorted_parts: Vec<PieceRef>,
     /// The tables that each attempt has brought to this notary.
@@ -23,7 +25,11 @@ impl Job {
     pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
         let mut sorted_parts = parts.to_vec();
         sorted_parts.sort();
-        Self { id, pipeline, parts, sorted_parts, deposits: Mutex::default() }
+        Self { id, draft: pipeline.clone(), pipeline, parts, sorted_parts, deposits: Mutex::default() }
+    }
+
+    pub fn drafted_as(self, draft: Arc<Pipeline>) -> Self {
+        Self { draft, ..self }
     }
 
     /// The parts that a task of the first stage reads.

@@ -35,10 +35,10 @@ impl Notary {
 
     pub async fn job(&self, id: JobId) -> Result<Arc<Job>, Error> {
         let load = async {
-            let JobState::Running { pipeline, parts } = self.job_state(id).await? else {
+            let JobState::Running { pipeline, draft, parts } = self.job_state(id).await? else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
-            Ok(Arc::new(Job::new(id, pipeline, parts)))
+            Ok(Arc::new(Job::new(id, pipeline, parts).drafted_as(draft)))
         };
         self.caches.jobs.get(id, (), load).await
     }
@@ -110,7 +110,9 @@ impl Needs for Notary {
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
             Ok(match self.job_state(job).await.map_err(unanswered)? {
-                JobState::Running { pipeline, parts } => [&parts[..], &pipeline.program.attachments].concat(),
+                JobState::Running { pipeline, parts, .. } => {
+                    [&parts[..], &pipeline.program.attachments].concat()
+                }
                 _ => Vec::new(),
             })
         })

@@ -26,6 +26,8 @@ pub(crate) struct Notary {
     pub caches: Caches,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
+    /// How many cores it was told to use.
+    pub core_count: usize,
     tally_secret: TallySecret,
     cores: Arc<Semaphore>,
 }
@@ -41,6 +43,7 @@ impl Notary {
             metrics: Metrics::new(config.link_mbit),
             caches: Caches::new(),
             has_session: AtomicBool::new(false),
+            core_count: config.cores() as usize,
             tally_secret: config.tally_secret.clone(),
             cores: Arc::new(Semaphore::new(config.cores() as usize)),
         }

@@ -79,12 +79,17 @@ impl Notary {
 
     /// Made at intake, but made again from the part in a new round, or if they are lost.
     async fn implied_by_part(&self, job: &Job, vault: &Vault, part: PieceRef) -> Result<Vec<Tally>, Error> {
-        let subject = subject_of(&job.pipeline, part);
+        let nests = seal_of(&*self.program(job.id, &job.pipeline).await?)?.tallies_nest();
+        let tallied_for = if nests { &job.draft } else { &job.pipeline };
+        let subject = subject_of(tallied_for, part);
         let stored = self.store.find(Kind::Tally.key(job.id, vault.name(subject))).await;
-        match stored.and_then(|stored| vault.decrypt(subject, &stored)) {
-            Some(tallies) => Ok(tallies),
-            None => self.tally_part(&job.pipeline, vault, self.open_input(job.id, part).await?).await,
-        }
+        let tallies = match stored.and_then(|stored| vault.decrypt(subject, &stored)) {
+            Some(tallies) => tallies,
+            None => self.tally_part(tallied_for, vault, self.open_input(job.id, part).await?).await?,
+        };
+        // The ledger has seen to it that the one width divides the other.
+        let each = tallies.len() / width(&job.pipeline) as usize;
+        Ok(tallies.chunks(each).map(|neighbours| neighbours.iter().copied().sum()).collect())
     }
 
     /// Tallies a part that has just been uploaded, if a seal will need that.

@@ -49,18 +49,16 @@ pub enum Reply {
 pub enum JobState {
     /// Never heard of. That is no reason to delete anything.
     Unknown,
-    /// The program and the width of the first sealed stage are final; the rest of the draft is not.
-    Uploading {
-        draft: Arc<Pipeline>,
-    },
+    /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width.
+    Uploading { draft: Arc<Pipeline> },
     Running {
         pipeline: Arc<Pipeline>,
+        /// What the parts were tallied for.
+        draft: Arc<Pipeline>,
         parts: Arc<Vec<PieceRef>>,
     },
     /// Only the listing, and the files that it names, are still needed.
-    Finalized {
-        listing: PieceRef,
-    },
+    Finalized { listing: PieceRef },
     /// Failed, cancelled or abandoned. Nothing is needed.
     Discarded,
 }

@@ -8,7 +8,7 @@ use std::{
 
 use assay_commit::Piece;
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 use tokio::sync::OnceCell;
 
 type Loaded = Arc<OnceCell<Arc<dyn Program>>>;
@@ -56,12 +56,7 @@ impl Programs {
 struct Unloadable(String);
 
 impl Program for Unloadable {
-    fn cut(
-        &self,
-        _: &[InputFile],
-        _: usize,
-        _: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Err(CutError::Emit(io::Error::other(self.0.clone())))
     }
 

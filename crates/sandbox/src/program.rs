@@ -7,7 +7,9 @@ use std::{
 
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+use assay_kernel::{
+    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, in_order,
+};
 
 use crate::{
     abi::{Host, Role},
@@ -137,10 +139,14 @@ impl Program for Modules {
     fn cut(
         &self,
         files: &[InputFile],
-        _part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+        cutting: &Cutting,
+        emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
-        cut::cut(self.params.input, files, emit)
+        // A user's kernels may depend on the order of the records, and on where parts end.
+        if cutting.share.index > 0 {
+            return Ok(files.iter().map(InputSummary::unread).collect());
+        }
+        cut::cut(self.params.input, files, &mut in_order(emit))
     }
 
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {

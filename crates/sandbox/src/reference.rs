@@ -7,12 +7,15 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use assay_commit::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel};
+use assay_kernel::{Catalog, CutError, Cutting, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel};
 
 use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 
@@ -74,11 +77,11 @@ impl<'a> Run<'a> {
         files: &[InputFile],
         folder: &'a Path,
     ) -> Result<Self, ReferenceError> {
-        let (disk, mut pipeline) = (Disk(folder), Pipeline { parts: 0, ..draft.clone() });
-        catalog.load(draft, attachments)?.cut(files, *part_bytes, &mut |part| {
-            pipeline.parts += 1;
-            fs::write(disk.part(pipeline.parts - 1), part)
-        })?;
+        // A user's input is cut on one thread, so its parts come in order.
+        let (disk, parts) = (Disk(folder), AtomicU32::new(0));
+        let keep = |_, part| fs::write(disk.part(parts.fetch_add(1, Relaxed)), part);
+        catalog.load(draft, attachments)?.cut(files, &Cutting::new(*part_bytes), &keep)?;
+        let pipeline = Pipeline { parts: parts.into_inner(), ..draft.clone() };
         pipeline.validate()?;
         Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
     }

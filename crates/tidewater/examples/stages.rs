@@ -8,7 +8,7 @@ use std::{env, error::Error, fs::File, path::PathBuf, time::Instant};
 
 use assay_commit::Piece;
 use assay_dataflow::{Cover, TaskId};
-use assay_kernel::{InputFile, Room, Scratch, TallyKey};
+use assay_kernel::{Cutting, InputFile, Room, Scratch, TallyKey, collect_parts};
 use assay_tidewater::{Params, lab, load, plan};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -32,15 +32,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         graph_tasks: None,
     };
     let draft = plan::draft(Params::default(), bases, plan::Fleet::default(), widths);
-    let file = InputFile::new("reads", move || Ok(Box::new(File::open(&path)?)));
-    let (mut parts, mut seconds) = (Vec::new(), 0.0);
-    let program = load(&draft.pipeline)?;
-    timed(&mut seconds, || {
-        program.cut(&[file], draft.part_bytes, &mut |part| {
-            parts.push(part);
-            Ok(())
-        })
-    })?;
+    let (files, program, mut seconds) = ([InputFile::at(&path)?], load(&draft.pipeline)?, 0.0);
+    let cutting = Cutting::new(draft.part_bytes);
+    let parts = timed(&mut seconds, || collect_parts(|emit| program.cut(&files, &cutting, emit)))?;
     let sizes: Vec<u64> = parts.iter().map(|part| part.len() as u64).collect();
     report("cut", seconds, sizes.iter().sum());
 

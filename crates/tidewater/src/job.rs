@@ -6,7 +6,7 @@
 use std::{io, ops::Range};
 
 use assay_dataflow::{Extra, Pipeline, TaskId, share};
-use assay_kernel::{CutError, Fault, InputFile, InputSummary};
+use assay_kernel::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, cut_in_parallel};
 
 use crate::{
     NAME, Params, VERSION,
@@ -99,11 +99,10 @@ pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
 pub fn cut(
     params: Params,
     files: &[InputFile],
-    part_bytes: usize,
-    emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    cutting: &Cutting,
+    emit: &Emit,
 ) -> Result<Vec<InputSummary>, CutError> {
-    let mut packer = Packer::new(params.k, part_bytes, emit);
-    let summaries = files.iter().map(|file| text::read(file, &mut packer)).collect::<Result<_, _>>()?;
-    packer.finish().map_err(CutError::Emit)?;
-    Ok(summaries)
+    cut_in_parallel(files, cutting, emit, |contents, parts| {
+        text::read(contents, Packer::new(params.k, cutting.part_bytes, parts))
+    })
 }

@@ -3,8 +3,12 @@
 //! Planning has two steps, because notaries tally the reads for each reducer while they are uploaded. [`draft`]
 //! fixes the reducers from an estimate, and [`finish`] fits the rest to the parts that were really cut. No plan
 //! changes the result.
+//!
+//! A pipe has no size to estimate. Its reads are tallied for [`PIPE_REDUCERS`], and [`finish_for_pipes`] chooses a
+//! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
 
 use assay_dataflow::{Cover, Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, Risk, Stage};
+use assay_kernel::Growth;
 
 use crate::Params;
 
@@ -22,6 +26,15 @@ const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
+
+/// Close to the widest shuffle, and with 32 divisors, of which each is at most half again the one before from 2 on.
+const PIPE_REDUCERS: u32 = 1_920;
+/// A pipe's largest part is this fraction of a mapper's input, so that mappers can be given about the same.
+const PIPE_PARTS_PER_MAPPER: u64 = 4;
+/// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
+const PIPE_MAPPERS_MIN: u32 = 16;
+/// The size that a pipe's parts start at: the input of the smallest task.
+pub const PIPE_PART_BYTES_MIN: usize = (TASK_BASES_MIN / BASES_PER_BYTE) as usize;
 
 const PART_BYTES_MIN: u64 = 1 << 10;
 const PART_BYTES_MAX: u64 = 64 << 20;
@@ -67,7 +80,8 @@ pub struct Draft {
 /// Guesses how many bases a file holds, from its size and its first bytes (one is enough).
 pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
     match head.first() {
-        Some(0x1f) => file_bytes.saturating_mul(2),
+        // gzip, zstd, xz and bzip2.
+        Some(0x1f | 0x28 | 0xfd | b'B') => file_bytes.saturating_mul(2),
         Some(b'>') => file_bytes,
         _ => file_bytes / 21 * 10,
     }
@@ -112,6 +126,54 @@ pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pip
     let reducers = draft.stage(SHUFFLE).tasks;
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
     assemble(draft.program.clone(), draft.risk, [mappers, reducers, graph_tasks], part_sizes)
+}
+
+/// Plans a job whose size will be known only once it is cut. Its mappers say only how finely to cut.
+pub fn draft_for_pipes(params: Params, fleet: Fleet, overrides: Overrides) -> Pipeline {
+    let for_fleet =
+        (u64::from(fleet.workers.max(fleet.cores)) * MAPPERS_PER_SLOT).min(SHUFFLE_WIDTH_MAX) as u32;
+    let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
+    let reducers = overrides.reducers.or(Some(PIPE_REDUCERS));
+    draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline
+}
+
+/// How the parts of each of `pipes` pipes grow, so that a mapper reads several wherever the input ends. Mappers
+/// first grow to a comfortable size, then in number, and once they are as many as can be, in size again.
+pub fn pipe_growth(draft: &Pipeline, pipes: usize) -> [Growth; 2] {
+    let rule = |mappers: u64, bytes_max| {
+        let one_in = (mappers * PIPE_PARTS_PER_MAPPER).div_ceil(pipes as u64).max(PIPE_MAPPERS_MIN.into());
+        Growth { one_in, bytes_max }
+    };
+    let comfortable = TASK_BASES_COMFORTABLE / BASES_PER_BYTE / PIPE_PARTS_PER_MAPPER;
+    [rule(draft.stage(COUNT).tasks.into(), comfortable), rule(SHUFFLE_WIDTH_MAX, PART_BYTES_MAX)]
+}
+
+/// Plans the job anew for its true size, with a number of reducers that divides the one that was tallied for.
+pub fn finish_for_pipes(
+    tallied: &Pipeline,
+    params: Params,
+    fleet: Fleet,
+    overrides: Overrides,
+    part_sizes: &[u64],
+) -> Pipeline {
+    let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
+    let (most, ideal) = (tallied.stage(SHUFFLE).tasks, wanted.stage(SHUFFLE).tasks);
+    let reducers = (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most);
+    let mappers = overrides.mappers.unwrap_or(wanted.stage(COUNT).tasks.min(part_sizes.len().max(1) as u32));
+    let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
+    assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)
+}
+
+/// Orders parts of uneven sizes so that any run of them, such as a mapper reads, has its share of the large ones.
+///
+/// They are ranked by size, and placed by the fraction of their rank times the golden ratio, which spreads the ranks
+/// evenly at every scale. So the order does not depend on the number of mappers.
+pub fn interleave<T>(mut parts: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<T> {
+    const GOLDEN_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+    parts.sort_by_key(size);
+    let mut ranked: Vec<(u64, T)> = (0..).zip(parts).collect();
+    ranked.sort_by_key(|(rank, _)| rank.wrapping_mul(GOLDEN_FRACTION));
+    ranked.into_iter().map(|(_, part)| part).collect()
 }
 
 /// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and covers.

@@ -1,10 +1,8 @@
 //! The job as the engine sees it: which kernel runs for which stage.
 
-use std::io;
-
 use assay_commit::Piece;
 use assay_dataflow::TaskId;
-use assay_kernel::{CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+use assay_kernel::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
 
 use crate::{
     job::{Job, cut},
@@ -16,10 +14,10 @@ impl Program for Job {
     fn cut(
         &self,
         files: &[InputFile],
-        part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+        cutting: &Cutting,
+        emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
-        cut(self.params, files, part_bytes, emit)
+        cut(self.params, files, cutting, emit)
     }
 
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {

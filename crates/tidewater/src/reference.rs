@@ -4,11 +4,12 @@ use std::{
     fs::{self, File},
     io::{self, BufWriter, Write},
     path::Path,
+    sync::Mutex,
 };
 
 use assay_commit::{Extent, Hash, Piece};
 use assay_dataflow::{Extra, ResultFile, TaskId};
-use assay_kernel::{Fault, InputFile, Program, Sink, in_parallel};
+use assay_kernel::{Cutting, Fault, InputFile, Program, Sink, in_parallel};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -40,8 +41,13 @@ pub fn reference(files: &[InputFile], params: Params, out: &Path, threads: usize
 
 fn run(files: &[InputFile], params: Params, out: &Path, threads: usize) -> Result<Hash, Error> {
     let scratch = at(out, |out| Ok(tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?))?;
-    let mut parts = Spool::new(scratch.path())?;
-    job::cut(params, files, PART_BYTES, &mut |part| parts.append(parts.sizes.len(), &part))?;
+    let parts = Mutex::new(Spool::new(scratch.path())?);
+    // The order of the parts does not show in the result.
+    job::cut(params, files, &Cutting::new(PART_BYTES).threads(threads), &|_, part| {
+        let parts = &mut *parts.lock().unwrap();
+        parts.append(parts.sizes.len(), &part)
+    })?;
+    let parts = parts.into_inner().unwrap();
     let job = plan_for(params, &parts.sizes, threads)?;
     let count = parts.sizes.len() as u32;
     let mut outputs: Vec<Vec<Piece>> = parts.finish(0..count)?.into_iter().map(|part| vec![part]).collect();

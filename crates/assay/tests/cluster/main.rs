@@ -8,6 +8,7 @@ mod client;
 mod coordinators;
 mod dashboard;
 mod input;
+mod intake;
 mod jobs;
 mod lab;
 mod liars;

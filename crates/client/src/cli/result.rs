@@ -20,7 +20,7 @@ use super::{
     show,
     submit::Counting,
 };
-use crate::{LocalFile, verify};
+use crate::{Input, input::set_length, verify};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -102,7 +102,7 @@ fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> 
 
 #[derive(clap::Args)]
 pub struct Reference {
-    /// FASTA or FASTQ, plain or gzip, or a pipeline's input
+    /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, pipes, - or @LIST
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// A new or empty folder for the result
@@ -122,9 +122,11 @@ pub struct Reference {
 impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let (params, user) = (self.counting.params()?, self.pipeline.read(Risk::default())?);
-        let files = self.files.iter().map(|path| LocalFile::inspect(path)).collect::<Result<Vec<_>, _>>()?;
+        let Input::Files(files) = Input::inspect(&self.files)? else {
+            bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
+        };
         let bar = bytes_bar("reading");
-        bar.set_length(files.iter().map(|file| file.bytes).sum());
+        set_length(&bar, files.iter().map(|file| file.bytes));
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let root = match user {

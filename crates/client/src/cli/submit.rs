@@ -1,6 +1,6 @@
 //! `assay job submit`.
 
-use std::path::PathBuf;
+use std::{num::NonZero, path::PathBuf, thread};
 
 use anyhow::anyhow;
 use assay_api::Acknowledged;
@@ -21,7 +21,8 @@ const WIDTHS: &str = "Widths (planned from the input and the fleet; they never c
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
-    /// FASTA or FASTQ, plain or gzip, or a pipeline's input: local files, or s3://BUCKET/KEY (a final / takes a whole folder)
+    /// FASTA, FASTQ (plain, gzip, zstd, xz or bzip2) or BAM, or a pipeline's input: files, pipes, - for the standard input,
+    /// @LIST for the names in a file, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
     #[arg(required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -33,6 +34,9 @@ pub struct Submit {
     /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
     #[arg(long, value_name = "IDEMPOTENCY-KEY")]
     key: Option<String>,
+    /// How many threads read the files [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
     /// Tasks that cut reads into k-mers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     mappers: Option<u32>,
@@ -75,7 +79,8 @@ impl Submit {
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let (request, bar) = (JobRequest { plan, input, key }, bytes_bar("uploading"));
+        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let (request, bar) = (JobRequest { plan, input, key, threads }, bytes_bar("uploading"));
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
         let id = submitted

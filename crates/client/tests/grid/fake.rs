@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs,
     path::Path,
     sync::{Arc, Mutex},
 };
@@ -14,7 +14,9 @@ use assay_api::{
 use assay_client::{Client, Plan, Sample, Settings};
 use assay_commit::{Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_dataflow::{Cover, Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ResultFile, Stage, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{
+    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink, in_order,
+};
 use assay_protocol::Saved;
 use axum::{
     Json, Router,
@@ -235,11 +237,11 @@ impl Plan for Verbatim {
         Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
     }
 
-    fn part_bytes(&self, _: &Pipeline, _: &[Sample]) -> usize {
-        PART_BYTES
+    fn cutting(&self, _: &Pipeline, _: &[Sample]) -> Cutting {
+        Cutting::new(PART_BYTES)
     }
 
-    fn finish(&self, draft: &Pipeline, part_sizes: &[u64]) -> Pipeline {
+    fn finish(&self, draft: &Pipeline, _: &[Sample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
         Pipeline { parts: part_sizes.len() as u32, ..draft.clone() }
     }
 
@@ -258,12 +260,13 @@ impl Program for Verbatim {
     fn cut(
         &self,
         files: &[InputFile],
-        part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+        cutting: &Cutting,
+        emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         let (file, mut bytes) = (&files[0], Vec::new());
-        (file.open)().unwrap().read_to_end(&mut bytes).unwrap();
-        for (index, part) in bytes.chunks(part_bytes).enumerate() {
+        let mut emit = in_order(emit);
+        file.open().unwrap().read_to_end(&mut bytes).unwrap();
+        for (index, part) in bytes.chunks(cutting.part_bytes).enumerate() {
             if part[0] == b'!' {
                 let (place, cause) = (format!("part {index}"), "it shouts".into());
                 return Err(CutError::Malformed { file: file.name.clone(), place, cause });

@@ -15,7 +15,12 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("input");
     fs::write(&path, letters.bytes().flat_map(part).collect::<Vec<_>>())?;
-    let request = JobRequest { plan: Box::new(Verbatim), input: Input::inspect(&[path])?, key: "key".into() };
+    let request = JobRequest {
+        plan: Box::new(Verbatim),
+        input: Input::inspect(&[path])?,
+        key: "key".into(),
+        threads: 1,
+    };
     grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await
 }
 

@@ -1,10 +1,10 @@
 //! A program whose tasks do nothing, so that all that is left to measure is the grid.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use assay_commit::{Hash, Piece, PieceRef};
 use assay_dataflow::{Cover, Edge, Extra, Listing, Pipeline, ProgramRef, ResultFile, Risk, Stage, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 
 const NAME: &str = "empty";
 const RESULT_FILE: &str = "nothing";
@@ -26,12 +26,7 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
 struct Empty;
 
 impl Program for Empty {
-    fn cut(
-        &self,
-        _: &[InputFile],
-        _: usize,
-        _: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Ok(Vec::new())
     }
 

@@ -11,6 +11,7 @@ mod footprint;
 mod gauges;
 mod home;
 pub(crate) mod host;
+mod intake;
 mod leg;
 mod local;
 mod pieces;
@@ -47,6 +48,8 @@ pub struct Args {
 enum Profile {
     /// The whole checked grid on 8 cores, against KMC on the same 8
     Local(local::Options),
+    /// How fast input gets in: many gzip files, one large one, and an import that notaries share
+    Intake(intake::Options),
     /// A young grid, short of uplink: 6 Gbases on 60 uneven lines, unchecked, calm, and with liars and churn
     Pilot(volume::Options),
     /// The full-size job's proportions, short of the notaries' link: 4 Gbases on 125 uneven lines, in the same legs
@@ -81,6 +84,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     let assay = &binary.map(find).transpose()?.map_or_else(|| assay.clone(), Assay::at);
     let mut figures = match profile {
         Profile::Local(options) => local::run(assay, seed, &options),
+        Profile::Intake(options) => intake::run(assay, seed, &options),
         Profile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         Profile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
         Profile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),

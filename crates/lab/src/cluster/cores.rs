@@ -62,7 +62,18 @@ impl Ticks {
     }
 }
 
-fn allowed() -> Result<Vec<usize>> {
+/// Confines every thread of a running process to one core.
+pub(crate) fn pin(pid: u32, core: usize) -> Result<()> {
+    let mut set = CpuSet::new();
+    set.set(core)?;
+    for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+        // A thread may have ended since it was listed.
+        sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), &set).ok();
+    }
+    Ok(())
+}
+
+pub(crate) fn allowed() -> Result<Vec<usize>> {
     let allowed = sched_getaffinity(THIS_THREAD)?;
     Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())
 }

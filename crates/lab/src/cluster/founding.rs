@@ -14,7 +14,7 @@ use assay_setup::Grid;
 use serde::Serialize;
 
 use super::{Census, Manifest, Node, Ports, Role, Spec};
-use crate::{Assay, Run, liar::Cabal};
+use crate::{Assay, Bucket, Run, liar::Cabal};
 
 /// Returns a manifest of nodes that are yet to be started.
 pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<(Roster, Manifest)> {
@@ -47,6 +47,14 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
     for host in &grid.notaries {
         let mut config = grid.notary_config(host);
         config.link_mbit = spec.notary_link.map(|all| all / f64::from(spec.notaries));
+        config.cores = spec.notary_cores;
+        config.imports.extend(spec.bucket.iter().map(|endpoint| assay_store::Bucket {
+            name: Bucket::NAME.into(),
+            endpoint: Some(endpoint.clone()),
+            region: None,
+            access_key_id: Some("none".into()),
+            secret_access_key: Some("none".into()),
+        }));
         nodes.push(install(assay, lab, Role::Notary, host, &config)?);
     }
     if let Some(host) = &grid.relay {

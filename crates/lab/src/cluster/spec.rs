@@ -61,6 +61,12 @@ pub struct Spec {
     /// The link of all notaries together, in Mbit/s each way
     #[arg(long, value_name = "MBIT", value_parser = |text: &str| positive(text).ok_or("expected Mbit/s"))]
     pub notary_link: Option<f64>,
+    /// How many cores each notary uses [default: all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub notary_cores: Option<u32>,
+    /// An S3 server that asks for no keys. Jobs may import from its bucket `lab`
+    #[arg(long, value_name = "URL")]
+    pub bucket: Option<String>,
     /// Audit every task at this rate, from 0 to 1
     #[arg(long, value_name = "R", value_parser = fraction)]
     pub audit_rate: Option<f64>,

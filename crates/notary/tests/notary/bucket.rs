@@ -13,6 +13,7 @@ use assay_api::{
     Cause, Problem,
     notary::{Import, Imported, bearer, import_path},
 };
+use assay_kernel::Share;
 use assay_protocol::{Access, JobState, Pass, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
@@ -85,7 +86,7 @@ fn installed() -> PathBuf {
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
-    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20 };
+    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: Some(Share::ALL) };
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
@@ -130,7 +131,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
     let Some(Imported::Done(summaries)) = lines.pop() else { panic!("the import failed") };
     assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
-    let slip = |line| if let Imported::Part(slip) = line { Some(slip.body.piece) } else { None };
+    let slip = |line| if let Imported::Part(_, slip) = line { Some(slip.body.piece) } else { None };
     grid.begin(lines.into_iter().filter_map(slip).collect());
 
     grid.destroy_notary(0);
@@ -161,7 +162,11 @@ async fn one_submitter_cannot_take_every_turn_to_import() {
     let start = async |submitter: &str, part_bytes| {
         let pass = grid.key.sign(Pass { submitter: submitter.into(), ..grid.pass(Access::Upload) });
         let request = grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&pass));
-        request.json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes }).send().await.unwrap()
+        request
+            .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: Some(Share::ALL) })
+            .send()
+            .await
+            .unwrap()
     };
 
     // Its news, 200,000 lines, is more than the network holds.

@@ -196,6 +196,7 @@ impl Grid {
         self.pipeline = Arc::new(toy::pipeline(parts.len() as u32));
         self.parts = parts;
         self.set_state(JobState::Running {
+            draft: self.pipeline.clone(),
             pipeline: self.pipeline.clone(),
             parts: self.parts.clone().into(),
         });

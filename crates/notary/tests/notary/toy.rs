@@ -12,7 +12,8 @@ use std::{
 use assay_commit::{Hash, Piece};
 use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
 use assay_kernel::{
-    Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, Tallied, Tally, TallyKey,
+    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, Tallied,
+    Tally, TallyKey, in_order,
 };
 
 pub const REDUCERS: u8 = 6;
@@ -103,14 +104,18 @@ impl Program for Toy {
     fn cut(
         &self,
         files: &[InputFile],
-        part_bytes: usize,
-        emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+        cutting: &Cutting,
+        emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
+        let mut emit = in_order(emit);
         let cut = |file: &InputFile| {
             let mut bytes = Vec::new();
-            let read = (file.open)().and_then(|mut reader| reader.read_to_end(&mut bytes));
+            let read = file.open().and_then(|mut reader| reader.read_to_end(&mut bytes));
             read.map_err(|cause| CutError::Unreadable { file: file.name.clone(), cause })?;
-            bytes.chunks(part_bytes).try_for_each(|part| emit(part.into())).map_err(CutError::Emit)?;
+            bytes
+                .chunks(cutting.part_bytes)
+                .try_for_each(|part| emit(part.into()))
+                .map_err(CutError::Emit)?;
             Ok(InputSummary { name: file.name.clone(), bytes: bytes.len() as u64, records: 1 })
         };
         files.iter().map(cut).collect()

@@ -11,7 +11,7 @@ use std::{
 
 use assay_commit::{Piece, PieceRef, PieceTable, Root, SecretKey, Signed};
 use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
-use assay_kernel::{Catalog, CutError, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_kernel::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 use assay_protocol::{Deposit, Finding, Ticket};
 
 use crate::{Attempt, Input, Office, async_trait};
@@ -63,12 +63,7 @@ impl Catalog for Toy {
 }
 
 impl Program for Toy {
-    fn cut(
-        &self,
-        _: &[InputFile],
-        _: usize,
-        _: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Ok(Vec::new())
     }
 

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use assay_kernel::{CutError, InputFile};
+use assay_kernel::{CutError, Cutting, InputFile, collect_parts};
 
 use super::*;
 
@@ -13,12 +13,7 @@ fn cut(input: &str, files: &[&[u8]]) -> Result<Vec<Vec<u8>>, CutError> {
         InputFile::new(format!("file{at}"), move || Ok(Box::new(Cursor::new(bytes.clone()))))
     };
     let files: Vec<_> = files.iter().enumerate().map(file).collect();
-    let mut parts = Vec::new();
-    program.cut(&files, 1 << 20, &mut |part| {
-        parts.push(part);
-        Ok(())
-    })?;
-    Ok(parts)
+    collect_parts(|emit| program.cut(&files, &Cutting::new(1 << 20), emit))
 }
 
 #[test]
@@ -56,8 +51,8 @@ fn gzip_is_inflated_for_every_split_unless_the_pipeline_says_not_to() {
         assert!(error.ends_with("the gzip data is cut short"), "{error}");
     }
     assert_eq!(cut("split.record_bytes = 1\ninflate = false", &[&gzip(b"a")]).unwrap(), [gzip(b"a")]);
-    let zstd = cut("split = 'lines'", &[b"\x28\xb5\x2f\xfd..."]).unwrap_err().to_string();
-    assert_eq!(zstd, "file0: byte 0: is compressed with zstd; decompress it, or use gzip");
+    let zip = cut("split = 'lines'", &[b"PK\x03\x04..."]).unwrap_err().to_string();
+    assert_eq!(zip, "file0: line 1: is a zip archive; read it as <(unzip -p FILE)");
 }
 
 #[test]

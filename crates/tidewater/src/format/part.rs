@@ -3,12 +3,9 @@
 //! A part is a list of chunks. A chunk is the lengths of its sequences, run-length coded and ended by a zero, and
 //! then their bases with no gaps. A sequence that outgrows a chunk goes on in the next, `k - 1` bases back.
 
-use std::{
-    io::{self, BufRead},
-    mem,
-};
+use std::io::{self, BufRead};
 
-use assay_kernel::Fault;
+use assay_kernel::{Fault, Parts};
 
 use super::{
     frame::{END, at_end, get_bytes, get_varint, put_varint},
@@ -55,25 +52,23 @@ pub struct Seen {
     pub kmers: u64,
 }
 
-/// Turns the text of sequences into parts. How the text is split between calls makes no difference.
-pub struct Packer<'a> {
+/// Turns the text of sequences into chunks, which are the units of parts. How the text is split between calls makes no difference.
+pub struct Packer<'a, 'p> {
     pub seen: Seen,
     k: usize,
-    part_bytes: usize,
     chunk_bases: usize,
     /// The chunk so far: whole sequences, and from `open` on, the one being read.
     letters: Vec<u8>,
     lengths: Vec<usize>,
     open: usize,
-    part: Vec<u8>,
-    emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    parts: &'a mut Parts<'p>,
 }
 
-impl<'a> Packer<'a> {
-    pub fn new(k: u32, part_bytes: usize, emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>) -> Self {
+impl<'a, 'p> Packer<'a, 'p> {
+    pub fn new(k: u32, part_bytes: usize, parts: &'a mut Parts<'p>) -> Self {
         let chunk_bases = part_bytes.saturating_mul(4).clamp(CHUNK_BASES_MIN, CHUNK_BASES);
-        let (seen, letters, lengths, part) = Default::default();
-        Self { seen, k: k as usize, part_bytes, chunk_bases, letters, lengths, open: 0, part, emit }
+        let (seen, letters, lengths) = Default::default();
+        Self { seen, k: k as usize, chunk_bases, letters, lengths, open: 0, parts }
     }
 
     /// Continues the sequence. Anything but `ACGT`, in either case, breaks it.
@@ -104,8 +99,7 @@ impl<'a> Packer<'a> {
 
     pub fn finish(mut self) -> io::Result<()> {
         self.end_sequence();
-        self.write_chunk();
-        if self.part.is_empty() { Ok(()) } else { (self.emit)(self.part) }
+        self.write_chunk()
     }
 
     fn append(&mut self, mut letters: &[u8]) -> io::Result<()> {
@@ -125,27 +119,29 @@ impl<'a> Packer<'a> {
             self.end_sequence();
             kept = self.open - (self.k - 1);
         }
-        self.write_chunk();
+        self.write_chunk()?;
         self.letters.drain(..kept);
         self.open = 0;
-        if self.part.len() >= self.part_bytes { (self.emit)(mem::take(&mut self.part)) } else { Ok(()) }
+        Ok(())
     }
 
-    fn write_chunk(&mut self) {
+    fn write_chunk(&mut self) -> io::Result<()> {
         if self.lengths.is_empty() {
-            return;
+            return Ok(());
         }
-        for run in self.lengths.chunk_by(usize::eq) {
-            put_varint(&mut self.part, run.len() as u64);
-            put_varint(&mut self.part, run[0] as u64);
-        }
-        self.part.push(END);
-        self.lengths.clear();
-        let (fours, rest) = self.letters[..self.open].as_chunks::<4>();
-        self.part.extend(fours.iter().map(|&four| pack(four)));
-        if !rest.is_empty() {
-            self.part.push(pack(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(b'A'))));
-        }
+        self.parts.push(|part| {
+            for run in self.lengths.chunk_by(usize::eq) {
+                put_varint(part, run.len() as u64);
+                put_varint(part, run[0] as u64);
+            }
+            part.push(END);
+            self.lengths.clear();
+            let (fours, rest) = self.letters[..self.open].as_chunks::<4>();
+            part.extend(fours.iter().map(|&four| pack(four)));
+            if !rest.is_empty() {
+                part.push(pack(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(b'A'))));
+            }
+        })
     }
 }
 

@@ -6,7 +6,7 @@
 
 use assay_commit::Piece;
 use assay_dataflow::Pipeline;
-use assay_kernel::{Fault, Sink, in_parallel};
+use assay_kernel::{CutError, Fault, Parts, Sink, collect_parts, in_parallel};
 
 use super::reads::Random;
 use crate::{format::part::Packer, job::Job, kmer::dna, plan::COUNT, result::local_room, stage::count};
@@ -38,19 +38,18 @@ pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) ->
 
 /// Runs a mapper on so many reads for each bucket, drawn from its loci.
 fn map(job: &Job, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
-    let (mut parts, random) = (Vec::new(), &mut Random(seed));
-    let mut keep = |part| {
-        parts.push(Piece::from_bytes(part));
-        Ok(())
-    };
-    let mut packer = Packer::new(job.params.k, usize::MAX, &mut keep);
-    for &bucket in buckets {
-        for _ in 0..reads {
-            packer.extend(&read(job, bucket, loci, random))?;
-            packer.end_sequence();
+    let pack = |parts: &mut Parts| {
+        let (mut packer, random) = (Packer::new(job.params.k, usize::MAX, parts), &mut Random(seed));
+        for &bucket in buckets {
+            for _ in 0..reads {
+                packer.extend(&read(job, bucket, loci, random))?;
+                packer.end_sequence();
+            }
         }
-    }
-    packer.finish()?;
+        packer.finish().and_then(|()| parts.flush())
+    };
+    let parts = collect_parts(|emit| pack(&mut Parts::new(usize::MAX, emit)).map_err(CutError::Emit));
+    let parts: Vec<_> = parts.map_err(std::io::Error::other)?.into_iter().map(Piece::from_bytes).collect();
     let mut piece = FirstPiece(Vec::new());
     count::run(job, &parts, &mut piece, &local_room(&std::env::temp_dir()))?;
     Ok(piece.0)

@@ -62,6 +62,11 @@ impl Seal for Job {
         Ok(tallier.finish())
     }
 
+    /// A reducer has a range of buckets, and the ranges of `n` reducers are unions of those of `n * m`.
+    fn tallies_nest(&self) -> bool {
+        true
+    }
+
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
         let mut tallier = SegmentTallier::new(key, 1, self.geometry);
         let each = |segment, weight| tallier.add(0, segment, weight);

@@ -1,6 +1,6 @@
 //! What is accepted as reads, and what is said of the rest.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Cursor, Read, Write};
 
 use assay_kernel::CutError;
 use flate2::{Compression, write::GzEncoder};
@@ -21,7 +21,7 @@ fn fastq() -> String {
 }
 
 fn refusal(text: &[u8]) -> String {
-    let error = job::cut(Params::default(), &[file(text)], 1000, &mut |_| Ok(())).unwrap_err();
+    let error = job::cut(Params::default(), &[file(text)], &Cutting::new(1000), &|_, _| Ok(())).unwrap_err();
     assert!(matches!(error, CutError::Malformed { .. }));
     error.to_string()
 }
@@ -71,13 +71,15 @@ fn harmless_variations_give_the_same_parts() {
     for text in variations {
         assert_eq!(cut(&text, Params::default(), 1000), expected);
         // A byte at a time, so that every line end straddles two buffers.
-        let mut parts = Vec::new();
+        let parts = std::sync::Mutex::new(Vec::new());
         let bytes = text.len() as u64;
         let open = move || Ok(Box::new(Trickle(Cursor::new(text.clone()))) as Box<dyn Read + Send>);
-        let files = [InputFile::new("slow", open)];
-        let summaries =
-            job::cut(Params::default(), &files, 1000, &mut |part| parts.write_all(&part)).unwrap();
-        assert_eq!((parts, summaries[0].bytes), (expected.concat(), bytes));
+        let files = [InputFile::seekable("slow", bytes, move |_| open())];
+        let summaries = job::cut(Params::default(), &files, &Cutting::new(1000), &|_, part| {
+            parts.lock().unwrap().write_all(&part)
+        })
+        .unwrap();
+        assert_eq!((parts.into_inner().unwrap(), summaries[0].bytes), (expected.concat(), bytes));
     }
 }
 
@@ -131,7 +133,7 @@ proptest::proptest! {
             text.splice(at..text.len().min(at + length), other.bytes());
         }
         let text = if is_gzipped { gzip(&text) } else { text };
-        let outcome = job::cut(Params::default(), &[file(&text)], 1000, &mut |_| Ok(()));
+        let outcome = job::cut(Params::default(), &[file(&text)], &Cutting::new(1000), &|_, _| Ok(()));
         assert!(matches!(outcome, Ok(_) | Err(CutError::Malformed { .. })));
     }
 }

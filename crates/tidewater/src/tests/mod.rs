@@ -11,11 +11,11 @@ mod peers;
 mod plans;
 mod result;
 
-use std::{collections::BTreeMap, fs, io::Cursor, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use assay_commit::{Hash, Piece};
 use assay_dataflow::{Cover, Extra, ResultFile, TaskId};
-use assay_kernel::{Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey};
+use assay_kernel::{Cutting, Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey, collect_parts};
 use tempfile::TempDir;
 
 use crate::{
@@ -197,18 +197,11 @@ fn pieces(output: Vec<Vec<u8>>) -> Vec<Piece> {
 }
 
 fn file(text: &[u8]) -> InputFile {
-    let text = text.to_vec();
-    InputFile::new("reads", move || Ok(Box::new(Cursor::new(text.clone()))))
+    InputFile::in_memory("reads", text)
 }
 
 fn cut(text: &[u8], params: Params, part_bytes: usize) -> Vec<Vec<u8>> {
-    let mut parts = Vec::new();
-    let mut keep = |part| {
-        parts.push(part);
-        Ok(())
-    };
-    job::cut(params, &[file(text)], part_bytes, &mut keep).unwrap();
-    parts
+    collect_parts(|emit| job::cut(params, &[file(text)], &Cutting::new(part_bytes), emit)).unwrap()
 }
 
 fn reads(shape: Shape, bases: u64) -> Vec<u8> {

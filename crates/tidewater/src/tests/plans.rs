@@ -231,3 +231,38 @@ fn a_pipeline_of_another_shape_or_version_does_not_load() {
         [no_witness, even_k].iter().all(|pipeline| matches!(Job::new(pipeline), Err(Fault::Rejected(_))))
     );
 }
+
+/// The sizes of the parts that a pipe of this many packed bytes is cut into.
+fn pipe_parts(bytes: u64, growth: [assay_kernel::Growth; 2]) -> Vec<u64> {
+    let (mut parts, mut total) = (Vec::new(), 0);
+    while total < bytes {
+        let sizes = growth.map(|rule| rule.part_bytes(total));
+        parts.push(sizes.into_iter().fold(plan::PIPE_PART_BYTES_MIN as u64, u64::max));
+        total += parts[parts.len() - 1];
+    }
+    plan::interleave(parts, |&size| size)
+}
+
+#[test]
+fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
+    let (params, free) = (Params::default(), plan::Overrides::default());
+    for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
+    {
+        let (fleet, bases) = (plan::Fleet { workers, cores: workers }, bases as u64);
+        let draft = plan::draft_for_pipes(params, fleet, free);
+        let parts = pipe_parts(bases / 4, plan::pipe_growth(&draft, 1));
+        let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);
+        pipeline.validate().unwrap();
+        let of_file = plan::draft(params, bases, fleet, free).pipeline;
+        for stage in [COUNT, plan::SHUFFLE] {
+            let ratio = f64::from(pipeline.stage(stage).tasks) / f64::from(of_file.stage(stage).tasks);
+            assert!((0.9..1.35).contains(&ratio), "{bases} bases, stage {stage}: {ratio}");
+        }
+        let mappers = pipeline.stage(COUNT).tasks;
+        let load =
+            |mapper| pipeline.reads(TaskId::new(COUNT, mapper)).producers.map(|at| parts[at as usize]).sum();
+        let heaviest: u64 = (0..mappers).map(load).max().unwrap();
+        let over_mean = (heaviest * u64::from(mappers)) as f64 / parts.iter().sum::<u64>() as f64;
+        assert!(over_mean < 1.4, "{bases} bases: {over_mean}");
+    }
+}

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::error::Error;
 
-/// Each import holds up to six parts: one being cut, one waiting, and those being saved.
+/// Each import uses every core, and with the largest parts up to 3 GB of memory.
 const AT_ONCE_MAX: usize = 2;
 /// The longest wait for a client, once the network's buffers are full of its news.
 const PATIENCE_MAX: Duration = Duration::from_secs(60);

@@ -1,0 +1,211 @@
+//! Cutting a job's input into parts, on many threads and on many machines.
+//!
+//! The files are divided into *slices* (`slices`), each of which one thread reads from start to end. What a slice
+//! yields fills whole parts, and what is left over is joined with other slices' leftovers in a fixed order (`parts`).
+//! Nothing in that depends on the number of threads or on their timing, so the same files always give the same parts,
+//! and an upload can resume. The parts do not keep the order of the records.
+
+mod parts;
+mod slices;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::parts::Parts;
+use self::{
+    parts::Leftovers,
+    slices::{Slice, Slices},
+};
+use crate::{CutError, InputFile, InputSummary, text::Contents};
+
+/// Finding a slice's start costs as much as reading 100 kB.
+const SLICE_BYTES_MIN: u64 = 4 << 20;
+/// Each thread fills a part, and as many again may wait to be joined. So with large parts there are fewer threads:
+/// 16 at 64 MiB, which still fill a line of 20 Gbit/s.
+const FILLING_BYTES_MAX: usize = 1 << 30;
+
+/// How to cut. Everything but `threads` has a say in the parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cutting {
+    /// A part ends with the first unit that brings it to this size.
+    pub part_bytes: usize,
+    /// A pipe's parts start at that size, and grow to the largest that any of these rules allows.
+    pub pipe_growth: [Growth; 2],
+    /// Which of the input to read.
+    pub share: Share,
+    /// No file is split more finely than this.
+    pub slice_bytes_min: u64,
+    /// How many slices are read at once. Each pipe has a thread besides.
+    pub threads: usize,
+}
+
+impl Cutting {
+    /// All of the input, on one thread, into parts that do not grow.
+    pub fn new(part_bytes: usize) -> Self {
+        let (share, slice_bytes_min) = (Share::ALL, SLICE_BYTES_MIN);
+        Self { part_bytes, pipe_growth: [Growth::NONE; 2], share, slice_bytes_min, threads: 1 }
+    }
+
+    /// The same parts, sooner.
+    pub fn threads(self, threads: usize) -> Self {
+        Self { threads, ..self }
+    }
+}
+
+/// A rule by which parts grow as a pipe goes on, so that they stay few without its size being known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Growth {
+    /// A part is one in this many of the bytes that came before it.
+    pub one_in: u64,
+    /// But it is no larger than this.
+    pub bytes_max: u64,
+}
+
+impl Growth {
+    /// Parts stay as they are.
+    pub const NONE: Self = Self { one_in: 1, bytes_max: 0 };
+
+    /// The size of the part that follows this many bytes.
+    pub fn part_bytes(self, bytes_before: u64) -> u64 {
+        (bytes_before / self.one_in).min(self.bytes_max)
+    }
+}
+
+/// One of several shares of an input, for several machines to read. Together they hold each record once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// Which share, from 0.
+    pub index: u16,
+    /// Of how many.
+    pub count: u16,
+}
+
+impl Share {
+    /// The only share of an input that is not divided.
+    pub const ALL: Self = Self { index: 0, count: 1 };
+}
+
+/// Where a part belongs among those of its share. Parts are made in any order, and sorted by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartPlace {
+    slice: u32,
+    number: u32,
+}
+
+/// Takes each part as it is made, on the thread that made it. It may block, which slows the reading.
+pub type Emit<'a> = dyn Fn(PartPlace, Vec<u8>) -> io::Result<()> + Sync + 'a;
+
+/// For a program that cuts on one thread: numbers its parts as they come.
+pub fn in_order(emit: &Emit) -> impl FnMut(Vec<u8>) -> io::Result<()> {
+    let mut numbers = 0..;
+    move |part| emit(PartPlace { slice: 0, number: numbers.next().expect("it has no end") }, part)
+}
+
+/// Runs `cut`, and returns its parts in order. It is for small inputs, since all are held in memory.
+pub fn collect_parts<T>(cut: impl FnOnce(&Emit) -> Result<T, CutError>) -> Result<Vec<Vec<u8>>, CutError> {
+    let parts = Mutex::new(BTreeMap::new());
+    cut(&|place, part| {
+        parts.lock().unwrap().insert(place, part);
+        Ok(())
+    })?;
+    Ok(parts.into_inner().unwrap().into_values().collect())
+}
+
+/// Has `encode` turn each slice of FASTA or FASTQ into units of parts, and says how much of each file this share held.
+pub fn cut_in_parallel(
+    files: &[InputFile],
+    cutting: &Cutting,
+    emit: &Emit,
+    encode: impl Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync,
+) -> Result<Vec<InputSummary>, CutError> {
+    let threads = cutting.threads.min(FILLING_BYTES_MAX / cutting.part_bytes.max(1)).max(1);
+    let slices = Slices::plan(files, cutting, threads)?;
+    let cut = Cut {
+        leftovers: Leftovers::new(&slices.seekable, cutting.part_bytes, threads),
+        summaries: Mutex::new(files.iter().map(InputSummary::unread).collect()),
+        has_spare_threads: slices.seekable.len() < threads,
+        next: AtomicUsize::new(0),
+        failure: Mutex::new(None),
+        stop: AtomicBool::new(false),
+        slices,
+        cutting,
+        emit,
+        encode,
+    };
+    thread::scope(|scope| {
+        // One program may be writing to all the pipes, and would stop at the first that nobody reads.
+        for pipe in &cut.slices.pipes {
+            scope.spawn(|| cut.read(pipe));
+        }
+        for _ in 0..threads.min(cut.slices.seekable.len()) {
+            scope.spawn(|| cut.read_slices());
+        }
+    });
+    cut.finish()
+}
+
+struct Cut<'a, E> {
+    slices: Slices<'a>,
+    cutting: &'a Cutting,
+    emit: &'a Emit<'a>,
+    encode: E,
+    has_spare_threads: bool,
+    next: AtomicUsize,
+    leftovers: Leftovers,
+    summaries: Mutex<Vec<InputSummary>>,
+    failure: Mutex<Option<(Slice, CutError)>>,
+    stop: AtomicBool,
+}
+
+impl<E: Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync> Cut<'_, E> {
+    fn read_slices(&self) {
+        // Also after a panic, or the other threads would wait for its leftover for ever.
+        let _on_exit = self.leftovers.releasing_on_panic();
+        while self.leftovers.wait_for_room()
+            && let Some(slice) = self.slices.seekable.get(self.next.fetch_add(1, Relaxed))
+        {
+            self.read(slice);
+        }
+    }
+
+    fn read(&self, slice: &Slice) {
+        let Err(error) = self.try_read(slice) else { return };
+        let mut failure = self.failure.lock().unwrap();
+        // The first failure stands, unless the same file has an earlier one.
+        if failure.as_ref().is_none_or(|(first, _)| slice.file == first.file && slice.index < first.index) {
+            *failure = Some((*slice, error));
+        }
+        self.stop.store(true, Relaxed);
+        self.leftovers.release();
+    }
+
+    fn try_read(&self, slice: &Slice) -> Result<(), CutError> {
+        let is_pipe = self.slices.files[slice.file].bytes().is_none();
+        let mut parts = Parts::of_slice(slice.number, self.cutting, is_pipe, self.emit);
+        if let Some(contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
+            let read = (self.encode)(contents, &mut parts)?;
+            self.summaries.lock().unwrap()[slice.file].add(&read);
+        }
+        if is_pipe { parts.flush() } else { self.leftovers.add(slice, parts, self.emit) }
+            .map_err(CutError::Emit)
+    }
+
+    fn finish(self) -> Result<Vec<InputSummary>, CutError> {
+        if let Some((slice, error)) = self.failure.into_inner().unwrap() {
+            return Err(self.slices.locate(&slice, error));
+        }
+        self.leftovers.finish(self.emit).map_err(CutError::Emit)?;
+        Ok(self.summaries.into_inner().unwrap())
+    }
+}

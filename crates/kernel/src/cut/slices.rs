@@ -1,0 +1,154 @@
+//! Dividing files into slices, and the slices among shares. Only the files' sizes and first bytes have a say.
+
+use std::{
+    cmp::Reverse,
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use super::{Cutting, Share};
+use crate::{
+    CutError, InputFile, in_parallel,
+    text::{
+        Contents,
+        split::{Layout, Position},
+    },
+};
+
+/// A file's slices grow until there are this many, which is several for each core of a large machine.
+const SLICES_WANTED: u64 = 256;
+/// At this size, a request to a bucket spends most of its time on bytes, and not on the round trip.
+const SLICE_BYTES_MAX: u64 = 64 << 20;
+/// The number of lines in a slice that was not read to its end here.
+const UNKNOWN: u64 = u64::MAX;
+
+/// What one thread reads in one go: a whole file, or a range of one that can be split.
+#[derive(Clone, Copy)]
+pub struct Slice {
+    /// Its place among the slices of this share.
+    pub number: u32,
+    pub file: usize,
+    /// Its place among the slices of its file.
+    pub index: usize,
+    pub bytes: u64,
+}
+
+pub struct Slices<'a> {
+    pub files: &'a [InputFile],
+    /// The largest come first, so that no thread is left with one when the others are done.
+    pub seekable: Vec<Slice>,
+    pub pipes: Vec<Slice>,
+    splits: Vec<Option<Split>>,
+}
+
+/// A file that is read in several slices.
+struct Split {
+    layout: Layout,
+    slice_bytes: u64,
+    slices: Vec<Found>,
+}
+
+/// What is learnt of a slice on the way.
+struct Found {
+    /// Where its first record is. One that has none is read as part of the slice before it.
+    start: OnceLock<Option<Position>>,
+    lines: AtomicU64,
+}
+
+impl<'a> Slices<'a> {
+    pub fn plan(files: &'a [InputFile], cutting: &Cutting, threads: usize) -> Result<Self, CutError> {
+        let split = |file: u32| Split::of(&files[file as usize], cutting.slice_bytes_min);
+        let splits = in_parallel(files.len() as u32, threads, split)?;
+        let mut all = Vec::new();
+        for (file, split) in splits.iter().enumerate() {
+            let whole = (1, files[file].bytes().unwrap_or(0));
+            let (count, bytes) =
+                split.as_ref().map_or(whole, |split| (split.slices.len(), split.slice_bytes));
+            all.extend((0..count).map(|index| Slice { number: 0, file, index, bytes }));
+        }
+        all.sort_by_key(|slice| Reverse(slice.bytes));
+        let ours = (0..).zip(deal(all, cutting.share)).map(|(number, slice)| Slice { number, ..slice });
+        let (seekable, pipes) = ours.partition(|slice| files[slice.file].bytes().is_some());
+        Ok(Self { files, seekable, pipes, splits })
+    }
+
+    /// `None` if no record starts in the slice.
+    pub fn open(
+        &'a self,
+        slice: &Slice,
+        reads_ahead: bool,
+        stop: &'a AtomicBool,
+    ) -> Result<Option<Contents<'a>>, CutError> {
+        let file = &self.files[slice.file];
+        let Some(split) = &self.splits[slice.file] else {
+            return Ok(Some(Contents::open_with(file, reads_ahead)?.stopping_on(stop)));
+        };
+        let lines = &split.slices[slice.index].lines;
+        let Some(start) = split.start(file, slice.index)? else {
+            lines.store(0, Relaxed);
+            return Ok(None);
+        };
+        let mut later_starts = (slice.index + 1..split.slices.len()).map(|later| split.start(file, later));
+        let end = later_starts.find_map(Result::transpose).transpose()?;
+        // It is short, so it is read to its end whatever fails meanwhile. A later slice's error needs its lines.
+        Ok(Some(Contents::slice(file, split.layout.is_bgzf, start, end)?.counting_lines_in(lines)))
+    }
+
+    /// Turns a line of a slice into a line of its file, if the slices before it were read here.
+    pub fn locate(&self, slice: &Slice, mut error: CutError) -> CutError {
+        if let (Some(split), CutError::Malformed { place, .. }) = (&self.splits[slice.file], &mut error)
+            && let Some(line) = place.strip_prefix("line ").and_then(|line| line.parse::<u64>().ok())
+        {
+            let earlier = split.slices[..slice.index].iter().map(|found| found.lines.load(Relaxed));
+            let start = split.slices[slice.index].start.get().copied().flatten().unwrap_or_default();
+            *place = match earlier.map(|lines| (lines != UNKNOWN).then_some(lines)).sum::<Option<u64>>() {
+                Some(earlier) => format!("line {}", earlier + line),
+                None => format!("line {line} after byte {}", start.offset),
+            };
+        }
+        error
+    }
+}
+
+/// Gives each slice to the share that has the fewest bytes so far, and returns those of `share`.
+fn deal(slices: Vec<Slice>, share: Share) -> impl Iterator<Item = Slice> {
+    let mut loads = vec![0; share.count.into()];
+    slices.into_iter().filter(move |slice| {
+        let lightest = (0..loads.len()).min_by_key(|&at| loads[at]).expect("there is a share");
+        loads[lightest] += slice.bytes;
+        lightest == usize::from(share.index)
+    })
+}
+
+impl Split {
+    fn of(file: &InputFile, slice_bytes_min: u64) -> Result<Option<Self>, CutError> {
+        let Some(bytes) = file.bytes().filter(|&bytes| bytes >= 2 * slice_bytes_min) else { return Ok(None) };
+        let Some(layout) = Layout::of(file).map_err(|cause| file.unreadable(cause))? else { return Ok(None) };
+        let slice_bytes = (bytes / SLICES_WANTED).min(SLICE_BYTES_MAX).max(slice_bytes_min);
+        let unknown = |_| Found { start: OnceLock::new(), lines: UNKNOWN.into() };
+        Ok(Some(Self {
+            layout,
+            slice_bytes,
+            slices: (0..bytes.div_ceil(slice_bytes)).map(unknown).collect(),
+        }))
+    }
+
+    fn range(&self, index: usize) -> Range<u64> {
+        index as u64 * self.slice_bytes..(index as u64 + 1) * self.slice_bytes
+    }
+
+    fn start(&self, file: &InputFile, index: usize) -> Result<Option<Position>, CutError> {
+        let known = &self.slices[index].start;
+        let start = match known.get() {
+            Some(&start) => start,
+            None if index == 0 => Some(Position::default()),
+            None => {
+                self.layout.find_record(file, self.range(index)).map_err(|cause| file.unreadable(cause))?
+            }
+        };
+        Ok(*known.get_or_init(|| start))
+    }
+}

@@ -1,0 +1,199 @@
+//! An open input file, or a slice of one.
+
+use std::{
+    io::{self, BufRead, ErrorKind, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use super::{
+    decode::{Damaged, Text, decode, decode_file, verbatim},
+    read_ahead::ReadAhead,
+    split::{Position, Windows},
+};
+use crate::{CutError, InputFile, InputSummary};
+
+/// An open input file, whose contents are read after decompression.
+pub struct Contents<'a> {
+    pub(super) file: &'a InputFile,
+    pub(super) text: Text,
+    /// Whether the text stops short of the file's end.
+    pub(super) is_cut_off: bool,
+    /// Set when another file has failed, and this one is no longer wanted.
+    stop: Option<&'a AtomicBool>,
+    raw_bytes: Arc<AtomicU64>,
+    is_whole: bool,
+    is_first: bool,
+    lines: Option<&'a AtomicU64>,
+}
+
+impl<'a> Contents<'a> {
+    /// Opens a file, and decompresses it on a thread of its own. One in a format that we cannot read is refused.
+    pub fn open(file: &'a InputFile) -> Result<Self, CutError> {
+        Self::open_with(file, true)
+    }
+
+    /// Opens a file whose bytes are wanted as they are, even if they look compressed.
+    pub fn open_verbatim(file: &'a InputFile) -> Result<Self, CutError> {
+        Self::whole(file, |raw| Ok(verbatim(raw)), false)
+    }
+
+    pub(crate) fn open_with(file: &'a InputFile, reads_ahead: bool) -> Result<Self, CutError> {
+        Self::whole(file, decode_file, reads_ahead)
+    }
+
+    fn whole(
+        file: &'a InputFile,
+        decode: fn(Counted) -> io::Result<Text>,
+        reads_ahead: bool,
+    ) -> Result<Self, CutError> {
+        let mut contents = Self::empty(file);
+        let (source, total) = (file.clone(), contents.raw_bytes.clone());
+        let open = move || decode(Counted::new(&source, 0, None, total)?);
+        let text =
+            if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };
+        contents.text = text.map_err(|cause| contents.explain("line 1".into(), cause))?;
+        Ok(contents)
+    }
+
+    /// The text from `start` to `end`, or else to the end of the file.
+    pub(crate) fn slice(
+        file: &'a InputFile,
+        is_bgzf: bool,
+        start: Position,
+        end: Option<Position>,
+    ) -> Result<Self, CutError> {
+        let (is_first, is_cut_off) = (start == Position::default(), end.is_some());
+        let mut contents =
+            Self { is_first, is_cut_off, is_whole: is_first && !is_cut_off, ..Self::empty(file) };
+        let open = || {
+            let raw =
+                Counted::new(file, start.offset, end.map(|end| end.offset), contents.raw_bytes.clone())?;
+            if !is_bgzf {
+                return Ok(verbatim(raw));
+            }
+            let mut text = decode(raw)?;
+            if let Some(end) = end {
+                text = Box::new(text.chain(decode(Windows::from(file, end.offset))?.take(end.skip)));
+            }
+            let skipped = io::copy(&mut text.by_ref().take(start.skip), &mut io::sink())?;
+            if skipped == start.skip {
+                Ok(text)
+            } else {
+                Err(Damaged("its bgzip blocks overlap".into()).into())
+            }
+        };
+        contents.text = open().map_err(|cause| contents.explain(format!("byte {}", start.offset), cause))?;
+        Ok(contents)
+    }
+
+    fn empty(file: &'a InputFile) -> Self {
+        let (text, raw_bytes) = (Box::new(io::empty()), Arc::default());
+        Self {
+            file,
+            text,
+            is_cut_off: false,
+            stop: None,
+            raw_bytes,
+            is_whole: true,
+            is_first: true,
+            lines: None,
+        }
+    }
+
+    /// Has parsing fail once `stop` is set.
+    pub(crate) fn stopping_on(self, stop: &'a AtomicBool) -> Self {
+        Self { stop: Some(stop), ..self }
+    }
+
+    /// Has the number of lines left in `lines`, once all are parsed.
+    pub(crate) fn counting_lines_in(self, lines: &'a AtomicU64) -> Self {
+        Self { lines: Some(lines), ..self }
+    }
+
+    /// The file that this is, or is a slice of.
+    pub fn file(&self) -> &'a InputFile {
+        self.file
+    }
+
+    /// Whether the text begins where the file does.
+    pub fn is_first(&self) -> bool {
+        self.is_first
+    }
+
+    /// Whether the text is all of the file.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    /// The contents. Retry after [`ErrorKind::Interrupted`], and pass other errors to [`Self::explain`].
+    pub fn reader(&mut self) -> &mut impl BufRead {
+        &mut self.text
+    }
+
+    /// The next of the text, which is empty only at its end.
+    #[inline]
+    pub(super) fn fill(&mut self) -> io::Result<&[u8]> {
+        loop {
+            if self.stop.is_some_and(|stop| stop.load(Relaxed)) {
+                return Err(io::Error::other("it is no longer wanted"));
+            }
+            match self.text.fill_buf() {
+                Ok([]) => return Ok(&[]),
+                Ok(_) => return self.text.fill_buf(),
+                Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+    }
+
+    pub(super) fn note_lines(&self, count: u64) {
+        self.lines.inspect(|lines| lines.store(count, Relaxed));
+    }
+
+    /// Tells a damaged file, for which `place` is reported, from a failure to read it, which may pass.
+    #[cold]
+    pub fn explain(&self, place: String, cause: io::Error) -> CutError {
+        match cause.downcast::<Damaged>() {
+            Ok(Damaged(cause)) => self.file.malformed(place, cause),
+            Err(cause) => self.file.unreadable(cause),
+        }
+    }
+
+    /// Describes what was read, once that is all. Its size is that before decompression.
+    pub fn summary(&self, records: u64) -> InputSummary {
+        InputSummary { name: self.file.name.clone(), bytes: self.raw_bytes.load(Relaxed), records }
+    }
+}
+
+/// A range of a file's bytes, which are counted as they pass.
+struct Counted {
+    raw: Box<dyn Read + Send>,
+    /// How many must still come. A file that ends sooner was changed under us, and reads would be lost in silence.
+    due: u64,
+    total: Arc<AtomicU64>,
+    on_progress: Arc<dyn Fn(u64) + Send + Sync>,
+}
+
+impl Counted {
+    fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<AtomicU64>) -> io::Result<Self> {
+        let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
+        let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
+        Ok(Self { raw, due, total, on_progress: file.on_progress.clone() })
+    }
+}
+
+impl Read for Counted {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.raw.read(into)?;
+        if bytes == 0 && self.due > 0 && !into.is_empty() {
+            return Err(io::Error::other("it became shorter while it was read"));
+        }
+        self.due = self.due.saturating_sub(bytes as u64);
+        self.total.fetch_add(bytes as u64, Relaxed);
+        (self.on_progress)(bytes as u64);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,179 @@
+//! Undoing a file's compression, which is told by its first bytes.
+
+use std::{
+    io::{self, BufRead, BufReader, Cursor, ErrorKind, Read},
+    ops::Range,
+};
+
+use sirocco::inflate::Decoder;
+
+use super::bam;
+
+/// Text is parsed while it is still in the processor's second cache.
+pub const BUFFER_BYTES: usize = 256 << 10;
+const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+const MAGIC_BYTES_MAX: u64 = 10;
+/// Twice what `xz -9` needs, and what zstd allows by itself. A notary reads strangers' files.
+const XZ_MEMORY_KIB_MAX: u32 = 130 << 10;
+
+/// Formats that we do not read, and the way round each. Passed on as they are, they could give a wrong answer.
+const UNSUPPORTED: [(&[u8], &str); 5] = [
+    (b"PK\x03\x04", "is a zip archive; read it as <(unzip -p FILE)"),
+    (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; read it as <(7z e -so FILE)"),
+    (b"\x04\x22\x4d\x18", "is compressed with LZ4; read it as <(lz4 -dc FILE)"),
+    (b"CRAM\x03", "is CRAM; read it as <(samtools fasta FILE)"),
+    (b"NCBI.sra", "is an SRA archive; read it as <(fasterq-dump --fasta-unsorted --stdout FILE)"),
+];
+
+pub type Text = Box<dyn BufRead + Send>;
+
+/// The cause of an error that lies in a file's bytes, so that reading it again will not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(pub String);
+
+impl From<Damaged> for io::Error {
+    fn from(damaged: Damaged) -> Self {
+        Self::new(ErrorKind::InvalidData, damaged)
+    }
+}
+
+/// A failure to read the compressed bytes, marked so that it is known again after passing through a decoder.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct Unread(io::Error);
+
+/// The contents of a whole file. That of BAM is FASTQ.
+pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
+    let (mut text, mut head) = (decode(raw)?, Vec::new());
+    text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
+    Ok(if head == bam::MAGIC {
+        verbatim(bam::Fastq::new(text)?)
+    } else {
+        Box::new(Cursor::new(head).chain(text))
+    })
+}
+
+/// What `raw` holds, once it is decompressed.
+pub fn decode(mut raw: impl Read + Send + 'static) -> io::Result<Text> {
+    let mut head = Vec::new();
+    raw.by_ref().take(MAGIC_BYTES_MAX).read_to_end(&mut head)?;
+    if let Some((_, advice)) = UNSUPPORTED.iter().find(|(magic, _)| head.starts_with(magic)) {
+        return Err(Damaged((*advice).into()).into());
+    }
+    let raw = Cursor::new(head.clone()).chain(raw);
+    let compressed = |raw| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, Marking(raw));
+    Ok(match head[..] {
+        [0x1f, 0x8b, ..] => Box::new(Gzip::new(compressed(raw))),
+        // The second is a skippable frame, with which pzstd begins.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
+            blaming("zstd", zstd::Decoder::with_buffer(compressed(raw))?)
+        }
+        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => {
+            blaming("xz", lzma_rust2::XzReader::new_mem_limit(compressed(raw), true, XZ_MEMORY_KIB_MAX))
+        }
+        [b'B', b'Z', b'h', b'1'..=b'9', 0x31, 0x41, 0x59, 0x26, ..]
+        | [b'B', b'Z', b'h', _, 0x17, 0x72, ..] => {
+            blaming("bzip2", bzip2::bufread::MultiBzDecoder::new(compressed(raw)))
+        }
+        _ => verbatim(raw),
+    })
+}
+
+pub fn verbatim(raw: impl Read + Send + 'static) -> Text {
+    Box::new(BufReader::with_capacity(BUFFER_BYTES, raw))
+}
+
+fn blaming(format: &'static str, decoder: impl Read + Send + 'static) -> Text {
+    verbatim(Blaming { format, decoder })
+}
+
+/// Takes every error of a decoder for damage, unless it came from the file underneath.
+fn blame(format: &str, error: io::Error) -> io::Error {
+    match error.downcast::<Unread>() {
+        Ok(Unread(cause)) => cause,
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            Damaged(format!("the {format} data is cut short")).into()
+        }
+        Err(error) => Damaged(format!("the {format} data is corrupt ({error})")).into(),
+    }
+}
+
+struct Marking<R>(R);
+
+impl<R: Read> Read for Marking<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(into) {
+                Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
+                outcome => return outcome.map_err(|cause| io::Error::other(Unread(cause))),
+            }
+        }
+    }
+}
+
+struct Blaming<R> {
+    format: &'static str,
+    decoder: R,
+}
+
+impl<R: Read> Read for Blaming<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.decoder.read(into).map_err(|error| blame(self.format, error))
+    }
+}
+
+/// Any number of gzip members. The library's own reader stops after one, and copies its output once more.
+struct Gzip<R> {
+    compressed: R,
+    decoder: Box<Decoder>,
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+    is_buffer_full: bool,
+    is_between_members: bool,
+}
+
+impl<R: BufRead> Gzip<R> {
+    fn new(compressed: R) -> Self {
+        let (decoder, buffer) = (Box::new(Decoder::new(sirocco::Format::Gzip)), vec![0; BUFFER_BYTES]);
+        Self { compressed, decoder, buffer, unread: 0..0, is_buffer_full: false, is_between_members: true }
+    }
+
+    fn inflate(&mut self) -> io::Result<()> {
+        while self.unread.is_empty() {
+            let input = self.compressed.fill_buf()?;
+            if input.is_empty() && self.is_between_members {
+                break;
+            }
+            if self.is_buffer_full {
+                self.decoder.make_room(&mut self.buffer);
+            }
+            let buffer_address = self.buffer.as_ptr().addr();
+            let step = self.decoder.decompress(input, &mut self.buffer, input.is_empty())?;
+            let start = step.output.as_ptr().addr() - buffer_address;
+            self.unread = start..start + step.output.len();
+            (self.is_buffer_full, self.is_between_members) = (step.full, step.done);
+            self.compressed.consume(step.consumed);
+        }
+        Ok(())
+    }
+}
+
+impl<R: BufRead> BufRead for Gzip<R> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.inflate().map_err(|error| blame("gzip", error))?;
+        Ok(&self.buffer[self.unread.clone()])
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.unread.start += bytes;
+    }
+}
+
+impl<R: BufRead> Read for Gzip<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(into)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,88 @@
+//! Reading and decompressing a file on a thread of its own, while another parses it.
+
+use std::{
+    io::{self, BufRead, ErrorKind, Read},
+    mem,
+    sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
+    thread,
+    time::Duration,
+};
+
+use super::decode::{BUFFER_BYTES, Text};
+
+/// Enough to ride out a pause of a few milliseconds on either side.
+const BUFFERS_AHEAD: usize = 8;
+const SILENCE_MAX: Duration = Duration::from_millis(100);
+
+/// The receiving end. While a pipe is silent it fails with [`ErrorKind::Interrupted`] now and then, so that its
+/// reader can see whether the file is still wanted.
+pub struct ReadAhead {
+    /// An empty buffer is the end. The thread's hanging up is not, since it may have panicked.
+    filled: Receiver<io::Result<Vec<u8>>>,
+    spent: Sender<Vec<u8>>,
+    buffer: Vec<u8>,
+    consumed: usize,
+    has_ended: bool,
+}
+
+impl ReadAhead {
+    /// The thread is never joined, since a pipe may keep it waiting for ever. It ends at its next buffer once
+    /// this is dropped.
+    pub fn start(open: impl FnOnce() -> io::Result<Text> + Send + 'static) -> io::Result<Self> {
+        let ((fill, filled), (spent, empties)) = (mpsc::sync_channel(BUFFERS_AHEAD), mpsc::channel());
+        thread::Builder::new().name("read-ahead".into()).spawn(move || {
+            let end = open().and_then(|text| pump(text, &fill, &empties));
+            fill.send(end.map(|()| Vec::new())).ok();
+        })?;
+        Ok(Self { filled, spent, buffer: Vec::new(), consumed: 0, has_ended: false })
+    }
+}
+
+fn pump(
+    mut text: Text,
+    fill: &SyncSender<io::Result<Vec<u8>>>,
+    empties: &Receiver<Vec<u8>>,
+) -> io::Result<()> {
+    loop {
+        let mut buffer = empties.try_recv().unwrap_or_default();
+        buffer.resize(BUFFER_BYTES, 0);
+        let (mut length, mut outcome) = (0, Ok(true));
+        while length < BUFFER_BYTES && matches!(outcome, Ok(true)) {
+            outcome = match text.read(&mut buffer[length..]) {
+                Err(cause) if cause.kind() == ErrorKind::Interrupted => Ok(true),
+                read => read.inspect(|bytes| length += bytes).map(|bytes| bytes > 0),
+            };
+        }
+        // What came before an error goes first, so that the error is reported at the right line.
+        buffer.truncate(length);
+        if length > 0 && fill.send(Ok(buffer)).is_err() || !outcome? {
+            return Ok(());
+        }
+    }
+}
+
+impl BufRead for ReadAhead {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.consumed == self.buffer.len() && !self.has_ended {
+            let next = self.filled.recv_timeout(SILENCE_MAX).map_err(|why| match why {
+                RecvTimeoutError::Timeout => ErrorKind::Interrupted.into(),
+                RecvTimeoutError::Disconnected => io::Error::other("the thread that read it has failed"),
+            })??;
+            (self.consumed, self.has_ended) = (0, next.is_empty());
+            self.spent.send(mem::replace(&mut self.buffer, next)).ok();
+        }
+        Ok(&self.buffer[self.consumed..])
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.consumed += bytes;
+    }
+}
+
+impl Read for ReadAhead {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(into)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}

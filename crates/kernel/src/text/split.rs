@@ -1,0 +1,148 @@
+//! Finding where a record starts in the middle of a file, so that its slices can be read side by side.
+//!
+//! This works for plain text, and for bgzip, whose blocks can be found and inflated by themselves.
+//!
+//! The search only guesses, and the parser proves it right: the first slice starts at a record, and a slice is
+//! refused unless it ends with a whole record, so every slice that follows starts at one too. A wrong guess, which
+//! takes a file that was made for the purpose, is thus an error and never a wrong count.
+
+use std::{
+    collections::VecDeque,
+    io::{self, BufRead, BufReader, Cursor, Read},
+    ops::Range,
+};
+
+use super::{
+    Format,
+    decode::{Damaged, Text, decode},
+};
+use crate::InputFile;
+
+/// A bgzip block has at most this many bytes, before and after it is inflated.
+const BLOCK_BYTES_MAX: u64 = 64 << 10;
+const BLOCK_HEADER_BYTES: usize = 16;
+const WINDOW_BYTES_MIN: u64 = 32 << 10;
+const WINDOW_BYTES_MAX: u64 = 4 << 20;
+
+/// A place in a file's text: decoding starts at byte `offset` of the file, and `skip` bytes of text come first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    pub offset: u64,
+    pub skip: u64,
+}
+
+/// What has to be known of a file to split it.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub is_bgzf: bool,
+    format: Format,
+}
+
+impl Layout {
+    /// `None` if the file can only be read from its start.
+    pub fn of(file: &InputFile) -> io::Result<Option<Self>> {
+        let mut head = Vec::new();
+        file.open_range(0..BLOCK_HEADER_BYTES as u64)?.read_to_end(&mut head)?;
+        let is_bgzf = is_block_header(&head);
+        let first = match is_bgzf {
+            true => unless_damaged(decode(Windows::from(file, 0))?.bytes().next().transpose())?,
+            false => head.first().copied(),
+        };
+        Ok(match first {
+            Some(b'>') => Some(Self { is_bgzf, format: Format::Fasta }),
+            Some(b'@') => Some(Self { is_bgzf, format: Format::Fastq }),
+            _ => None,
+        })
+    }
+
+    /// The start of a record within `range` of the file, and near the beginning of it, if one is found.
+    pub fn find_record(self, file: &InputFile, range: Range<u64>) -> io::Result<Option<Position>> {
+        let bytes = range.end - range.start;
+        if !self.is_bgzf {
+            let text = Box::new(BufReader::new(Windows::from(file, range.start)));
+            let skip = first_record(text, self.format, bytes)?;
+            return Ok(skip.map(|skip| Position { offset: range.start + skip, skip: 0 }));
+        }
+        let mut raw = Vec::new();
+        file.open_range(
+            range.start..range.start + bytes.min(BLOCK_BYTES_MAX) + BLOCK_HEADER_BYTES as u64 - 1,
+        )?
+        .read_to_end(&mut raw)?;
+        let Some(at) = memchr::memchr_iter(0x1f, &raw).find(|&at| is_block_header(&raw[at..])) else {
+            return Ok(None);
+        };
+        let rest = Windows::from(file, range.start + raw.len() as u64);
+        let text = decode(Cursor::new(raw.split_off(at)).chain(rest))?;
+        // Text is hardly ever shorter than its blocks, so this stays short of the next slice's start.
+        let skip = unless_damaged(first_record(text, self.format, (bytes - at as u64) / 2))?;
+        Ok(skip.map(|skip| Position { offset: range.start + at as u64, skip }))
+    }
+}
+
+/// Damage is left to be reported by the slice that reads through it, which knows the line.
+fn unless_damaged<T>(found: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    found.or_else(|error| error.downcast::<Damaged>().map(|_| None))
+}
+
+fn is_block_header(bytes: &[u8]) -> bool {
+    matches!(bytes, [0x1f, 0x8b, 8, 4, _, _, _, _, _, _, 6, 0, b'B', b'C', 2, 0, ..])
+}
+
+struct LineShape {
+    start: u64,
+    first: u8,
+    length: u64,
+}
+
+/// How many bytes of `text` come before its first record, if it starts and can be told within `bytes_max`.
+fn first_record(text: Text, format: Format, bytes_max: u64) -> io::Result<Option<u64>> {
+    let mut text = text.take(bytes_max);
+    // We came in at the middle of the first line.
+    let (mut start, mut lines) = (text.skip_until(b'\n')? as u64, VecDeque::new());
+    while let Some(&first) = text.fill_buf()?.first() {
+        if (format, first) == (Format::Fasta, b'>') {
+            return Ok(Some(start));
+        }
+        // A line of qualities may start with '@' too, but then the next but one is a sequence, and has no '+'.
+        if let [header, bases, separator, qualities] = &*lines.make_contiguous() {
+            let [header, bases, separator, qualities]: [&LineShape; 4] =
+                [header, bases, separator, qualities];
+            let marks = [header.first, separator.first, first];
+            if format == Format::Fastq && marks == *b"@+@" && bases.length == qualities.length {
+                return Ok(Some(header.start));
+            }
+            lines.pop_front();
+        }
+        let length = text.skip_until(b'\n')? as u64;
+        lines.push_back(LineShape { start, first, length });
+        start += length;
+    }
+    Ok(None)
+}
+
+/// Reads on from an offset in ever larger ranges, since a bucket sends all that is asked for, and we need little.
+pub struct Windows {
+    file: InputFile,
+    offset: u64,
+    window_bytes: u64,
+    window: Box<dyn Read + Send>,
+}
+
+impl Windows {
+    pub fn from(file: &InputFile, offset: u64) -> Self {
+        Self { file: file.clone(), offset, window_bytes: WINDOW_BYTES_MIN, window: Box::new(io::empty()) }
+    }
+}
+
+impl Read for Windows {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let mut bytes = self.window.read(into)?;
+        if bytes == 0 {
+            self.window = self.file.open_range(self.offset..self.offset + self.window_bytes)?;
+            self.window_bytes = WINDOW_BYTES_MAX.min(2 * self.window_bytes);
+            bytes = self.window.read(into)?;
+        }
+        self.offset += bytes as u64;
+        Ok(bytes)
+    }
+}
