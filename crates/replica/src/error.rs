@@ -13,6 +13,8 @@ pub enum Unavailable {
     CatchingUp,
     #[error("no majority of the members can be reached; try again once more of them are up")]
     NoMajority,
+    #[error("this member's disk does not answer; try another")]
+    DiskHung,
     #[error("this member has stopped; try another")]
     Stopped,
 }

@@ -34,6 +34,8 @@ pub enum Health {
     },
     /// Most disks are empty: the cluster is new, or has lost more than it can survive.
     Unformatted,
+    /// A write to the log has been waiting for seconds, so this member cannot help to make a majority.
+    DiskHung,
     Stopped(String),
 }
 
@@ -72,6 +74,7 @@ impl fmt::Display for Health {
                 "waiting: most members have empty disks. For a new cluster, stop and format every member. \
                  Otherwise restore their disks, or force recovery to go on from the newest that is left"
             ),
+            Self::DiskHung => write!(f, "its disk does not answer, so it cannot help to make a majority"),
             Self::Stopped(why) => write!(f, "stopped: {why}"),
         }
     }

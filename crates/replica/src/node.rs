@@ -166,6 +166,7 @@ impl<M: Machine> Node<M> {
     pub fn unavailable(&self) -> Unavailable {
         match self.health() {
             Health::Stopped(_) => Unavailable::Stopped,
+            Health::DiskHung => Unavailable::DiskHung,
             Health::Rejoining | Health::CatchingUp { .. } => Unavailable::CatchingUp,
             _ => Unavailable::NoMajority,
         }
@@ -174,6 +175,9 @@ impl<M: Machine> Node<M> {
     pub fn health(&self) -> Health {
         if let Some(why) = self.stopped.borrow().clone() {
             return Health::Stopped(why);
+        }
+        if self.log.is_hung() {
+            return Health::DiskHung;
         }
         let gate = self.gate.borrow().clone();
         if let Some(leader) = self.leader.borrow().filter(|_| gate.is_open()) {

@@ -131,7 +131,11 @@ impl<M: Machine> Replica<M> {
             let (read, position) = oneshot::channel();
             self.reads.send(read).await.ok()?;
             let position = position.await.ok()?;
-            self.node.published.applied().wait_for(|applied| *applied >= Some(position)).await.ok().map(drop)
+            let mut applied = self.node.published.applied();
+            if *applied.borrow() < Some(position) && self.node.log.is_hung() {
+                return None;
+            }
+            applied.wait_for(|applied| *applied >= Some(position)).await.ok().map(drop)
         });
         match caught_up.await {
             Ok(Some(())) => Ok(self.peek(look)),

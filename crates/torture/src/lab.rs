@@ -47,7 +47,7 @@ pub struct Node {
     log: PathBuf,
     #[serde(skip)]
     child: Option<Child>,
-    /// A notary's folder is a file system of its own, where one can be mounted.
+    /// A coordinator's or notary's folder is a file system of its own, where one can be mounted.
     #[serde(skip)]
     pub disk: Option<LoopDisk>,
 }
@@ -60,7 +60,7 @@ impl Lab {
         for node in &mut lab.nodes {
             node.log = dir.join("logs").join(format!("{}.log", node.name));
             node.back_up()?;
-            if node.role == "notary" {
+            if node.role != "worker" {
                 node.disk = LoopDisk::mount(&node.dir).ok();
                 node.restore()?;
             }

@@ -124,7 +124,7 @@ pub enum Recovery {
     Rejoin,
     /// A notary has its lost copies back.
     Repair,
-    /// `cluster status` shows that a notary with a hung disk, or one that is cut off, is not ready.
+    /// `cluster status` shows that a node with a hung disk, or a notary that is cut off, is not ready.
     Withdrawal,
     /// With no more faults coming, every job ends.
     Drain,

@@ -1,12 +1,19 @@
-//! Coordinators that come back on old disks may make the grid wait, but never make it forget.
+//! Coordinators with old or hung disks may make the grid wait, but never make it forget.
 
-use std::{fs, path::Path, thread::sleep, time::Duration};
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+    thread::sleep,
+    time::Duration,
+};
 
 use assay_api::{NodeState, Phase};
 use assay_lab::{
     Cluster, Role,
     waiting::{block_on, until},
 };
+use assay_torture::disk::LoopDisk;
 use tempfile::TempDir;
 
 use crate::{Reads, cluster, files_in};
@@ -101,4 +108,32 @@ fn five_restart_without_one_that_has_long_been_dead() {
     cluster.await_trusted().unwrap();
     rest[..2].iter().for_each(|name| cluster.kill(name));
     reads.expect_result(&cluster, reads.submit(&cluster, "--key another"));
+}
+
+#[test]
+fn a_hung_disk_shows_in_the_status_and_jobs_go_on_whether_it_is_the_leaders_or_not() {
+    let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("200k", 3));
+    let mut disks = Vec::new();
+    for name in cluster.names(Role::Coordinator) {
+        cluster.kill(&name);
+        let Ok(disk) = LoopDisk::mount(&cluster.node(&name).unwrap().dir) else {
+            let why = "SKIPPED a_hung_disk_shows_in_the_status: it needs root, loop devices and mkfs.ext4\n";
+            return io::stderr().write_all(why.as_bytes()).unwrap();
+        };
+        cluster.restart(&name).unwrap();
+        cluster.await_trusted().unwrap();
+        disks.push((name, disk));
+    }
+
+    for is_leader in [false, true] {
+        let leader = cluster.leader().unwrap();
+        let (name, disk) = disks.iter_mut().find(|(name, _)| (*name == leader) == is_leader).unwrap();
+        disk.freeze().unwrap();
+        reads.expect_result(&cluster, reads.submit(&cluster, &format!("--key before-{name}")));
+        let shown = || Ok(complaint(&cluster, name).filter(|why| why.contains("disk does not answer")));
+        until("the status to show it", PATIENCE, shown).unwrap();
+        reads.expect_result(&cluster, reads.submit(&cluster, &format!("--key after-{name}")));
+        disk.thaw().unwrap();
+        cluster.await_trusted().unwrap();
+    }
 }

@@ -9,13 +9,17 @@ use std::{
     io,
     ops::RangeBounds,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
 
 use super::{
     blocking,
@@ -28,11 +32,16 @@ use crate::{
 
 /// The file is shrunk only when less than this is left in it. A busy log would just grow again.
 const SHRINK_BELOW_BYTES: u64 = 1 << 20;
+/// A member whose disk takes this long over one write says that it is not ready. It stays in Raft, which needs only a
+/// majority of disks: if all were slow at once, leaving would turn a delay into an outage.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Log {
     contents: Arc<Mutex<Contents>>,
     jobs: mpsc::UnboundedSender<Job>,
+    /// When the write that is under way began.
+    writing_since: watch::Receiver<Option<Instant>>,
 }
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -46,8 +55,14 @@ enum Job {
 impl Log {
     pub(super) fn start(disk: Disk, contents: Contents) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        tokio::spawn(write_behind(disk, queue));
-        Self { contents: Arc::new(Mutex::new(contents)), jobs }
+        let (writing, writing_since) = watch::channel(None);
+        tokio::spawn(write_behind(disk, queue, writing));
+        Self { contents: Arc::new(Mutex::new(contents)), jobs, writing_since }
+    }
+
+    /// Whether the disk has left a write unanswered for longer than any working disk would.
+    pub fn is_hung(&self) -> bool {
+        self.writing_since.borrow().is_some_and(|since| since.elapsed() > HUNG_AFTER)
     }
 
     pub fn mark_whole(&self) {
@@ -79,7 +94,11 @@ fn closed() -> io::Error {
     io::Error::other("the log is closed")
 }
 
-async fn write_behind(mut disk: Disk, mut queue: mpsc::UnboundedReceiver<Job>) {
+async fn write_behind(
+    mut disk: Disk,
+    mut queue: mpsc::UnboundedReceiver<Job>,
+    writing_since: watch::Sender<Option<Instant>>,
+) {
     // After one failure nothing more is written, or the log on disk could have a hole.
     let mut state: Result<(), String> = Ok(());
     let (mut jobs, mut close) = (Vec::new(), false);
@@ -95,6 +114,7 @@ async fn write_behind(mut disk: Disk, mut queue: mpsc::UnboundedReceiver<Job>) {
                 Job::Close => close = true,
             }
         }
+        writing_since.send_replace(Some(Instant::now()));
         (disk, state) = blocking(move || {
             let state = state.and_then(|()| disk.write(&writes).map_err(|error| error.to_string()));
             waiting.into_iter().for_each(|synced| synced(state.clone().map_err(io::Error::other)));
@@ -104,6 +124,7 @@ async fn write_behind(mut disk: Disk, mut queue: mpsc::UnboundedReceiver<Job>) {
             (disk, state)
         })
         .await;
+        writing_since.send_replace(None);
     }
     blocking(move || drop(disk)).await;
 }

@@ -34,12 +34,13 @@ impl Faults<'_> {
             if let Some(leader) = self.grid.leader(seats[0]).await.filter(|_| rng.random_bool(0.7)) {
                 seats.sort_by_key(|seat| *seat != leader);
             }
-            match rng.random_range(0..14) {
+            match rng.random_range(0..15) {
                 0 => self.lose_majority(nodes, &seats, rng).await?,
                 1 => self.lose_all(nodes, &seats, rng).await?,
                 2 | 3 if self.network.is_some() => self.split(nodes, &seats, rng).await?,
                 12 => self.hide_the_last_copy(nodes, &seats, rng).await?,
                 13 if seats.len() >= 5 => self.restart_without_one(nodes, &seats, rng).await?,
+                14 if nodes[seats[0]].disk.is_some() => self.hang_disk(nodes, &seats, rng).await?,
                 _ => self.lose_minority(nodes, &seats, rng).await?,
             }
             nodes.iter_mut().try_for_each(|node| self.revive(node))?;
@@ -120,6 +121,19 @@ impl Faults<'_> {
         linger(rng, 2.0).await;
         self.grid.record.since(start, Event::NoMajority);
         self.heal(nodes, wounds, rng).await
+    }
+
+    /// The others must carry on, and the victim must own up to it.
+    async fn hang_disk(&self, nodes: &mut [Node], seats: &[usize], rng: &mut StdRng) -> Result<()> {
+        let (victim, survivors) = (seats[0], &seats[1..]);
+        self.note("coordinator's disk hung", [&nodes[victim]]);
+        let Some(disk) = &mut nodes[victim].disk else { return Ok(()) };
+        disk.freeze()?;
+        self.expect_failover(survivors).await;
+        self.grid.expect(Recovery::Withdrawal, until(|| async { !self.grid.is_ready(victim).await })).await;
+        linger(rng, 8.0).await;
+        self.expect_failover(survivors).await;
+        Ok(disk.thaw()?)
     }
 
     /// One stays away for long, and then all the others are killed, and a minority lose their disks. They must recover
