@@ -46,6 +46,7 @@ Entries record what was true when they were written. Start with the first three.
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [transport-cpu](transport-cpu.md) | What a connection costs. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
+| [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [crew](crew.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
 | [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |

@@ -114,6 +114,7 @@ member was made to apply its old log.
 | A pledge voids nothing; any summons is accepted | model |
 | A wiped disk counts as a witness | model |
 | Only one of five disks is suspected, as at first | model; `two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth`, with real processes |
+| The same, under `lab torture`, which now hides the last copy of a job in this way | **never-lost**, three times in 40 s of that fault alone |
 | A joint entry counts as a demotion; either change skips the joint step; the voters are read from the oldest log | model |
 | The convener need not have the newest log | model |
 | A closed member votes; a rejoining one follows any term | model |

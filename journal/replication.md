@@ -41,3 +41,14 @@ The example's "kill" waits for a snapshot that is being written, which spoils th
 Switching openraft's elections on or off wakes its core, which publishes metrics, which woke our task that looks at the gate
 and set the switch again. The test over real sockets passed, spinning a core. The tests in virtual time hung, because time never
 advanced, and that gave it away.
+
+## A hung disk
+
+We froze one coordinator's file system, of three, and ran small jobs through that coordinator. They take 0.3 s, and killing the leader delays one
+by 2.5 s. With the *leader's* disk frozen they took no longer at all, since the log is written behind and the two followers are a majority. With a follower's,
+each took 1.1 to 3.2 s, as the client waited and then asked another. So the cost was small already. The fault was that both called themselves
+ready, which invites an operator to take a second one down.
+
+A member whose write has waited for 3 s now says that it is not ready, and refuses at once any read that it would have to wait for. We thought of
+making it leave Raft too, by closing its gate. But notaries share the hosts' disks, so all may be slow at the same time, and an election on slow
+disks would turn that delay into an outage. A leader with a hung disk therefore goes on leading, and its unwritten log grows in memory until the disk is mended or it is restarted.

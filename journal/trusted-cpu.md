@@ -68,7 +68,8 @@ lower with fewer arenas. Workers and notaries now call `malloc_trim` every 15 s.
 | With `malloc_trim` (kept) | 39, 50, 70, 70 | 42, 45, 45, 45 |
 | And `MALLOC_ARENA_MAX=2` | 39, 45, 52, 51 | 41, 45, 45, 46 |
 
-Two arenas cost the notaries about 5% more CPU in two runs of each, so we left that to operators who want the 20 MB.
+Two arenas cost the notaries about 5% more CPU in two runs of each, so we left that to operators who want the 20 MB. [Later](memory.md) we
+limited them after all.
 
 ## Do the tests guard it?
 

@@ -99,10 +99,14 @@ fn main() -> ExitCode {
     }
     logging::start(cli.log_format);
     choose_tls_provider();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if matches!(cli.command, Command::Notary(_)) {
+        heap::limit_arenas();
+    }
     let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
     let runtime = runtime.expect("the system lets us start threads");
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_)) {
+    if cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_) | Command::Coordinator(_)) {
         runtime.spawn(heap::keep_releasing());
     }
     let outcome = runtime.block_on(run(cli.command));

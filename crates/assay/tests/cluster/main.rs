@@ -14,6 +14,8 @@ mod lab;
 mod liars;
 mod lineage;
 mod machines;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod memory;
 mod outages;
 mod pipelines;
 mod user_seals;

@@ -79,7 +79,7 @@ pub fn life(assay: &Assay, seed: u64, options: &Life) -> Result<Value> {
         let workload = Workload::make(assay, &options.bases, "genome", seed.wrapping_add(job))?;
         let timed = Timed::run(&mut cluster, &workload.reads, &Widths::default(), |_, _| Ok(()))?;
         is_correct &= timed.gives(&workload);
-        if [1, options.jobs / 2, options.jobs].contains(&job) {
+        if [1, options.jobs / 2, options.jobs].contains(&job) || job % 1000 == 0 {
             pause(SETTLING)?;
             footprints.push(footprint(&cluster, job));
         }
