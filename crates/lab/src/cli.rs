@@ -7,9 +7,9 @@ use assay_kernel::Catalog;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    Assay, Spec, bench, campaign,
+    Assay, Cluster, Spec, bench, campaign, check,
     cluster::{scratch, supervisor},
-    demo, reads, waiting, worker,
+    demo, hosts, reads, waiting, worker,
 };
 
 #[derive(clap::Subcommand)]
@@ -36,6 +36,12 @@ pub enum Lab {
     },
     /// Stop every process of a lab. Its files stay
     Down { dir: PathBuf },
+    /// Run a grid on many machines, a job of any size on it, and draw its timeline
+    #[command(subcommand)]
+    Hosts(hosts::Command),
+    /// Check a result that is too large for the reference against an independent count
+    #[command(subcommand)]
+    Check(check::Command),
     /// Measure the grid
     Bench(Box<bench::Args>),
     /// Run jobs against every kind of liar in every stage, and check each root and each conviction
@@ -66,7 +72,12 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
     match lab {
         Lab::Reads(args) => reads::run(&args),
         Lab::Up { dir, spec, supervise: false } => spec.roles().and_then(|_| supervisor::up(&assay, &dir)),
-        Lab::Up { dir, spec, .. } => interruptible(move || supervisor::supervise(&assay, &dir, &spec)).await,
+        Lab::Up { dir, spec, .. } => {
+            let start = move || Cluster::start_in(&assay, &dir.canonicalize()?, &spec);
+            interruptible(move || supervisor::supervise(start, |_| Ok(()))).await
+        }
+        Lab::Hosts(command) => interruptible(move || hosts::run(&assay, command)).await,
+        Lab::Check(command) => check::run(command),
         Lab::Down { dir } => supervisor::down(&dir),
         Lab::Bench(args) => interruptible(move || bench::run(&assay, *args)).await,
         Lab::Liars(args) => interruptible(move || campaign::run(&assay, &args)).await,

@@ -159,3 +159,63 @@ fn a_cluster_does_not_outlive_an_owner_that_is_killed() {
     demo.wait().unwrap();
     until("the guard", PATIENCE, || Ok(processes_in(tmp.path()).is_empty().then_some(()))).unwrap();
 }
+
+#[test]
+fn lines_halve_and_pcs_sleep_and_wake() {
+    let lab = Lab::up("--workers 2 --link 80/40 --halving 100/1 --sleeping 50/2 --nap 1");
+    let workers = || lab.manifest().nodes.into_iter().filter(|node| node.role == Role::Worker);
+    let is_asleep =
+        |pid: u32| fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tT");
+
+    let sleeper = until("a sleeper", PATIENCE, || Ok(workers().find(|node| is_asleep(node.pid)))).unwrap();
+    until("it to wake", PATIENCE, || Ok((!is_asleep(sleeper.pid)).then_some(()))).unwrap();
+    let is_halved = |node: assay_lab::Node| node.link.unwrap().up_mbit == 20.0;
+    until("halved lines", PATIENCE, || Ok(workers().all(is_halved).then_some(()))).unwrap();
+}
+
+/// The commands of docs/measuring.md, with three loopback addresses for hosts.
+#[test]
+fn a_planned_grid_runs_a_streamed_job_which_an_independent_count_checks() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |line: &str| {
+        let mut command = assay().command(line.split_whitespace());
+        command.current_dir(&dir);
+        command
+    };
+    // Below the ports that other labs claim.
+    let port = 2_000 + std::process::id() % 200 * 25;
+    let hosts = "--coordinators 127.0.0.1 --notaries 127.0.0.1 127.0.0.1 --workers 127.0.0.2 127.0.0.3";
+    let grid = "--workers 5 --liars always=1 --relayed 40";
+    command(&format!("lab hosts plan --out plan.toml --port {port} {hosts} -- {grid}")).succeed().unwrap();
+    let labs = [1, 2, 3].map(|host| {
+        let lab = Lab(tempfile::tempdir_in(&dir).unwrap());
+        command(&format!("lab hosts up --plan plan.toml --host 127.0.0.{host}"))
+            .arg(lab.0.path())
+            .succeed()
+            .unwrap();
+        lab
+    });
+    assert_eq!(labs.each_ref().map(|lab| lab.manifest().nodes.len()), [4, 2, 3]);
+
+    let printed =
+        command("lab hosts run client --plan plan.toml --bases 3M --reducers 8 --check").succeed().unwrap();
+    let [job, verdict] =
+        [0, 1].map(|line| printed.lines().nth(line).unwrap().parse::<serde_json::Value>().unwrap());
+    assert!(
+        verdict["present_and_equal"].as_u64() > Some(1_000)
+            && verdict["absent_as_due"].as_u64() > Some(1_000)
+    );
+    assert!(command("lab hosts timeline . --svg timeline.svg").succeed().unwrap().contains("shuffle"));
+
+    let result = format!("client/result-{}", job["job"].as_str().unwrap());
+    command(&format!("lab check result {result} --one-in 50 --out result.sample")).succeed().unwrap();
+    let compare = |seeds: [u64; 2]| {
+        for (share, seed) in seeds.into_iter().enumerate() {
+            let reads = format!("--shape natural --bases 3M --seed {seed} --share {share}/2");
+            command(&format!("lab check reads {reads} --one-in 50 --out {share}.sample")).succeed().unwrap();
+        }
+        command(&format!("lab check compare {result} result.sample 0.sample 1.sample")).succeed()
+    };
+    compare([1, 1]).unwrap();
+    assert!(compare([1, 2]).unwrap_err().to_string().contains("differs"));
+}

@@ -31,6 +31,8 @@ trials! {
     accusing_honest_producers: "accuser@count",
     serving_other_bytes: "corrupt@count",
     withholding: "withhold@shuffle",
+    sending_true_bytes_slowly: "slow@shuffle",
+    taking_tasks_and_going_silent: "silent@shuffle",
     committing_to_garbage: "malformed@count",
     committing_to_a_huge_output: "huge@graph",
     padding_a_table: "pad@shuffle",

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     fmt::Write,
-    fs,
     time::{Duration, Instant},
 };
 
@@ -11,7 +10,7 @@ use assay_api::JobStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Metrics, Role,
+    Cluster, Metrics, Node, Role,
     cluster::{bytes_per_second, cores::Ticks},
 };
 
@@ -79,16 +78,14 @@ impl Gauges {
             self.samples.push(sample);
         } else if !self.has_asked_workers && since + NOTICE >= SAMPLE_EVERY {
             self.has_asked_workers = true;
-            // This is what `assay worker status` does, without a process for each worker.
-            cluster.nodes(Role::Worker).for_each(|node| _ = fs::write(node.dir.join("status-wanted"), ""));
+            cluster.nodes(Role::Worker).for_each(Node::ask_for_status);
         }
     }
 
     fn sample(&mut self, cluster: &Cluster, status: Option<&JobStatus>, interval: f64) -> Sample {
         let (mut sent, mut fullest_worker_disk_bytes) = (0, 0);
         for node in cluster.nodes(Role::Worker) {
-            let text = fs::read(node.dir.join("status.json")).unwrap_or_default();
-            let Ok(worker) = serde_json::from_slice::<WorkerStatus>(&text) else { continue };
+            let Some(worker) = node.last_status::<WorkerStatus>() else { continue };
             let before = self.sent_bytes.insert(node.name.clone(), worker.sent_bytes);
             sent += worker.sent_bytes.saturating_sub(before.unwrap_or(0));
             fullest_worker_disk_bytes = worker.disk_bytes.max(fullest_worker_disk_bytes);

@@ -83,7 +83,7 @@ impl Payload {
     }
 
     /// Takes the size of each stage at the last moment when all of its outputs stood.
-    fn see(&mut self, status: &JobStatus) {
+    pub fn see(&mut self, status: &JobStatus) {
         let stages = status.stages.iter().zip(&status.activity.stages);
         for ((stage, now), bytes) in stages.zip([&mut self.shuffle, &mut self.tables, &mut self.result]) {
             let seen = now.bytes as f64;
@@ -103,7 +103,7 @@ impl Leg<'_> {
             .small_job_after
             .map(|_| Workload::make(self.assay, SMALL_JOB_BASES, "genome", self.spec.seed));
         let small = small.transpose()?;
-        let mut troubles = Troubles::begin(&self.spec);
+        let mut troubles = Troubles::begin(cluster);
         let (mut gauges, mut payload, began) = (Gauges::begin(), Payload::default(), Instant::now());
         let (mut acknowledged, mut small_job, mut is_cancelled) = (None, None, false);
 

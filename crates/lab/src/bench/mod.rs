@@ -25,7 +25,10 @@ mod workload;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+pub(crate) use gauges::notary_bytes;
+pub(crate) use leg::Payload;
 use serde_json::Value;
+pub(crate) use timed::{Submission, Timed, Widths};
 
 use crate::{Assay, cluster::cores::confine};
 

@@ -6,8 +6,10 @@ use std::{
 };
 
 use anyhow::Result;
+use assay_commit::Hash;
 
 use super::Cluster;
+use crate::reads::Share;
 
 /// `PERCENT/SECONDS`: this share of the workers is replaced in this time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,18 +35,31 @@ pub struct Churn {
     workers: usize,
     began: Instant,
     replaced: usize,
+    host: Share,
 }
 
 impl Churn {
     pub fn begin(rate: ChurnRate, workers: usize) -> Self {
-        Self { rate, workers, began: Instant::now(), replaced: 0 }
+        Self { rate, workers, began: Instant::now(), replaced: 0, host: Share::WHOLE }
+    }
+
+    /// For one host of several. All keep the same schedule, and a hash says whose worker each departure is.
+    pub(crate) fn on(self, host: Share) -> Self {
+        Self { host, ..self }
     }
 
     /// How many more workers should have left by now. They are counted as replaced.
     pub fn take_due(&mut self) -> usize {
         let periods = self.began.elapsed().div_duration_f64(self.rate.period);
         let total = (periods * self.rate.percent / 100.0 * self.workers as f64).round() as usize;
-        total - std::mem::replace(&mut self.replaced, total)
+        let is_ours = |departure: &usize| {
+            let [low, high, ..] =
+                Hash::of_value("assay lab departure", &(departure, self.rate.percent.to_bits())).0;
+            u64::from(u16::from_le_bytes([low, high])) % self.host.of == self.host.index
+        };
+        let due = (self.replaced..total).filter(is_ours).count();
+        self.replaced = total;
+        due
     }
 
     pub fn replaced(&self) -> usize {

@@ -9,31 +9,34 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use assay_coordinator::Weakening;
-use assay_protocol::Roster;
 use assay_setup::Grid;
 use serde::Serialize;
 
-use super::{Census, Manifest, Node, Ports, Role, Spec};
+use super::{Census, Manifest, Node, Part, Ports, Role, Spec};
 use crate::{Assay, Bucket, Run, liar::Cabal};
 
-/// Returns a manifest of nodes that are yet to be started.
-pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<(Roster, Manifest)> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
-    fs::write(Cabal::of(lab).log(), "")?;
+/// The trusted nodes of a grid that is all on this machine.
+pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<Grid> {
     let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
         let more = if role == Role::Coordinator { assay_setup::Node::COUNCIL_PORT_OFFSET } else { 0 };
         let mut host =
             |name: String| Ok(assay_setup::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)));
         (0..count).map(|number| host(format!("{}-{number}", role.name()))).collect()
     };
-    let grid = Grid::new(
+    Ok(Grid::new(
         hosts(Role::Coordinator, spec.coordinators)?,
         hosts(Role::Notary, spec.notaries)?,
-        hosts(Role::Relay, spec.relay_only.into())?.pop(),
-    );
+        hosts(Role::Relay, spec.needs_relay().into())?.pop(),
+    ))
+}
 
+/// Prepares this host's trusted nodes. Returns a manifest of them, and they are yet to be started.
+pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }: &Part) -> Result<Manifest> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
+    fs::write(Cabal::of(lab).log(), "")?;
+    let is_here = |node: &&assay_setup::Node| trusted.contains(&node.name);
     let mut nodes = Vec::new();
-    for host in &grid.coordinators {
+    for host in grid.coordinators.iter().filter(is_here) {
         let mut config = grid.coordinator_config(host);
         config.lab = Weakening {
             assurance: spec.assurance,
@@ -44,9 +47,9 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
         // By the binary that will read the folder, which need not be this one.
         assay.command(["coordinator", "format", "--config"]).arg(config_file(lab, &host.name)).succeed()?;
     }
-    for host in &grid.notaries {
+    for host in grid.notaries.iter().filter(is_here) {
         let mut config = grid.notary_config(host);
-        config.link_mbit = spec.notary_link.map(|all| all / f64::from(spec.notaries));
+        config.link_mbit = spec.notary_link.map(|all| all / grid.notaries.len() as f64);
         config.cores = spec.notary_cores;
         config.imports.extend(spec.bucket.iter().map(|endpoint| assay_store::Bucket {
             name: Bucket::NAME.into(),
@@ -57,11 +60,11 @@ pub(super) fn found(assay: &Assay, lab: &Path, spec: &Spec, ports: &mut Ports) -
         }));
         nodes.push(install(assay, lab, Role::Notary, host, &config)?);
     }
-    if let Some(host) = &grid.relay {
+    if let Some(host) = grid.relay.as_ref().filter(is_here) {
         nodes.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
     }
     let api = grid.coordinators.iter().map(assay_setup::Node::url).collect();
-    Ok((grid.roster(), Manifest { api, token: grid.root_token, nodes }))
+    Ok(Manifest { api, token: grid.root_token.clone(), nodes })
 }
 
 fn install(
@@ -91,7 +94,7 @@ fn config_file(lab: &Path, name: &str) -> PathBuf {
     lab.join("config").join(format!("{name}.toml"))
 }
 
-pub(super) fn disk(lab: &Path, name: &str) -> PathBuf {
+pub(crate) fn disk(lab: &Path, name: &str) -> PathBuf {
     lab.join("nodes").join(name)
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use assay_commit::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Liar, Link};
 
@@ -59,6 +59,18 @@ impl Manifest {
         let draft = lab.join(".cluster.json");
         fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")?;
         Ok(fs::rename(draft, Self::path(lab))?)
+    }
+}
+
+impl Node {
+    /// Has a worker write its status down soon, as `assay worker status` does, but without a process for each worker.
+    pub(crate) fn ask_for_status(&self) {
+        let _ = fs::write(self.dir.join("status-wanted"), "");
+    }
+
+    /// Some fields of the status that a worker last wrote down.
+    pub(crate) fn last_status<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.dir.join("status.json")).ok()?).ok()
     }
 }
 

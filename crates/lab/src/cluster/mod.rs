@@ -10,7 +10,7 @@ pub(crate) mod census;
 mod churn;
 pub(crate) mod cores;
 mod faults;
-mod founding;
+pub(crate) mod founding;
 mod jobs;
 mod manifest;
 mod metrics;
@@ -25,6 +25,7 @@ mod volunteers;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    ops::Range,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -36,6 +37,7 @@ use anyhow::{Context, Result, bail};
 use assay_api::NodeState;
 use assay_client::{Client, Settings};
 use assay_protocol::Roster;
+use assay_setup::Grid;
 use census::Census;
 pub use churn::{Churn, ChurnRate};
 pub use manifest::{Manifest, Node, Role};
@@ -49,11 +51,26 @@ pub use troubles::Troubles;
 
 use crate::{
     Assay,
-    waiting::{block_on, until},
+    reads::Share,
+    waiting::{block_on, pause, until},
 };
 
 const START_PATIENCE: Duration = Duration::from_secs(300);
+/// Hundreds of hosts may be asking at once.
+const HOST_POLL: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINES: usize = 12;
+
+/// What one host runs of a grid.
+pub(crate) struct Part {
+    pub spec: Spec,
+    pub grid: Grid,
+    /// The names of the trusted nodes that run here.
+    pub trusted: Vec<String>,
+    /// This host's place among those that run workers, if it is one.
+    pub workers: Option<Share>,
+    /// The UDP ports that workers use in turn. With none, the system chooses.
+    pub worker_ports: Option<Range<u16>>,
+}
 
 /// Dropping it kills every node.
 pub struct Cluster {
@@ -67,7 +84,10 @@ pub struct Cluster {
     processes: BTreeMap<String, Vec<(Role, Process)>>,
     workers_started: usize,
     random: StdRng,
-    _ports: Ports,
+    /// Which of the workers run on this machine.
+    share: Share,
+    worker_ports: Option<Range<u16>>,
+    _ports: Option<Ports>,
     scratch: Option<Scratch>,
 }
 
@@ -81,33 +101,60 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn start_in(assay: &Assay, dir: &Path, spec: &Spec) -> Result<Self> {
+    pub(crate) fn start_in(assay: &Assay, dir: &Path, spec: &Spec) -> Result<Self> {
         let roles = spec.roles()?;
         let mut ports = Ports::claim()?;
-        let (roster, manifest) = founding::found(assay, dir, spec, &mut ports)?;
+        let grid = founding::on_loopback(dir, spec, &mut ports)?;
+        let trusted = grid.nodes().map(|node| node.name.clone()).collect();
+        let part =
+            Part { spec: spec.clone(), grid, trusted, workers: Some(Share::WHOLE), worker_ports: None };
+        let mut cluster = Self::start_trusted(assay, dir, part)?;
+        cluster._ports = Some(ports);
+        cluster.await_trusted()?;
+        cluster.add_workers(&roles)?;
+        cluster.await_workers(
+            roles.iter().map(|liar| liar.as_ref().map_or(1, |it| it.kind.identities())).sum(),
+        )?;
+        Ok(cluster)
+    }
+
+    /// Starts one host's nodes of a larger grid. If it has workers, it waits for coordinators to invite them.
+    pub(crate) fn start_part(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
+        let has_workers = part.workers.is_some();
+        let mut cluster = Self::start_trusted(assay, dir, part)?;
+        let roles =
+            if has_workers { cluster.spec.roles()?[cluster.first_workers()].to_vec() } else { Vec::new() };
+        until("the coordinators to answer", START_PATIENCE, || {
+            pause(HOST_POLL)?;
+            cluster.check_running(|_| true)?;
+            Ok((!has_workers || block_on(cluster.client.fleet()).is_ok()).then_some(()))
+        })?;
+        cluster.add_workers(&roles)?;
+        Ok(cluster)
+    }
+
+    fn start_trusted(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
+        let manifest = founding::found(assay, dir, &part)?;
         let settings = Settings { api: manifest.api.clone(), token: manifest.token.clone(), ca: None };
         let mut cluster = Self {
             assay: assay.clone(),
             dir: dir.into(),
-            spec: spec.clone(),
             client: Client::new(settings)?,
-            roster,
+            roster: part.grid.roster(),
             manifest,
             processes: BTreeMap::new(),
             workers_started: 0,
-            random: StdRng::seed_from_u64(spec.seed),
-            _ports: ports,
+            random: StdRng::seed_from_u64(part.spec.seed),
+            spec: part.spec,
+            share: part.workers.unwrap_or(Share::WHOLE),
+            worker_ports: part.worker_ports,
+            _ports: None,
             scratch: None,
         };
         for at in 0..cluster.manifest.nodes.len() {
             cluster.launch(at)?;
         }
         cluster.manifest.write(dir)?;
-        cluster.await_trusted()?;
-        cluster.add_workers(&roles)?;
-        cluster.await_workers(
-            roles.iter().map(|liar| liar.as_ref().map_or(1, |it| it.kind.identities())).sum(),
-        )?;
         Ok(cluster)
     }
 
@@ -155,6 +202,11 @@ impl Cluster {
     /// The CPU time of every process that ever had this role.
     pub fn cpu(&self, role: Role) -> Duration {
         self.processes_in(role).map(Process::cpu).sum()
+    }
+
+    /// The CPU time of every process that was ever started for this node.
+    pub fn cpu_of(&self, name: &str) -> Duration {
+        self.processes.get(name).into_iter().flatten().map(|(_, process)| process.cpu()).sum()
     }
 
     /// The peak of the largest living process in this role.

@@ -79,6 +79,9 @@ pub struct Spec {
     /// Workers open no UDP socket, and send everything through the grid's relay
     #[arg(long)]
     pub relay_only: bool,
+    /// Only about this share of the workers do so
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub relayed: u8,
     /// Honest workers carry the lab's hooks too: they write down their traffic, and their audits can be held.
     #[arg(skip)]
     pub hooked: bool,
@@ -103,6 +106,15 @@ impl Spec {
         let mut roles = vec![None; self.workers - liars];
         roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));
         Ok(roles)
+    }
+
+    pub fn needs_relay(&self) -> bool {
+        self.relay_only || self.relayed > 0
+    }
+
+    /// Whether the worker with this number can be reached only through the relay.
+    pub fn is_relayed(&self, worker: u64) -> bool {
+        self.relay_only || 100.0 * self.draw("relayed", worker) <= f64::from(self.relayed)
     }
 
     /// The line of the worker with this number. It depends on the seed alone, so every run of a seed has the same.

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Cluster, Manifest, Spec, Troubles, census::Census};
+use super::{Cluster, Manifest, Troubles, census::Census};
 use crate::{Assay, waiting::pause};
 
 const READY: &str = "ready";
@@ -58,17 +58,24 @@ fn clear(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn supervise(assay: &Assay, dir: &Path, spec: &Spec) -> Result<()> {
+/// The supervisor's whole life. `watch` is called often.
+pub fn supervise(
+    start: impl FnOnce() -> Result<Cluster>,
+    mut watch: impl FnMut(&Cluster) -> Result<()>,
+) -> Result<()> {
     // Leaves the terminal, so that closing it does not end the lab.
     nix::unistd::setsid()?;
-    let mut cluster = Cluster::start_in(assay, &dir.canonicalize()?, spec)?;
+    let mut cluster = start()?;
     // This fails if `up` was interrupted, and the cluster is then dropped.
     writeln!(io::stdout(), "{READY}")?;
 
-    let mut troubles = Troubles::begin(spec);
+    let mut troubles = Troubles::begin(&cluster);
     while Manifest::path(cluster.dir()).exists() {
         pause(Duration::from_millis(50))?;
         cluster.reap();
+        if let Err(error) = watch(&cluster) {
+            tracing::warn!("the nodes could not be watched: {error:#}");
+        }
         if let Err(error) = troubles.tick(&mut cluster) {
             tracing::warn!("a worker could not be replaced: {error:#}");
         }

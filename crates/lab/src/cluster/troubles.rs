@@ -9,10 +9,10 @@ use std::{
 use anyhow::Result;
 use rand::RngExt;
 
-use super::{Churn, Cluster, Spec};
+use super::{Churn, Cluster};
 use crate::worker::congestion_note;
 
-/// The troubles of a cluster's [`Spec`], in progress. Call [`Troubles::tick`] often.
+/// The troubles of a cluster's [`Spec`](super::Spec), in progress. Call [`Troubles::tick`] often.
 pub struct Troubles {
     leaving: Option<Churn>,
     halving: Option<Churn>,
@@ -23,9 +23,10 @@ pub struct Troubles {
 }
 
 impl Troubles {
-    pub fn begin(spec: &Spec) -> Self {
-        let [leaving, halving, sleeping] =
-            [spec.churn, spec.halving, spec.sleeping].map(|rate| Some(Churn::begin(rate?, spec.workers)));
+    pub fn begin(cluster: &Cluster) -> Self {
+        let spec = &cluster.spec;
+        let [leaving, halving, sleeping] = [spec.churn, spec.halving, spec.sleeping]
+            .map(|rate| Some(Churn::begin(rate?, spec.workers).on(cluster.share)));
         Self { leaving, halving, sleeping, halved: BTreeSet::new(), asleep: BTreeMap::new() }
     }
 

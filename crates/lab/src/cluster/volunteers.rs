@@ -1,6 +1,6 @@
 //! Workers coming and going. Each has an account of its own, and the honest ones run the shipped command.
 
-use std::{ffi::OsString, fs};
+use std::{ffi::OsString, fs, ops::Range};
 
 use anyhow::Result;
 use assay_commit::{Hash, SecretKey};
@@ -12,16 +12,25 @@ use crate::{Liar, waiting::block_on};
 impl Cluster {
     /// Starts a worker for each entry, honest or not. It does not wait for them to join.
     pub fn add_workers(&mut self, liars: &[Option<Liar>]) -> Result<()> {
-        let first = self.workers_started;
+        let (first, hosts) = (self.spec.workers + self.share.index as usize, self.share.of as usize);
+        // No two hosts give a newcomer the same number.
+        let numbers = self.first_workers().chain((first..).step_by(hosts)).skip(self.workers_started);
+        let numbers = numbers.take(liars.len());
         let name = |number: usize| format!("worker-{number}");
-        let invitations = block_on(self.client.invite((first..first + liars.len()).map(name), None))?;
+        let invitations = block_on(self.client.invite(numbers.clone().map(name), None))?;
         self.workers_started += liars.len();
-        for ((number, liar), issued) in (first..).zip(liars).zip(invitations) {
+        for ((number, liar), issued) in numbers.zip(liars).zip(invitations) {
             let node = self.worker(name(number), number as u64, liar.clone(), &issued.invitation)?;
             self.manifest.nodes.push(node);
             self.launch(self.manifest.nodes.len() - 1)?;
         }
         self.manifest.write(&self.dir)
+    }
+
+    /// The numbers of the workers that this machine starts with.
+    pub(super) fn first_workers(&self) -> Range<usize> {
+        let bound = |host: u64| self.spec.workers * host as usize / self.share.of as usize;
+        bound(self.share.index)..bound(self.share.index + 1)
     }
 
     fn worker(&self, name: String, number: u64, liar: Option<Liar>, invitation: &str) -> Result<Node> {
@@ -47,13 +56,13 @@ impl Cluster {
         args.extend(["--dir".into(), (&dir).into(), "--key-file".into(), key_file.into()]);
         args.extend(["--invitation", invitation].map(OsString::from));
         let link = self.spec.line(number);
-        args.extend(self.worker_flags(liar.as_ref(), link).split_whitespace().map(OsString::from));
+        args.extend(self.worker_flags(number, liar.as_ref(), link).split_whitespace().map(OsString::from));
         let (argv, id) =
             (founding::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
         Ok(Node { name, role: Role::Worker, id, pid: 0, dir, argv, liar, link })
     }
 
-    fn worker_flags(&self, liar: Option<&Liar>, link: Option<Link>) -> String {
+    fn worker_flags(&self, number: u64, liar: Option<&Liar>, link: Option<Link>) -> String {
         let spec = &self.spec;
         let rate = |mbit: Option<f64>| mbit.map_or("unlimited".into(), |mbit| mbit.to_string());
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
@@ -61,10 +70,17 @@ impl Cluster {
             Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
-            spec.relay_only.then(|| "--relay-only".into()),
+            if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },
             spec.hooked.then(|| "--metered".into()),
         ];
         flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    fn bind_flag(&self, number: u64) -> Option<String> {
+        let port = self.worker_ports.clone()?.cycle().nth(number as usize)?;
+        let mut addresses = self.roster.coordinators.iter().flat_map(|member| &member.peer.addresses);
+        let host = if addresses.all(|address| address.ip().is_loopback()) { "127.0.0.1" } else { "0.0.0.0" };
+        Some(format!("--bind {host}:{port}"))
     }
 
     /// The sum of the workers' uplinks, in bytes a second.

@@ -10,3 +10,5 @@ pub use forge::{Lie, forge};
 pub use loci::{first_reducers_pieces, spectrum_of};
 pub use reads::{Read, Reads, Shape};
 pub use stream::{Encoding, write_reads};
+
+pub use crate::result::export_shard;

@@ -43,6 +43,21 @@ pub fn export(what: Export, result: &Path, to: &mut dyn Write) -> Result<(), Err
     to.flush().map_err(Error::Output)
 }
 
+/// [`Export::Kmers`] for one shard alone, so that a huge result can be searched on many cores or machines.
+#[cfg(feature = "lab")]
+pub fn export_shard(shard: &Path, to: &mut impl Write) -> Result<(), Error> {
+    super::at(shard, |path| {
+        let mut file = io::BufReader::new(std::fs::File::open(path)?);
+        let header = crate::format::shard::Header::read(&mut file)?;
+        let geometry = Geometry::new(header.params.k);
+        let mut blocks = BlockReader::new(file, header.buckets, header.params, Class::Solid)?;
+        while let Some(block) = blocks.next(&[])? {
+            write_kmers(block.bucket, &block.paths, geometry, to)?;
+        }
+        Ok(to.flush()?)
+    })
+}
+
 impl Folder {
     /// An error from `each` is the output's, and not the shard's.
     fn each_block(&self, mut each: impl FnMut(u32, &Paths) -> io::Result<()>) -> Result<(), Error> {

@@ -13,6 +13,8 @@ use std::{
 
 use assay_commit::Hash;
 use assay_kernel::{Fault, Room, Scratch};
+#[cfg(feature = "lab")]
+pub use export::export_shard;
 pub use export::{Export, export};
 
 use self::tree::Forest;

@@ -1,0 +1,141 @@
+//! One job of any size on a planned grid. The reads are made as they are sent, and never stored.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    num::NonZero,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use assay_api::{JobStatus, Phase};
+use assay_tidewater::lab::Shape;
+use nix::{sys::stat::Mode, unistd::mkfifo};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{Plan, record::unix_time};
+use crate::{
+    Assay, Cluster, Process, Run, Scratch,
+    bench::{Payload, Submission, Timed, Widths, notary_bytes},
+    check::{self, Sampling, Verdict},
+    cluster::{bytes_per_second, census::Census},
+    reads::{Bases, Recipe, Share},
+};
+
+pub const PROGRESS_FILE: &str = "progress.jsonl";
+const RECORD_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Gets logs/progress.jsonl, and the result if that is checked
+    dir: PathBuf,
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    /// How many bases of natural reads, as in 480G
+    #[arg(long)]
+    bases: Bases,
+    /// Decides the reads
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many pipes the reads are sent through
+    #[arg(long, default_value = "8")]
+    pipes: NonZero<usize>,
+    /// Afterwards, fetch the result and do all of `assay lab check` on this machine
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    widths: Widths,
+}
+
+/// One line of [`PROGRESS_FILE`].
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    /// Unix time.
+    pub time: f64,
+    /// None until the upload is acknowledged.
+    pub status: Option<JobStatus>,
+}
+
+pub fn run(assay: &Assay, args: &Args) -> Result<()> {
+    let scratch = Scratch::new(assay)?;
+    let mut cluster =
+        Cluster::start_part(assay, scratch.path(), Plan::read(&args.plan)?.part(scratch.path(), "")?)?;
+    let spec = cluster.spec().clone();
+    cluster.await_trusted()?;
+    cluster.await_workers(spec.workers)?;
+    eprintln!("The grid is ready, with {} workers.", spec.workers);
+
+    fs::create_dir_all(args.dir.join("logs"))?;
+    let mut log = File::create(args.dir.join("logs").join(PROGRESS_FILE))?;
+    let mut record = |status: Option<&JobStatus>| -> Result<f64> {
+        let progress = Progress { time: unix_time(), status: status.cloned() };
+        log.write_all((serde_json::to_string(&progress)? + "\n").as_bytes())?;
+        Ok(progress.time)
+    };
+    let (pipes, _generator) = args.stream_reads(assay, scratch.path())?;
+    let (mut recorded, mut payload) = (record(None)?, Payload::default());
+    let submission = Submission { label: Some(""), files: &pipes, widths: &args.widths };
+    let timed = Timed::of(&mut cluster, &submission, |_, status| {
+        status.iter().for_each(|status| payload.see(status));
+        if status.is_some() && unix_time() - recorded >= RECORD_EVERY.as_secs_f64() {
+            recorded = record(status)?;
+        }
+        Ok(())
+    })?;
+    record(Some(&timed.status))?;
+
+    let notary_bytes = notary_bytes(&cluster);
+    payload.see(&timed.status);
+    payload.input = notary_bytes.get("input").copied().unwrap_or_default();
+    let uplink = |worker| spec.line(worker).map_or(f64::INFINITY, |line| bytes_per_second(line.up_mbit));
+    let uplinks = (0..spec.workers as u64).map(uplink).sum();
+    let floor_seconds =
+        payload.floor_seconds(uplinks, spec.notary_link.map_or(f64::INFINITY, bytes_per_second));
+    let mut figures = timed.figures();
+    // Only the client's own time is known here. The timeline has the nodes'.
+    figures["cpu_seconds"] = json!({"client": timed.cpu.client});
+    figures["job"] = json!(timed.status.id);
+    figures["root"] = json!(timed.status.root);
+    figures["floor_seconds"] = floor_seconds.into();
+    figures["time_vs_floor"] = (timed.seconds / floor_seconds).into();
+    figures["input_sent_times"] = notary_bytes.get("to_workers").map(|sent| sent / payload.input).into();
+    figures["payload_bytes"] = json!(payload);
+    figures["operator_bytes"] = json!(notary_bytes);
+    println!("{figures}");
+    ensure!(timed.status.phase == Phase::Finalized, "the job failed");
+
+    if args.check {
+        let verdict = args.check_result(&cluster, &timed.status)?;
+        println!("{}", serde_json::to_string(&verdict)?);
+        ensure!(verdict.correct, "the result differs from an independent count of the reads");
+    }
+    Ok(())
+}
+
+impl Args {
+    /// Named pipes in `scratch`, and the process that fills them.
+    fn stream_reads(&self, assay: &Assay, scratch: &Path) -> Result<(Vec<PathBuf>, Process)> {
+        let pipes: Vec<_> =
+            (0..self.pipes.get()).map(|number| scratch.join(format!("reads-{number}.fa"))).collect();
+        pipes.iter().try_for_each(|pipe| mkfifo(pipe, Mode::S_IRWXU)).context("cannot make a named pipe")?;
+        let (bases, seed) = (self.bases.to_string(), self.seed.to_string());
+        let mut reads = assay
+            .command(["lab", "reads", "--shape", "natural", "--fasta", "--bases", &bases, "--seed", &seed]);
+        let generator = Process::spawn(reads.args(Census::of(scratch).flag()).arg("--out").args(&pipes))?;
+        Ok((pipes, generator))
+    }
+
+    fn check_result(&self, cluster: &Cluster, status: &JobStatus) -> Result<Verdict> {
+        let result = self.dir.join(format!("result-{}", status.id));
+        eprintln!("Fetching the result into {}, and counting the reads again.", result.display());
+        cluster.command(["job", "fetch", &status.id.to_string(), "--out"]).arg(&result).succeed()?;
+        let recipe = Recipe { bases: self.bases, seed: self.seed, shape: Shape::Natural };
+        let sampling = Sampling::for_bases(self.bases.0);
+        check::compare(
+            &result,
+            vec![sampling.count_reads(recipe, Share::WHOLE)?, sampling.search_result(&result)?],
+        )
+    }
+}
