@@ -48,4 +48,4 @@ third of the notaries out of service for hours of copying would help nobody.
 An object is lost only if every notary has answered that it has no good copy, and the ledger still needs it afterwards
 (or the job merely ended, and was cleaned up). Otherwise it is missing, however long a notary stays silent. A loss does
 not keep a notary from being ready, or nothing would ever be ready again. It is not written to the ledger either: a
-backup can undo it, and the next survey then clears it.
+backup can undo it, and the next survey then clears it. Notaries repeat it to every coordinator instead, for `job status` to show.

@@ -84,6 +84,9 @@ pub struct StageStatus {
 /// Figures that rise and fall.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
+    /// The notaries say that no copy is left of some file of this job's input or result. A backup may bring it back.
+    #[serde(default)]
+    pub data_lost: bool,
     /// By the leader's latest word, like the figures for attempts.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.

@@ -87,6 +87,10 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             };
             Reply::Producers(replica.read(page).await?)
         }
+        (Asker::Notary, Ask::Lost(jobs)) => {
+            shared.losses.note(jobs);
+            Reply::Noted
+        }
         (Asker::Relay, Ask::Admits { node, invitation }) => {
             Reply::Admits(admits(shared, node, invitation).await?)
         }

@@ -19,6 +19,7 @@ mod gateway;
 mod http;
 mod leader;
 mod link;
+mod losses;
 mod metrics;
 mod porch;
 mod pulse;
@@ -71,7 +72,8 @@ impl Coordinator {
         let replica =
             Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &council).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
-        let shared = Arc::new(Shared { config, catalog, replica, view, metrics, pulse });
+        let shared =
+            Arc::new(Shared { config, catalog, replica, view, metrics, pulse, losses: Default::default() });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
         let gateway = Gateway::new(shared.clone());

@@ -35,6 +35,12 @@ impl Asker {
         }
     }
 
+    /// Sends news to every coordinator, once. Those that do not answer soon miss it.
+    pub async fn tell_all(&self, news: &Ask) {
+        let tell = |to| self.pool.request::<_, Reply>(to, news, REPLY_BYTES_MAX, PATIENCE[0]);
+        futures::future::join_all(self.coordinators.iter().map(tell)).await;
+    }
+
     /// Tries every coordinator, three times over. The reply is never [`Reply::Unavailable`].
     pub async fn ask(&self, ask: &Ask) -> Result<Reply, Error> {
         let mut why = "none is known".to_owned();

@@ -3,8 +3,9 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
-use assay_protocol::{Ask, Reply};
+use assay_protocol::{Ask, LOSSES_MAX, LOSSES_TOLD_EVERY, Reply};
 use assay_store::Unfit;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::notary::Notary;
@@ -33,6 +34,18 @@ impl Notary {
             lost_jobs: share.lost.len() as u64,
         };
         Health { not_ready, store }
+    }
+
+    /// Keeps the coordinators told of lost data, so that a job's status can show it. It never returns.
+    pub async fn keep_reporting_losses(&self) {
+        loop {
+            let lost: Vec<_> = self.store.health().lost.into_keys().collect();
+            let news: Vec<_> = lost.chunks(LOSSES_MAX).map(|jobs| Ask::Lost(jobs.into())).collect();
+            tokio::join!(
+                join_all(news.iter().map(|news| self.asker.tell_all(news))),
+                sleep(LOSSES_TOLD_EVERY)
+            );
+        }
     }
 
     /// Waits until the work that this notary is given would be better left to the others.

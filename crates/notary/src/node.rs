@@ -66,7 +66,11 @@ impl Node {
         services.spawn(server.serve(http::router(notary.clone(), roster.grid_key, buckets)));
         let kept = notary.clone();
         services.spawn(async move {
-            tokio::join!(kept.store.maintain(&*kept), kept.caches.keep_sweeping());
+            tokio::join!(
+                kept.store.maintain(&*kept),
+                kept.caches.keep_sweeping(),
+                kept.keep_reporting_losses()
+            );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
         Ok(Self { notary, config, endpoint, runner, services, dir_lock })

@@ -1,10 +1,15 @@
 //! Questions to a coordinator, and the papers that a client carries between coordinators and notaries.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use assay_commit::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
+
+/// How often a notary repeats [`Ask::Lost`].
+pub const LOSSES_TOLD_EVERY: Duration = Duration::from_secs(2);
+/// The most jobs in one [`Ask::Lost`]. At up to ten bytes each, they fit in the 256 that a question may have.
+pub const LOSSES_MAX: usize = 24;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
@@ -22,6 +27,9 @@ pub enum Ask {
     NotariesOnline,
     /// Notaries only: the outputs that a task reads, a page at a time, if all are proven.
     Producers { job: JobId, task: TaskId, skip: u64 },
+    /// Notaries only, and news rather than a question: no copy is left of some file of each of these jobs. It is told to
+    /// every coordinator every [`LOSSES_TOLD_EVERY`], for as long as it is true, at most [`LOSSES_MAX`] jobs at a time.
+    Lost(Vec<JobId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +50,7 @@ pub enum Reply {
     NotariesOnline(Vec<NodeId>),
     /// `None` unless all are proven.
     Producers(Option<Vec<KeptOutput>>),
+    Noted,
 }
 
 /// What the store should hold for a job.

@@ -68,7 +68,12 @@ impl Relay {
         let server = Server::spawn(server).await.with_context(taken)?;
         let service = server.relay_service().expect("it was configured to relay").clone();
         let mut lobby = JoinSet::new();
-        lobby.spawn(lobby::serve(listener, Arc::new(tls).into(), service.clone()));
+        lobby.spawn(lobby::serve(
+            listener,
+            Arc::new(tls).into(),
+            service.clone(),
+            server.metrics().server.clone(),
+        ));
         Ok(Self { server, service, door, lobby })
     }
 

@@ -7,13 +7,16 @@ use std::{future::ready, io, net::Shutdown, sync::Arc, time::Duration};
 
 use assay_api::server::Seats;
 use hyper::{
-    Request,
+    Request, Response,
     body::Incoming,
+    header::CONTENT_TYPE,
     server::conn::http1,
     service::{Service, service_fn},
 };
 use hyper_util::rt::TokioIo;
-use iroh_relay::server::{RelayService, http_server::RelayServiceWithNotify, streams::MaybeTlsStream};
+use iroh_relay::server::{
+    Metrics, RelayService, http_server::RelayServiceWithNotify, streams::MaybeTlsStream,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
@@ -27,20 +30,35 @@ const SEATS: usize = 1024;
 const STAY_MAX: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub(crate) async fn serve(listener: TcpListener, tls: TlsAcceptor, relay: RelayService) {
+pub(crate) async fn serve(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    relay: RelayService,
+    metrics: Arc<Metrics>,
+) {
     let mut seats = Seats::new(SEATS);
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             sleep(ACCEPT_RETRY).await;
             continue;
         };
-        let visit = timeout(STAY_MAX, greet(socket, tls.clone(), relay.clone()));
+        let visit = timeout(STAY_MAX, greet(socket, tls.clone(), relay.clone(), metrics.clone()));
         seats.offer(from.ip(), async { drop(visit.await) });
     }
 }
 
 /// Returns once the connection is admitted or over. Dropped before that, it ends the connection.
-async fn greet(socket: TcpStream, tls: TlsAcceptor, relay: RelayService) -> anyhow::Result<()> {
+async fn greet(
+    socket: TcpStream,
+    tls: TlsAcceptor,
+    relay: RelayService,
+    metrics: Arc<Metrics>,
+) -> anyhow::Result<()> {
+    // No TLS handshake begins like an HTTP request.
+    let mut first = [0];
+    if socket.peek(&mut first).await? == 1 && first == *b"G" {
+        return show_metrics(socket, &metrics).await;
+    }
     let (socket, leash) = Leash::put_on(socket)?;
     let stream = TokioIo::new(MaybeTlsStream::Tls(tls.accept(socket).await?));
     let relay = RelayServiceWithNotify::new(relay, Arc::default());
@@ -54,6 +72,20 @@ async fn greet(socket: TcpStream, tls: TlsAcceptor, relay: RelayService) -> anyh
     decided.recv().await;
     leash.take_off();
     Ok(())
+}
+
+/// Answers one plain HTTP request, for any path, in Prometheus's text format.
+async fn show_metrics(socket: TcpStream, metrics: &Metrics) -> anyhow::Result<()> {
+    let page = format!(
+        "# HELP assay_relay_bytes_total Payload passed on from one node to another.\n\
+         # TYPE assay_relay_bytes_total counter\n\
+         assay_relay_bytes_total {}\n",
+        metrics.bytes_sent.get()
+    );
+    let service = service_fn(|_| {
+        ready(Response::builder().header(CONTENT_TYPE, "text/plain; version=0.0.4").body(page.clone()))
+    });
+    Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service).await?)
 }
 
 /// A second handle on a socket. Dropping it ends the connection, whichever task has the first.

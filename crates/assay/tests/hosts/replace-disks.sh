@@ -4,6 +4,7 @@ STORE=lib/assay/notary/store
 
 replace_disk() { on "h$1" sh -c "systemctl kill assay-notary && rm -rf /var/lib/assay/notary/* && systemctl start assay-notary"; }
 status_says() { assay cluster status "${@:2}" | grep "$1"; }
+job_says() { assay job status "$job" "${@:2}" | grep "$1"; }
 files_on() { (cd "h$1/$STORE/$job/result" && ls); }
 
 found_grid
@@ -41,12 +42,14 @@ rm h?/$STORE/"$job"/result/"$lost"
 ! assay job fetch "$job" --out partial 2>refusal || fail "a result with a lost file was fetched"
 grep -q "DATA IS LOST.*$lost" refusal || fail "$(cat refusal)"
 eventually status_says "DATA IS LOST"
+eventually job_says "DATA IS LOST"
 grep -q "DATA IS LOST.*$job" h?/assay-notary.log || fail "no notary logged the loss"
 
 say "a backup on one host brings it back"
 on h2 sh -c "systemctl stop assay-notary && cp backup /var/$STORE/$job/result/$lost && systemctl start assay-notary"
 eventually status_says "Every object has all its copies"
 expect_result "$job" reads.fa
+eventually job_says '"data_lost":false' --json
 
 say "so is a result of which no trace is left"
 for n in 1 2 3; do on "h$n" systemctl kill assay-notary; done

@@ -29,6 +29,10 @@ fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> Str
 pub fn headline(status: &JobStatus) -> String {
     let JobStatus { id, phase, root, failure, .. } = status;
     match (root, failure) {
+        (Some(root), _) if status.activity.data_lost => format!(
+            "Job {id} is finalized, but its DATA IS LOST: no notary has a copy of some of its files. Restore a \
+             notary from a backup, or submit the job again.\nroot {root}"
+        ),
         (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
         (_, Some(why)) => format!("Job {id} failed: {why}"),
         _ => format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status)),
@@ -65,6 +69,7 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
     table("JOB\tSUBMITTED\tPROGRAM\tPHASE\tCOMMITTED\tCONVICTED\tROOT", jobs, none, |job| {
         let JobStatus { id, program, progress, .. } = job;
         let root = job.root.map_or("-".into(), |root| format!("{root:.12}"));
+        let root = if job.activity.data_lost { root + " (DATA IS LOST)" } else { root };
         let (when, phase, convicted) = (time(job.submitted_at), job.phase.name(), job.convicted.len());
         format!(
             "{id}\t{when}\t{program}\t{phase}\t{}/{}\t{convicted}\t{root}",
@@ -126,7 +131,7 @@ fn store_health(
     if lost_jobs > 0 {
         let jobs = count(lost_jobs, "job");
         lines += &format!(
-            "DATA IS LOST: no copy is left of some files of {jobs}. The notaries' logs say which.\n"
+            "DATA IS LOST: no copy is left of some files of {jobs}. `assay job list` shows which.\n"
         );
     }
     if all_copies {

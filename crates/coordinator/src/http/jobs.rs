@@ -28,7 +28,7 @@ const WAIT_MAX: Duration = Duration::from_secs(30);
 pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobStatus>> {
     let (view, mut jobs) = (shared.view(), ledger.jobs().collect::<Vec<_>>());
     jobs.sort_by_key(|job| job.number);
-    Json(jobs.into_iter().map(|job| report::status(job, &view)).collect())
+    Json(jobs.into_iter().map(|job| with_losses(&shared, report::status(job, &view))).collect())
 }
 
 /// Show how far a job has come.
@@ -46,7 +46,12 @@ pub async fn status(
             timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
         ledger = auth::read(&shared).await?;
     }
-    Ok(Json(report::status(find(&ledger, &id)?, &shared.view())))
+    Ok(Json(with_losses(&shared, report::status(find(&ledger, &id)?, &shared.view()))))
+}
+
+fn with_losses(shared: &Shared, mut status: JobStatus) -> JobStatus {
+    status.activity.data_lost = shared.losses.contains(status.id);
+    status
 }
 
 async fn ended(shared: &Shared, job: JobId) {

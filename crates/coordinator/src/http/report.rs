@@ -65,6 +65,7 @@ pub fn activity(job: &Job, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
+        data_lost: false,
         workers_online: view.fleet.workers,
         running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
         queued_for_workers: soft.queued_for_workers,
