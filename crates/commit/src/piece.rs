@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use crate::{CHUNK_BYTES, Extent, PieceRef, tree::Tree};
 
 /// How much of a file one reader holds. A merge of 2,000 pieces holds 128 MB.
-pub(crate) const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
+const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// Bytes that match their name. Cheap to clone. A piece may be larger than memory, so it is read as a stream.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ pub struct Piece {
     body: Body,
     /// `None` for a piece of one chunk.
     tree: Option<Arc<Tree>>,
+    is_sent_unchecked: bool,
 }
 
 #[derive(Clone)]
@@ -53,7 +54,12 @@ impl Piece {
     pub fn from_bytes(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
         if bytes.len() <= CHUNK_BYTES {
-            return Self { name: PieceRef::of(&bytes), body: Body::Memory(bytes), tree: None };
+            return Self {
+                name: PieceRef::of(&bytes),
+                body: Body::Memory(bytes),
+                tree: None,
+                is_sent_unchecked: false,
+            };
         }
         let (name, tree) = Tree::grow(&*bytes, bytes.len() as u64).expect("memory is always readable");
         Self::assemble(name, Body::Memory(bytes), tree)
@@ -81,7 +87,12 @@ impl Piece {
     }
 
     pub(crate) fn assemble(name: PieceRef, body: Body, tree: Tree) -> Self {
-        Self { name, body, tree: (!tree.parents.is_empty()).then(|| Arc::new(tree)) }
+        Self {
+            name,
+            body,
+            tree: (!tree.parents.is_empty()).then(|| Arc::new(tree)),
+            is_sent_unchecked: false,
+        }
     }
 
     fn named(self, name: PieceRef) -> Result<Self, Mismatch> {
@@ -90,7 +101,13 @@ impl Piece {
 
     /// The same piece, read from a copy of its bytes. Should the copy be wrong, reading it fails.
     pub fn moved_to(&self, copy: Extent) -> Self {
-        Self { body: Body::Disk(copy), ..self.clone() }
+        Self { body: Body::Disk(copy), is_sent_unchecked: false, ..self.clone() }
+    }
+
+    /// Lets an [`Encoder`](crate::Encoder) send the piece from its file without hashing it once more, for a sender that has
+    /// just checked the file. The receiver checks every chunk anyway, and so does every other way of reading it.
+    pub fn sent_unchecked(self) -> Self {
+        Self { is_sent_unchecked: true, ..self }
     }
 
     pub fn name(&self) -> PieceRef {
@@ -124,8 +141,36 @@ impl Piece {
         self.tree.as_deref().unwrap_or(&NONE)
     }
 
+    /// A function that appends the next chunk, of the given size, from `offset` on. It is for sending only.
+    pub(crate) fn chunks_to_send(
+        &self,
+        mut offset: u64,
+    ) -> impl FnMut(&mut Vec<u8>, usize) -> io::Result<()> {
+        let mut file = None;
+        move |out, bytes| {
+            match &self.body {
+                Body::Memory(whole) => out.extend_from_slice(&whole[offset as usize..][..bytes]),
+                Body::Disk(at) => {
+                    let file = match &mut file {
+                        Some(file) => file,
+                        None => file.insert(at.open(offset)?),
+                    };
+                    let (start, index) = (out.len(), (offset / CHUNK_BYTES as u64) as usize);
+                    out.resize(start + bytes, 0);
+                    file.read_exact(&mut out[start..]).inspect_err(|_| out.truncate(start))?;
+                    if !self.is_sent_unchecked && !self.tree().matches(self.name, index, &out[start..]) {
+                        out.truncate(start);
+                        return Err(Mismatch(self.name).into());
+                    }
+                }
+            }
+            offset += bytes as u64;
+            Ok(())
+        }
+    }
+
     /// Verified bytes from `offset` on. From disk, whole chunks are read, up to `bytes_max`.
-    pub(crate) fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
+    fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
         let at = match &self.body {
             Body::Memory(bytes) => return Ok(bytes.slice(offset as usize..)),
             Body::Disk(at) => at,

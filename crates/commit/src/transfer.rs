@@ -5,11 +5,9 @@
 
 use std::io;
 
-use bytes::{Buf, Bytes};
-
 use crate::{
     CHUNK_BYTES, Extent, Mismatch, Piece, PieceRef,
-    piece::{Body, WINDOW_BYTES},
+    piece::Body,
     tree::{Descent, Node, PARENT_BYTES, walk},
 };
 
@@ -33,7 +31,7 @@ impl Encoder {
 
     /// Appends to `out` until it holds at least `bytes`. Returns whether the piece has ended.
     pub fn fill(&mut self, out: &mut Vec<u8>, bytes: usize) -> io::Result<bool> {
-        let mut window = Bytes::new();
+        let mut append_chunk = self.piece.chunks_to_send(self.offset);
         while out.len() < bytes {
             match self.walk.next() {
                 None => return Ok(true),
@@ -42,12 +40,7 @@ impl Encoder {
                     self.parents_sent += 1;
                 }
                 Some(Node::Chunk { bytes: chunk_bytes }) => {
-                    if window.len() < chunk_bytes {
-                        let wanted = (bytes - out.len()).min(WINDOW_BYTES).next_multiple_of(CHUNK_BYTES);
-                        window = self.piece.window(self.offset, wanted)?;
-                    }
-                    out.extend_from_slice(&window[..chunk_bytes]);
-                    window.advance(chunk_bytes);
+                    append_chunk(out, chunk_bytes)?;
                     self.offset += chunk_bytes as u64;
                 }
             }

@@ -107,6 +107,11 @@ proptest! {
         prop_assert!(Mismatch::caused(&outcome.unwrap_err()));
         prop_assert!(data.starts_with(&bytes));
         prop_assert!(Piece::verify_file(name, extent).is_err());
+
+        prop_assert!(Encoder::new(piece.clone()).fill(&mut Vec::new(), usize::MAX).is_err());
+        let unchecked = piece.sent_unchecked();
+        prop_assert!(read(&unchecked, 0).1.is_err());
+        prop_assert!(Decoder::new(name, None).feed(&mut &encode(unchecked)[..]).is_err());
     }
 }
 

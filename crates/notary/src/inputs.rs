@@ -38,7 +38,7 @@ impl Notary {
         {
             self.store.distrust(key, cause);
         }
-        verified.ok()
+        verified.ok().map(Piece::sent_unchecked)
     }
 
     async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {

@@ -202,9 +202,15 @@ impl Attempt {
     }
 
     /// Holds these pieces as the task's output, in place of any other, and serves them.
+    ///
+    /// After a seal, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
+    /// what a notary takes in. The result's files are in the store.
     pub async fn shelve(&self, pieces: Vec<Piece>) -> io::Result<Arc<Output>> {
         let (node, rack, task) = (self.node.clone(), self.rack.clone(), self.assignment.task);
-        tokio::task::spawn_blocking(move || node.shelf.put(&rack, task, None, pieces)).await?
+        let is_sealed = self.assignment.duty == Duty::Seal;
+        let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
+        tokio::task::spawn_blocking(move || node.shelf.put_without_last(omitted, &rack, task, None, pieces))
+            .await?
     }
 
     /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.

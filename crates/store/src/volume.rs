@@ -21,11 +21,12 @@ use crate::{
     Error, Key, Kind, Object,
     folders::{remove_unfinished, sync_folders},
     health::Damage,
+    object::CHUNK_BYTES,
     pack::PACKED_BYTES_MAX,
     packs::Packs,
 };
 
-/// Larger objects go up in parts of this size, or in 10,000 parts, which is as many as S3 takes.
+/// Larger objects go to a bucket in parts of this size, or in 10,000 parts, which is as many as S3 takes.
 const UPLOAD_PART_BYTES: u64 = 8 << 20;
 const UPLOAD_PARTS_MAX: u64 = 10_000;
 const UPLOAD_PARTS_AT_ONCE: usize = 2;
@@ -94,12 +95,17 @@ impl Volume {
     }
 
     async fn put_alone(&self, key: Key, object: Object) -> Result<(), Error> {
-        if object.bytes <= UPLOAD_PART_BYTES {
+        // A disk takes each chunk as it comes, while it is still in the processor's cache, and its memory is used again.
+        let part_bytes = match self.dir {
+            Some(_) => CHUNK_BYTES,
+            None => UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX)),
+        };
+        if object.bytes <= part_bytes {
             let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
             let _turn = self.writes.acquire().await;
             self.objects.put(&key.path(), payload).await?;
         } else {
-            self.put_in_parts(key, object).await?;
+            self.put_in_parts(key, object, part_bytes).await?;
         }
         // A concurrent writer may have made the folders, and not yet synced them.
         if !self.synced.lock().unwrap().contains(&(key.job, key.kind)) {
@@ -108,8 +114,7 @@ impl Volume {
         Ok(())
     }
 
-    async fn put_in_parts(&self, key: Key, mut object: Object) -> Result<(), Error> {
-        let part_bytes = UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX));
+    async fn put_in_parts(&self, key: Key, mut object: Object, part_bytes: u64) -> Result<(), Error> {
         // Opening an upload makes its folders, and a mere claim of a size should leave no trace.
         let first = object.chunks.try_next().await?;
         let upload = self.objects.put_multipart(&key.path()).await?;

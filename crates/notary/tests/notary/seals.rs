@@ -8,6 +8,7 @@ use assay_dataflow::{Listing, TaskId};
 use assay_kernel::{Tally, TallyKey};
 use assay_protocol::{Access, Duty, Finding, JobState, KeptOutput, Peer, Report, Table, ToRunner};
 use assay_store::Kind;
+use futures::{FutureExt, future};
 use reqwest::Method;
 
 use crate::{
@@ -218,4 +219,27 @@ async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
     let root = grid.produce(&liar, MAPPER).await.commitment.body.root;
     grid.outputs.get_mut(&MAPPER).unwrap().holders.clear();
     assert_eq!(grid.finding(0, Duty::SpotCheck, MAPPER).await, Finding::SpotChecked { root, passed: false });
+}
+
+#[tokio::test]
+async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_wanted_whole() {
+    let (mut grid, worker) = mapped(2).await;
+    for task in grid.stage(1) {
+        grid.produce(&worker, task).await;
+        assert!(grid.seal_holds(0, task).await);
+    }
+    let shelf = grid.configs[0].dir.join("shelf");
+    let shelved = || files_under(&shelf).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
+    let (before, answer) = (shelved(), grid.produce(&worker, SHARD).await);
+    let Table::Inline(table) = answer.table else { panic!("two pieces fit inline") };
+    assert!(grid.seal_holds(0, SHARD).await);
+    assert!((table.0[0].bytes..table.bytes()).contains(&(shelved() - before)));
+
+    grid.outputs.get_mut(&SHARD).unwrap().holders = vec![grid.notary(0)];
+    let (other, dropped) = (grid.notary(1), Report::Dropped { job: grid.job, task: SHARD });
+    let sealing_again = grid.attempt(&other, Duty::Seal, SHARD).then(|_| future::pending());
+    tokio::select! {
+        () = sealing_again => {}
+        () = until(|| grid.coordinator.lock().unwrap().heard.contains(&dropped)) => {}
+    }
 }

@@ -70,7 +70,7 @@ impl<'a> Draft<'a> {
             bytes: hasher.count(),
         };
         let table = Arc::new(PieceTable(pieces.iter().map(name).collect()));
-        let label = Label { job: rack.job, task, made_from: Some(made_from), table };
+        let label = Label { job: rack.job, task, made_from: Some(made_from), table, omitted: 0 };
 
         let (mut from, mut window) = (file.into_inner()?, vec![0; WRITE_BYTES]);
         let put_in_order = |to: &mut dyn Write| {

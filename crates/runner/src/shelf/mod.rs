@@ -191,14 +191,29 @@ impl Shelf {
         made_from: Option<Hash>,
         pieces: Vec<Piece>,
     ) -> io::Result<Arc<Output>> {
+        self.put_without_last(0, rack, task, made_from, pieces)
+    }
+
+    /// Like [`put`](Self::put), but of the last `omitted` pieces it keeps only the names. Asking for one of those is
+    /// like finding it damaged: the output is given up, so that the task is run again if it is needed whole.
+    pub fn put_without_last(
+        &self,
+        omitted: usize,
+        rack: &Rack,
+        task: TaskId,
+        made_from: Option<Hash>,
+        mut pieces: Vec<Piece>,
+    ) -> io::Result<Arc<Output>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        if let Some(held) = rack.get(task).filter(|held| made_from.is_none() && *held.table() == table) {
+        let suffices = |held: &Arc<Output>| *held.table() == table && held.omitted() <= omitted;
+        if let Some(held) = rack.get(task).filter(|held| made_from.is_none() && suffices(held)) {
             return Ok(held);
         }
-        let label = Label { job: rack.job, task, made_from, table };
+        let label = Label { job: rack.job, task, made_from, table, omitted };
+        pieces.truncate(label.held().len());
         let (file, offset) =
             self.write(rack, &label, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
-        let memory = self.output_memory.lease(label.table.bytes());
+        let memory = self.output_memory.lease(label.held_bytes());
         Ok(rack.insert(Output::new(label, file, offset, pieces, memory)))
     }
 
@@ -210,7 +225,7 @@ impl Shelf {
         pieces: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<(Arc<ShelfFile>, u64)> {
         let mut record = label.encode();
-        let (label_bytes, piece_bytes) = (record.len() as u64, label.table.bytes());
+        let (label_bytes, piece_bytes) = (record.len() as u64, label.held_bytes());
         let lease = self.lease_disk(label_bytes.saturating_add(piece_bytes))?;
         if piece_bytes <= LOGGED_BYTES_MAX {
             pieces(&mut record)?;

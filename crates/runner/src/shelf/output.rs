@@ -46,7 +46,7 @@ impl Output {
             let piece = known.next().map(|piece| if stays(&piece) { piece } else { piece.moved_to(at) });
             (start, piece.map(OnceLock::from).unwrap_or_default())
         };
-        let pieces = label.table.0.iter().map(locate).collect();
+        let pieces = label.held().iter().map(locate).collect();
         Self { root: label.table.root(), label, file, pieces, _memory: memory }
     }
 
@@ -70,6 +70,10 @@ impl Output {
         self.label.made_from
     }
 
+    pub(super) fn omitted(&self) -> usize {
+        self.label.omitted
+    }
+
     pub(crate) fn has(&self, index: u32, name: PieceRef) -> bool {
         self.label.table.0.get(index as usize) == Some(&name)
     }
@@ -81,7 +85,8 @@ impl Output {
 
     /// Blocks while a piece is read for the first time.
     pub fn piece(&self, index: u32) -> io::Result<Piece> {
-        let (offset, checked) = self.pieces.get(index as usize).ok_or(io::ErrorKind::InvalidInput)?;
+        let not_kept = || io::Error::new(io::ErrorKind::NotFound, format!("piece {index} was not kept"));
+        let (offset, checked) = self.pieces.get(index as usize).ok_or_else(not_kept)?;
         if let Some(piece) = checked.get() {
             return Ok(piece.clone());
         }
@@ -92,7 +97,7 @@ impl Output {
 
     /// Blocks like [`piece`](Self::piece).
     pub fn pieces(&self) -> io::Result<Vec<Piece>> {
-        (0..self.pieces.len() as u32).map(|index| self.piece(index)).collect()
+        (0..self.label.table.0.len() as u32).map(|index| self.piece(index)).collect()
     }
 
     fn retire(&self) {

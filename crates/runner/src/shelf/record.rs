@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use assay_commit::{Hash, PieceTable};
+use assay_commit::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +30,21 @@ pub struct Label {
     /// is why labels have a checksum.
     pub made_from: Option<Hash>,
     pub table: Arc<PieceTable>,
+    /// How many of the table's last pieces were left out.
+    pub omitted: usize,
 }
 
 impl Label {
+    /// The names of the pieces that follow the label.
+    pub fn held(&self) -> &[PieceRef] {
+        &self.table.0[..self.table.0.len().saturating_sub(self.omitted)]
+    }
+
+    /// Their size in all.
+    pub fn held_bytes(&self) -> u64 {
+        self.held().iter().fold(0, |sum, name| sum.saturating_add(name.bytes))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let body = postcard::to_stdvec(self).expect("a label always serializes");
         [&(body.len() as u32).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
@@ -57,7 +69,7 @@ pub fn scan(path: &Path) -> io::Result<Vec<(Label, u64)>> {
     let (length, mut file) = (file.metadata()?.len(), BufReader::new(file));
     let (mut records, mut offset) = (Vec::new(), 0);
     while let Some((label, label_bytes)) = Label::decode(&mut file) {
-        let (start, bytes) = (offset + label_bytes, label.table.bytes());
+        let (start, bytes) = (offset + label_bytes, label.held_bytes());
         offset = start.saturating_add(bytes);
         if offset > length {
             break;
@@ -106,7 +118,6 @@ impl Drop for ShelfFile {
 
 #[cfg(test)]
 mod tests {
-    use assay_commit::PieceRef;
     use proptest::prelude::*;
 
     use super::*;
@@ -115,7 +126,7 @@ mod tests {
         #[test]
         fn damage_loses_records_and_never_changes_one(at: usize, flip in 1..=255u8, cut: bool) {
             let table = Arc::new(PieceTable(vec![PieceRef::of(b"one"), PieceRef::of(b"two")]));
-            let label = Label { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table };
+            let label = Label { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0 };
             let mut bytes = [&label.encode()[..], b"onetwo"].concat().repeat(3);
             let (at, record_bytes) = (at % bytes.len(), bytes.len() / 3);
             if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
