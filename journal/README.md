@@ -51,6 +51,7 @@ Entries record what was true when they were written. Start with the first three.
 | [crew](crew.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
 | [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
+| [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [door](door.md) | Why a coordinator that fell behind stayed behind, and who gets a handshake. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |

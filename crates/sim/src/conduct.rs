@@ -7,6 +7,7 @@ use rand::{RngExt, seq::index};
 use crate::{
     NodeIndex, Sim,
     data::{Flaws, MALFORMED},
+    network::Transfer,
 };
 
 pub(crate) const INFLATION: u64 = 1000;
@@ -49,7 +50,25 @@ impl Conduct {
     }
 }
 
+/// How fast a holder is willing to send.
+pub(crate) enum Pace {
+    Full,
+    BytesPerSecond(f64),
+}
+
 impl Sim {
+    pub(crate) fn pace(&self, transfer: &Transfer) -> Pace {
+        match self.nodes[transfer.holder].conduct {
+            Conduct::Trickles(rate) => Pace::BytesPerSecond(rate),
+            Conduct::Drips if self.nodes[transfer.reader].is_notary => {
+                // A kernel's pieces have met their spot check, so only a whole output can be passed off as larger.
+                let padding = if transfer.duty.runs_kernel() { INFLATION } else { 1 };
+                Pace::BytesPerSecond(DRIP_MBIT * 1e6 / 8.0 / padding as f64)
+            }
+            _ => Pace::Full,
+        }
+    }
+
     /// What a worker signs, given what it computed.
     pub(crate) fn testify(&mut self, who: NodeIndex, of: &Assignment, truth: Option<Flaws>) -> Option<Flaws> {
         let (conduct, key) = (self.nodes[who].conduct, (of.job, of.task));

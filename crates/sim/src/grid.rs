@@ -20,7 +20,8 @@ use crate::{
     data::{Flaws, JobData},
     due::Due,
     leader::Leader,
-    node::Node,
+    network::Network,
+    node::{Line, Node},
 };
 
 pub struct Sim {
@@ -34,8 +35,7 @@ pub struct Sim {
     /// What the liars share: for a task, the true output and what one of them said instead.
     pub(crate) told: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
     pub(crate) stored: BTreeSet<Root>,
-    /// The pairs of runners that have a connection.
-    pub(crate) met: BTreeSet<(NodeIndex, NodeIndex)>,
+    pub(crate) network: Network,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) lies_choke_notaries: bool,
@@ -52,6 +52,8 @@ pub struct Totals {
     pub bytes_between_workers: u64,
     pub bytes_relayed: u64,
     pub bytes_from_notaries: u64,
+    /// The part of it that was the job's input.
+    pub input_bytes_from_notaries: u64,
     pub bytes_to_notaries: u64,
     pub cpu_s: f64,
     /// The part of it that went into producing and restoring outputs.
@@ -76,7 +78,7 @@ impl Sim {
             jobs: BTreeMap::new(),
             told: BTreeMap::new(),
             stored: BTreeSet::new(),
-            met: BTreeSet::new(),
+            network: Network::default(),
             faulty_tallies: BTreeSet::new(),
             lies_choke_notaries: false,
             store_fault: None,
@@ -145,11 +147,14 @@ impl Sim {
 
     /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
     pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
+        while let Some((&attempt, _)) = self.nodes[who].attempts.last_key_value() {
+            self.end(who, attempt);
+        }
+        self.break_transfers_from(who);
         let node = &mut self.nodes[who];
         (node.is_up, node.is_connected) = (false, false);
-        node.attempts.clear();
         node.cache.clear();
-        (node.up, node.up_for_audits, node.down, node.cpu) = Default::default();
+        node.cpu = Line::default();
         if loses_disk {
             node.shelf.clear();
         }
@@ -199,14 +204,12 @@ impl Sim {
             self.agenda.pop();
             self.now = self.now.max(at);
             match due {
-                Due::Fetched { who, attempt, input, request } => {
-                    self.on_fetched(who, attempt, input, request)
-                }
-                Due::Crawling { who, attempt, input, request } => {
-                    self.on_crawling(who, attempt, input, request)
-                }
+                Due::Requested(transfer) => self.on_requested(transfer),
+                Due::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
+                Due::Arrived(transfer) => self.on_arrived(transfer),
+                Due::Broken(transfer) => self.on_broken(transfer),
                 Due::Computed { who, attempt } => self.on_computed(who, attempt),
-                Due::Impatient { who, attempt } => self.on_impatient(who, attempt),
+                Due::Wake { who, attempt } => self.on_wake(who, attempt),
                 Due::Connect(who) => self.connect(who),
                 Due::Missed(who) if self.nodes[who].is_connected => {}
                 Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),

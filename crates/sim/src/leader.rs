@@ -146,14 +146,7 @@ impl Sim {
         match message {
             _ if !node.is_connected => {}
             ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, *stage, sources),
-            ToRunner::End(attempt) => {
-                if let Some(ended) =
-                    node.attempts.remove(attempt).filter(|ended| ended.assignment.duty.runs_kernel())
-                {
-                    node.cache
-                        .insert((ended.assignment.job, ended.assignment.task), ended.fetch.into_cache());
-                }
-            }
+            ToRunner::End(attempt) => self.end(who, *attempt),
             ToRunner::Forget(job) => {
                 node.shelf.retain(|(of, _), _| of != job);
                 node.cache.retain(|(of, _), _| of != job);

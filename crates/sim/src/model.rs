@@ -15,6 +15,14 @@ pub struct Machine {
 impl Machine {
     pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0 };
     pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0 };
+
+    pub(crate) fn up_bytes_per_s(&self) -> f64 {
+        self.up_mbit * 1e6 / 8.0
+    }
+
+    pub(crate) fn down_bytes_per_s(&self) -> f64 {
+        self.down_mbit * 1e6 / 8.0
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +30,8 @@ pub struct Timing {
     /// The step of the simulation, and the time that a message or a log entry takes.
     pub tick: Duration,
     pub beat: Duration,
+    /// How long an uplink serves one request before it looks at the others. Longer is coarser, and faster to simulate.
+    pub chunk: Duration,
     /// What a request for a piece costs besides its bytes.
     pub round_trip: Duration,
     /// The share of pairs of workers that cannot reach each other but through the relay.
@@ -46,7 +56,14 @@ impl Wire {
 impl Default for Timing {
     fn default() -> Self {
         let millis = Duration::from_millis;
-        Self { tick: millis(20), beat: millis(400), round_trip: millis(10), relayed_share: 0.0, wire: None }
+        Self {
+            tick: millis(20),
+            beat: millis(400),
+            chunk: millis(100),
+            round_trip: millis(10),
+            relayed_share: 0.0,
+            wire: None,
+        }
     }
 }
 

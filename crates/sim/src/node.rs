@@ -6,7 +6,11 @@ use assay_commit::{Hash, NodeId, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{Assignment, AttemptId, Holding, Inventory, Peer, Report};
 
-use crate::{Conduct, Machine, data::Flaw, inputs::Fetch};
+use crate::{
+    Conduct, Machine,
+    network::Uplink,
+    reader::{Fetch, Name},
+};
 
 /// A runner's place in the simulation.
 pub type NodeIndex = usize;
@@ -20,15 +24,15 @@ pub(crate) struct Node {
     pub is_up: bool,
     /// Whether the present leader has its inventory.
     pub is_connected: bool,
-    pub up: Queue,
-    /// A notary sends input to auditors only when no producer is waiting for any.
-    pub up_for_audits: Queue,
-    pub down: Queue,
-    pub cpu: Queue,
+    pub uplink: Uplink,
+    pub downlink: Line,
+    /// Transfers of outputs, and of input parts.
+    pub permits_out: [usize; 2],
+    pub cpu: Line,
     pub attempts: BTreeMap<AttemptId, Attempt>,
     pub shelf: BTreeMap<(JobId, TaskId), Root>,
     /// The pieces that it fetched for a task, should it get that task again.
-    pub cache: BTreeMap<(JobId, TaskId), Vec<Option<Flaw>>>,
+    pub cache: BTreeMap<(JobId, TaskId), Vec<Option<Name>>>,
 }
 
 pub(crate) struct Attempt {
@@ -41,18 +45,14 @@ pub(crate) struct Attempt {
 
 /// Something that serves one request after another.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Queue {
+pub(crate) struct Line {
     free_at: Duration,
 }
 
-impl Queue {
-    /// When a request made now would be done.
-    pub fn quote(self, now: Duration, seconds: f64) -> Duration {
-        self.free_at.max(now) + Duration::from_secs_f64(seconds)
-    }
-
+impl Line {
+    /// Joins the line with a request that takes this long, and returns when it will be done.
     pub fn reserve(&mut self, now: Duration, seconds: f64) -> Duration {
-        self.free_at = self.quote(now, seconds);
+        self.free_at = self.free_at.max(now) + Duration::from_secs_f64(seconds);
         self.free_at
     }
 }
@@ -69,10 +69,10 @@ impl Node {
             has_lied: false,
             is_up: true,
             is_connected: false,
-            up: Queue::default(),
-            up_for_audits: Queue::default(),
-            down: Queue::default(),
-            cpu: Queue::default(),
+            uplink: Uplink::default(),
+            downlink: Line::default(),
+            permits_out: [0; 2],
+            cpu: Line::default(),
             attempts: BTreeMap::new(),
             shelf: BTreeMap::new(),
             cache: BTreeMap::new(),

@@ -4,14 +4,22 @@ use std::time::Duration;
 
 use assay_dataflow::{Cover, Edge, Extra, JobId};
 use assay_ledger::{AuditPolicy, Progress};
+use assay_tidewater::{
+    Params,
+    plan::{self, Fleet, Overrides},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rand_distr::{Distribution, LogNormal};
 use serde::Serialize;
 
-use crate::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, StageModel, Timing, Wire};
+use crate::{Conduct, JobModel, Machine, NodeIndex, Sample, Sim, Spread, StageModel, Timing, Wire};
 
 /// A wider lie is nearly sure to fail its spot check, and a narrower one does less harm.
 const WORST_LIE: Spread = Spread::Pieces(63);
+/// Two bits.
+const INPUT_BYTES_PER_BASE: f64 = 0.25;
+/// A timeline has about this many lines for as long as the floor.
+const SAMPLES_PER_FLOOR: f64 = 16.0;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -53,6 +61,8 @@ pub struct Run {
     pub bytes_relayed: u64,
     pub bytes_from_notaries: u64,
     pub bytes_to_notaries: u64,
+    /// How many times over the notaries sent the job's input.
+    pub input_sent_times: f64,
     pub cpu_seconds: f64,
     /// Kernel time spent on making outputs again, over that of running each task once.
     pub redone_for_churn: f64,
@@ -73,6 +83,7 @@ impl Profile {
             timing: Timing {
                 tick: millis(500),
                 beat: millis(2500),
+                chunk: millis(400),
                 round_trip: millis(60),
                 relayed_share: 0.2,
                 wire: Some(Wire::MEASURED),
@@ -107,13 +118,74 @@ impl Profile {
         }
     }
 
-    /// The time that each stage's bytes need, unchecked, on all of the fleet's or the notaries' links, added up.
+    /// The `pilot` benchmark: a young grid, in which the workers' uplinks are scarce.
+    pub fn pilot() -> Self {
+        Self { workers: 60, link_spread: 0.5, ..Self::home(1, 1, 330.0) }.planned(6e9, Overrides::default())
+    }
+
+    /// The `miniature` benchmark: the full-size job's proportions, in which the notaries' link is scarce.
+    pub fn miniature() -> Self {
+        Self {
+            workers: 125,
+            worker: Machine { cores: 1, ..Machine::HOME },
+            link_spread: 0.5,
+            notary: Machine { cores: 4, down_mbit: 50.0 / 3.0, up_mbit: 50.0 / 3.0 },
+            ..Self::home(1, 1, 215.0)
+        }
+        .planned(4e9, Overrides::default())
+    }
+
+    /// Forty equal, honest workers whose uplinks are full for minutes.
+    pub fn forty() -> Self {
+        Self {
+            workers: 40,
+            worker: Machine { cores: 1, down_mbit: 10.0, up_mbit: 1.0 },
+            notary: Machine::NOTARY,
+            ..Self::home(1, 1, f64::INFINITY).calm()
+        }
+        .planned(3e9, Overrides::default())
+    }
+
+    /// A terabyte of FASTQ on 160 workers, of whom four lie and about eight are replaced.
+    pub fn terabyte() -> Self {
+        let home = Self::home(1, 1, f64::INFINITY);
+        let millis = Duration::from_millis;
+        Self {
+            timing: Timing { tick: millis(100), chunk: millis(200), round_trip: millis(80), ..home.timing },
+            workers: 160,
+            worker: Machine { cores: 1, ..Machine::HOME },
+            notaries: 32,
+            notary: Machine { cores: 2, ..Machine::NOTARY },
+            churn_per_hour: 0.1,
+            ..home
+        }
+        .planned(480e9, Overrides::default())
+    }
+
+    /// The same fleet with a job of this many bases, as wide as the real planner would make it.
+    pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
+        let fleet = Fleet { workers: self.workers as u32, cores: self.workers as u32 * self.worker.cores };
+        let draft = plan::draft(Params::default(), bases as u64, fleet, overrides);
+        let parts = (bases * INPUT_BYTES_PER_BASE / draft.part_bytes as f64).ceil() as u32;
+        let part_bytes = (bases * INPUT_BYTES_PER_BASE) as u64 / u64::from(parts);
+        let pipeline = plan::finish(&draft.pipeline, overrides, &vec![part_bytes; parts as usize]);
+        let [mappers, reducers, graph_tasks] = [0, 1, 2].map(|stage| pipeline.stage(stage).tasks);
+        Self { job: JobModel { parts, ..tidewater_job(bases, mappers, reducers, graph_tasks) }, ..self }
+    }
+
+    /// The size of the job.
+    pub fn bases(&self) -> f64 {
+        self.job.input_bytes as f64 / INPUT_BYTES_PER_BASE
+    }
+
+    /// What the links allow: the input or the shuffle, whichever takes longer, and then the result.
     pub fn floor_seconds(&self) -> f64 {
-        let seconds = |bytes: u64, mbit: f64, links: usize| bytes as f64 * 8e-6 / mbit / links as f64;
-        let shards = self.job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
-        seconds(self.job.input_bytes, self.notary.up_mbit, self.notaries)
-            + seconds(self.job.stages[0].forward_bytes, self.worker.up_mbit, self.workers)
-            + seconds(shards, self.notary.down_mbit, self.notaries)
+        let mean_luck = (self.link_spread.powi(2) / 2.0).exp();
+        let uplinks = self.workers as f64 * self.worker.up_bytes_per_s() * mean_luck;
+        let notaries = self.notaries as f64 * self.notary.up_bytes_per_s();
+        let result = self.job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
+        (self.job.input_bytes as f64 / notaries).max(self.job.stages[0].forward_bytes as f64 / uplinks)
+            + result as f64 / notaries.min(uplinks)
     }
 
     /// How many pieces cross the shuffle.
@@ -124,10 +196,21 @@ impl Profile {
     /// The same job on the same fleet, with no checks, liars or churn.
     pub fn unchecked(&self) -> Self {
         let job = self.job.clone().with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
-        Self { job, churn_per_hour: 0.0, liars: Liars::Listed(Vec::new()), ..self.clone() }
+        Self { job, ..self.calm() }
     }
 
+    /// The same job on the same fleet, with no liars or churn.
+    pub fn calm(&self) -> Self {
+        Self { churn_per_hour: 0.0, liars: Liars::Listed(Vec::new()), ..self.clone() }
+    }
+
+    /// Simulates the job to its end.
     pub fn run(&self, seed: u64) -> Run {
+        self.watch(seed, |_| {})
+    }
+
+    /// Like [`run`](Self::run), and shows how the job stands at regular intervals.
+    pub fn watch(&self, seed: u64, mut show: impl FnMut(Sample)) -> Run {
         let (mut grid, dice) = (Sim::new(seed, self.timing), &mut StdRng::seed_from_u64(seed));
         (0..self.notaries).for_each(|_| _ = grid.add_notary(self.notary));
         let mut conducts = self.liars.conducts(dice);
@@ -141,6 +224,8 @@ impl Profile {
 
         let (job, began) = (grid.submit(self.job.clone()), grid.now());
         let (mut replaced, mut stage_seconds, mut awake) = (0.0, Vec::new(), None);
+        let (interval, mut sampled) =
+            (self.floor_seconds() / SAMPLES_PER_FLOOR, (0.0, grid.totals().clone()));
         while grid.job(job).ending.is_none() {
             grid.step();
             let seconds = (grid.now() - began).as_secs_f64();
@@ -152,6 +237,10 @@ impl Profile {
             }
             if matches!(self.liars, Liars::InTurn(_)) && awake.is_none_or(|who| is_spent(&grid, who)) {
                 awake = wake_next(&mut grid, &mut sleepers, awake);
+            }
+            if seconds >= sampled.0 + interval || grid.job(job).ending.is_some() {
+                show(Sample::take(&grid, job, seconds, seconds - sampled.0, &sampled.1));
+                sampled = (seconds, grid.totals().clone());
             }
 
             let next = stage_seconds.len();
@@ -195,6 +284,7 @@ impl Profile {
             bytes_relayed: totals.bytes_relayed,
             bytes_from_notaries: totals.bytes_from_notaries,
             bytes_to_notaries: totals.bytes_to_notaries,
+            input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
             cpu_seconds: totals.cpu_s,
             redone_for_churn: (totals.making_cpu_s - once - for_lies).max(0.0) / once,
             redone_for_lies: for_lies / once,
@@ -280,5 +370,10 @@ pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) 
     }
     let last = stage("summarize", 1, Edge::FanIn, Cover::NotaryRun, 0.0, 0.0);
     stages.push(StageModel { extra: Some((Extra::Root, 32)), ..last });
-    JobModel { input_bytes: bytes(0.25), parts: mappers, stages, audits: AuditPolicy::Weighted }
+    JobModel {
+        input_bytes: bytes(INPUT_BYTES_PER_BASE),
+        parts: mappers,
+        stages,
+        audits: AuditPolicy::Weighted,
+    }
 }
