@@ -222,7 +222,7 @@ formats. It found no way to a wrong result, an honest worker's conviction or a l
 | Among thousands of mappers one is always being restored, so a reducer that merely stalls is hardly ever late. No trick is needed, only churn. The large simulated fleets had had liars, but no stallers. | Simulated, a fifth of full size, 2% stalling: 1,089, 1,212 and 178 minutes. | Once most of its stage is done, a reducer goes by its age. 183, 190 and 162 minutes; 70 to 75 with liars instead. |
 | An auditor complains of its holders once a minute, and is believed. One account holds a full audit **for ever**. Two friends do as much for any staller. | Simulated. | An attempt can have 8 holders shunned. |
 | Four stalled restorations whose holders have been forgiven are late but never raced. They use up the stage's hedges, and a fifth staller is never late. | Simulated. | Such a restoration ends when it is late. |
-| Two holders take turns to send a little and hang up, or five to be listed. One always looks hopeful, so no reader complains, and across a shuffle nothing else helps. By reading, one account with two keys can be both. | In the reader's plan; not on real processes. | Tries are counted for each piece ([`tries.rs`](../crates/runner/src/fetch/plan/tries.rs)). |
+| Two holders take turns to send a little and hang up, or five to be listed. One always looks hopeful, so no reader complains, and across a shuffle nothing else helps. By reading, one account with two keys can be both. | In the reader's plan; not on real processes. | Tries are counted for each piece (`tries.rs`, since [replaced](fetching.md)). |
 | Pad most of a mapper's pieces, and the median is padded too. With few reducers, a spot check often reads none of them. | In the draw. | The measure is the pieces that were drawn. |
 | The torture's slowest recoveries: one silent auditor cost a task of milliseconds 40 s, and a second 80. | Simulated. | Once most have answered, the rest get 10 s and four times the expected time. |
 

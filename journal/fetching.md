@@ -1,9 +1,59 @@
-# Fetching over home links
+# Fetching and serving over home links
+
+- **Problem.** A reader judged its holders by fixed rates and waits. An honest uplink shared by 2,000 readers is under any such rate,
+  and an attacker stays just over it. Every piece also arrived at the same late moment, since an uplink was shared evenly.
+- **Decision.** A reader has no deadline and makes no complaint. It asks a second listed holder when the first is slow, and reports what
+  it lacks. A holder sends whole pieces, oldest attempt first. Both policies are one pure crate, [`fetch`](../crates/fetch/src/lib.rs), which the simulator runs too.
+- **Result.** 7 timers and 9 special cases, where there were 15 and 19. [slowness.md](slowness.md) has the times of whole jobs.
+- **Status.** Current. The first design is kept [below](#history-the-first-design).
+
+## The reader
+
+There is one rule: **when every request for a piece is slow, ask another listed holder too.** A request is slow if it has brought nothing for a
+second, or if what is left of it would take twice as long as a fresh one. "Slow" costs a holder nothing: with no other holder listed, nothing happens.
+
+| Choice | Why, and what else was considered |
+|---|---|
+| Wait in both queues, and cancel the other at the first byte. | The first design on paper *moved* a waiting piece from holder to holder, with a patience that doubled, a cap on it, and a reset for new holders. Tied requests (Dean and Barroso, 2013) need none of the three, and a piece cannot be away from a queue when its turn comes. A byte is sent twice only if two holders begin within a round trip. |
+| A holder that has failed cancels nobody. | Otherwise colluders could take turns to begin and hang up, each time sending the reader to the back of the honest holder's line. Being unlisted in mid-transfer counts as a failure for the same reason. |
+| A fresh request is expected to get 2 Mbit/s, or its share of the reader's downlink if that is less. | On paper it was held to the best total rate that the reader had seen. But a reader whose only transfer is a drip has seen nothing better, and would never race it. |
+| A transfer is expected to last half as long again as it has. | By its recent rate alone, a holder that slows down as its remainder shrinks is always nearly done. With a piece of 2 MB that buys about 14 times the intended wait. |
+| A piece waits at two notaries at most, and one that is sending is not raced at another. | Two store a part, and any other would first fetch it from them. When one notary's link is full, so are the rest. |
+| 32 active requests and 256 open ones, for each attempt. | A gate shared by a runner's attempts let stalled transfers hold every permit, and needed two exceptions to get around that. Requests that are queued or slow are not active, and hedges wait for no open slot. |
+
+## The holder
+
+Jobs take turns by bytes. Within a job, notaries go first, then replies that have begun, then the oldest attempt; audits and copies come after those, and a
+third request for one piece comes last. A request that is not begun in 250 ms is acknowledged with one byte, which does not wait for the rate limiter. That
+replaces the trickle and all the rules for crowds, whose only purpose was to keep readers from timing out.
+
+**The link is paid for first, and given away afterwards.** The old queue for parts chose a writer and then paid, so the best writer was always away
+writing when the next choice was made, and the first two shared the link. Now the best has the 5 to 18 ms of the next payment to come back. A writer whose reader
+has stalled does not come back, and holds up nobody.
+
+Without an upload limit there is no moment at which to choose, and QUIC shares the link evenly.
+
+## What was removed
+
+| | Before (658607a) | Now |
+|---|---|---|
+| Timers | 15: back-off; hedge after 3 s, or 0.7 s; crawl of 120 s; tick; complaint; silence; time per byte; time to send a request; round of a crowd; trickle; audits' handicap; two gaps between queries for names; doubt of a notary | 7: back-off; patience; delay and timeout of the acknowledgement; interval of reports; gap between queries for names; doubt of a notary |
+| Special cases | 19: who is hopeless; tries by piece; hedges near the end, when stuck, when small, of workers only, and without a permit; a moved holder; tiny pieces in passing, and held back; a gate for parts; places in the queue of parts; its trickle; four rules for crowds; small pieces from notaries; doubted notaries | 9: two notaries at most; a failed holder cancels nobody; unlisting as a failure; a transfer's age; hedges need no slot; a moved holder; having begun lasts for one batch; small pieces from notaries; doubted notaries |
+
+The timers that bound a caller's stay and its buffers ([buffers.md](buffers.md)) are unchanged, and are in neither column.
+
+## Known gaps
+
+- A piece that is broken off halfway is fetched again from its start.
+- A worker keeps a task's input parts only until it needs their memory or disk, and serves no attachments.
+- Sample audits and copies wait for as long as a holder has other readers.
+
+## History: the first design
 
 Every figure here comes from one 32-core machine with a load average of 80 to 270. Counts of packets and bytes are sound.
 Times show little, and should be taken again on a quiet machine.
 
-## Rules, and why
+### Rules, and why
 
 - **No deadline on a transfer.** A 2 Mbit/s uplink shared by 200 gives each 1.25 kB/s, honestly. A transfer fails after
   10 s of silence, or below 128 bytes a second. The last few of an attempt are asked of a second holder after 3 s of
@@ -15,7 +65,7 @@ Times show little, and should be taken again on a quiet machine.
 - **Urgency is a time.** An audit counts as assigned 10 s later than it was. A strict priority would starve it on a worker
   that is never idle, and silence in an audit costs a notary's run.
 
-## Where the time goes
+### Where the time goes
 
 `lab bench home`, unchecked leg: 360,588 pieces of 2 kB, 39.7 s against a floor of 26.6 s, and 467 CPU-seconds on the
 workers. We expected the cost to be per piece, in tickets and signatures. It is not. With 60 workers and the same reads,
@@ -44,14 +94,14 @@ Tried side by side on 60 workers, and dropped:
 
 [transport-cpu.md](transport-cpu.md) takes it from here, with shared connections and a charge for each dial.
 
-## Requests overtake pieces
+### Requests overtake pieces
 
 The limiter gave every stream a turn, so behind 600 queued replies a worker's own request would wait 3 s, and its deposit
 many times that. Pieces now share one turn among them. The gain is not shown. With 60 workers half of the mappers had
 committed at 6.2 and 7.3 s, against 8.6 and 8.0 s, but the jobs took 21.8 and 23.9 s against 23.7 and 21.2 s. With 200, one
 run each took 61 s against 94 s, under a load that swamps the difference.
 
-## Known gaps
+### Its known gaps
 
 While a ticket lasts, its bearer may ask for the same piece again and again on up to 512 streams, which takes most
 of a holder's uplink. That can cost time, and cannot change a result. A piece broken off halfway is fetched from its start.

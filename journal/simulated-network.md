@@ -32,7 +32,7 @@ memory limits.
 The old scheduler and the old planner, unchanged. Real figures are from one run each, and simulated ones from seeds 1
 to 3. Nothing was fitted: these are the model's first runs.
 
-    cargo run --release -p assay-sim --example profile -- forty 1
+    cargo run --release -p assay-sim --example profile -- saturated 1
     cargo run --release -p assay-sim --example profile -- pilot 1 --leg calm
 
 | Set-up | Real seconds | Simulated | Real regenerations | Simulated | Input sent, real | Simulated |

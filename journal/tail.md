@@ -32,7 +32,7 @@ Four runs each on an idle 32-core machine, in turn, on seeds 91 to 94, with the 
 **Only the last row is clearly more than noise.** We kept the second for what it does by itself: tables wait 1.2 s for their seal
 instead of 3.1, and the unchecked run is 1.1 s shorter (three pairs, on a busy machine). Without the probe, a long connection sends 1% more.
 
-[Spares](../crates/schedule/src/spares.rs) are made only once the first reducer is done and eight workers have gone, and only while no output
+Spares are made only once the first reducer is done and eight workers have gone, and only while no output
 is really lost. They are made from the input, over downlinks that are idle. The price is 12% more trusted bytes, and they count as regenerated.
 At full size, **simulated**, two seeds went from 1.66 and 1.67 hours to 1.53 and 1.65, and the share of work redone from 15% to 22 and 25%.
 

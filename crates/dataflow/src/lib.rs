@@ -16,4 +16,4 @@ pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
 pub use pipeline::{Cover, Edge, Extra, Pipeline, ProgramRef, Stage};
 pub use risk::Risk;
-pub use validate::{InvalidPipeline, PARTS_MAX, STAGES_MAX};
+pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX};

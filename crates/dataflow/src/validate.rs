@@ -10,7 +10,8 @@ const TASKS_MAX: u64 = 4_000_000;
 /// 2.4 TB of packed reads in parts of 64 MiB are 36,000 parts.
 pub const PARTS_MAX: u32 = 262_144;
 /// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
-const PIECES_PER_TASK_MAX: u32 = 65_536;
+/// The most pieces that one task reads or writes.
+pub const PIECES_PER_TASK_MAX: u32 = 65_536;
 /// Every assignment lists them, at 40 bytes each. In chunks of 64 MiB, this is 64 GiB of side inputs.
 const ATTACHMENTS_MAX: usize = 1024;
 const PARAMS_BYTES_MAX: usize = 16 * 1024;

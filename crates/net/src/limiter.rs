@@ -105,13 +105,8 @@ impl Limiter {
     }
 
     /// Waits until this many bytes may pass. If cancelled, it has used only the turns that it finished.
-    pub async fn take(&self, bytes: usize) {
-        self.take_repaying(bytes, usize::MAX).await;
-    }
-
-    /// Like [`take`](Self::take), but no turn pays more debt than this. The rest is left for later turns.
-    pub async fn take_repaying(&self, mut bytes: usize, debt_bytes_max: usize) {
-        let debt_bytes_max = debt_bytes_max.min(DEBT_QUANTA_PER_TURN * self.quantum());
+    pub async fn take(&self, mut bytes: usize) {
+        let debt_bytes_max = DEBT_QUANTA_PER_TURN * self.quantum();
         while bytes > 0 {
             let turn = bytes.min(self.quantum());
             if let Some(pace) = &self.0.pace {

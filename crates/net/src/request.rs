@@ -42,6 +42,11 @@ struct Slot {
 }
 
 impl Slot {
+    /// A request may be queued for minutes. Its connection stays open anyway, so others should share it.
+    fn awaits_reply(&self) -> bool {
+        self.connection.get().is_some_and(Connection::awaits_reply)
+    }
+
     fn reaches(&self, peer: &Peer) -> bool {
         let connection = self.connection.get();
         let is_there = match &self.addresses {
@@ -133,15 +138,9 @@ impl Pool {
         }
     }
 
-    /// Those who can probably be asked without a dial.
-    pub fn peers(&self) -> Vec<NodeId> {
-        let slots = self.slots.lock().unwrap();
-        slots.iter().filter(|(_, slot)| slot.connection.initialized()).map(|(&peer, _)| peer).collect()
-    }
-
-    /// Lets go of the connections that nobody has asked for in this long.
+    /// Lets go of the connections that nobody has asked for in this long, unless a reply is awaited on them.
     pub fn forget_idle(&self, idle: Duration) {
-        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle);
+        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle || slot.awaits_reply());
     }
 
     fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
@@ -153,7 +152,7 @@ impl Pool {
         }
         let connection = kept.map(|slot| slot.connection).unwrap_or_default();
         if slots.len() >= POOLED_MAX
-            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| slot.used)
+            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| (slot.awaits_reply(), slot.used))
         {
             slots.remove(&oldest);
         }

@@ -111,6 +111,7 @@ mod tests {
             duty: Duty::Produce,
             bearer,
             grant: Grant::Output,
+            is_background: false,
             expires: 0,
         };
         let table = PieceTable(sizes.iter().map(|&bytes| PieceRef { hash: Hash([0; 32]), bytes }).collect());

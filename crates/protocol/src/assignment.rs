@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use assay_commit::{NodeId, PieceTable, Root, Statement};
-use assay_dataflow::{JobId, Pipeline, Reads, TaskId};
+use assay_dataflow::{Cover, JobId, Pipeline, Reads, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::Peer;
@@ -38,6 +38,12 @@ impl Duty {
     /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
     pub fn runs_kernel(self) -> bool {
         matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Judge)
+    }
+
+    /// Whether a job can finalize without it: a hand-over, or an audit of an output that is proven in another way.
+    pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
+        self == Self::Copy
+            || self == Self::Audit && !matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_))
     }
 }
 
@@ -75,7 +81,8 @@ pub struct Source {
     pub root: Root,
     /// Small tables come along. Others were deposited, and any notary can say what is in them.
     pub table: Option<PieceTable>,
-    /// Empty for input parts, which any notary serves, and for an output that is being restored.
+    /// If the first is a notary, a reader should prefer it; otherwise workers. Empty for an output that is being
+    /// restored. For an input part these are volunteers that probably have it, and the notaries are the last resort.
     pub holders: Vec<Peer>,
 }
 
@@ -88,6 +95,8 @@ pub struct Ticket {
     pub duty: Duty,
     pub bearer: NodeId,
     pub grant: Grant,
+    /// No job waits for the attempt, so holders serve it only when nobody else is waiting.
+    pub is_background: bool,
     /// In seconds since 1970, by the grid's clock. The leader renews it for as long as the attempt is open, so a
     /// worker that is convicted, or has finished, is soon served no more.
     pub expires: u64,
@@ -109,9 +118,7 @@ impl Statement for Ticket {
 impl Assignment {
     /// A ticket that is issued at `time`.
     pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
-        let Self { job, task, attempt, duty, .. } = *self;
-        let grant = Grant::of(duty, &self.pipeline, task);
-        Ticket { job, task, attempt, duty, bearer, grant, expires: time + Ticket::LIFETIME_SECONDS }
+        Ticket::new(&self.pipeline, (self.job, self.task), self.attempt, self.duty, bearer, time)
     }
 }
 
@@ -128,6 +135,28 @@ impl Ticket {
     /// Renewed after a third of this, a ticket outlasts ten minutes without a leader. For 100,000 long attempts
     /// that is 330 signatures a second.
     pub const LIFETIME_SECONDS: u64 = 15 * 60;
+
+    /// A ticket that is issued at `time`.
+    pub fn new(
+        pipeline: &Pipeline,
+        (job, task): (JobId, TaskId),
+        attempt: AttemptId,
+        duty: Duty,
+        bearer: NodeId,
+        time: u64,
+    ) -> Self {
+        let (grant, is_background) = (Grant::of(duty, pipeline, task), duty.is_background(pipeline, task));
+        Self {
+            job,
+            task,
+            attempt,
+            duty,
+            bearer,
+            grant,
+            is_background,
+            expires: time + Self::LIFETIME_SECONDS,
+        }
+    }
 
     /// The stage whose outputs the attempt fetches, or `None` if it fetches parts of the job's input.
     pub fn fetched_stage(&self) -> Option<u8> {

@@ -1,7 +1,8 @@
 //! What coordinators, notaries and workers say to each other. Only data: `assay-net` carries it.
 //!
 //! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator,
-//! which sends it [`Assignment`]s. No message to a coordinator grows with the number of pieces.
+//! which sends it [`Assignment`]s. No message to a coordinator names a piece, and only a [`Progress`] report grows
+//! with their number, by one bit for each that its attempt reads.
 
 mod answer;
 mod ask;
@@ -9,6 +10,7 @@ mod assignment;
 mod failure;
 mod grid;
 pub mod placement;
+mod progress;
 mod session;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
@@ -16,9 +18,8 @@ pub use ask::{Access, Ask, Credit, JobState, KeptOutput, LOSSES_MAX, LOSSES_TOLD
 pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
-pub use session::{
-    COMPLAINT_HOLDERS_MAX, Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome,
-};
+pub use progress::{Missing, Progress};
+pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
 
 /// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
 pub const VERSION: u32 = 4;

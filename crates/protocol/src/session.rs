@@ -5,13 +5,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commit::{Hash, NodeId, Root, Signed};
+use assay_commit::{Hash, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Assignment, AttemptError, AttemptId, Finding, Peer, Roster, Source, Ticket};
-
-pub const COMPLAINT_HOLDERS_MAX: usize = 16;
+use crate::{Answer, Assignment, AttemptError, AttemptId, Finding, Peer, Progress, Roster, Source, Ticket};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
@@ -37,6 +35,8 @@ pub struct Inventory {
     pub peer: Peer,
     /// How many kernels it runs at once; 0 while paused. It is given more attempts, to fetch ahead.
     pub cores: u32,
+    /// The most that it will keep on disk. It is given no more work than fits.
+    pub disk_bytes: u64,
     pub running: Vec<Signed<Ticket>>,
     pub holding: Vec<Holding>,
 }
@@ -65,12 +65,9 @@ pub enum Report {
         attempt: AttemptId,
         error: AttemptError,
     },
-    /// The attempt is stuck: these holders, and no other known, fail to serve what it needs. It keeps trying.
-    /// Sent at most once in several beats for an attempt. It steers work, and convicts nobody.
-    Complaint {
-        attempt: AttemptId,
-        holders: Vec<NodeId>,
-    },
+    /// What the runner's attempts still lack, for those whose fetch has moved since their last report. It steers work,
+    /// and convicts nobody.
+    Progress(Vec<Progress>),
     /// An output rotted, or was evicted.
     Dropped {
         job: JobId,
@@ -109,6 +106,11 @@ pub enum ToRunner {
     Released,
     /// Takes the place of an open attempt's ticket.
     Renewed(Box<Signed<Ticket>>),
+    /// Delete this output, to make room. Another runner holds it, or nothing will read it again.
+    Discard {
+        job: JobId,
+        task: TaskId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,20 +6,27 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use assay_commit::Signed;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{
-    Assignment, AttemptId, Duty, FailureKind, Inventory, Peer, Report, Source, Ticket, ToCoordinator,
+    Assignment, AttemptId, Duty, FailureKind, Grant, Inventory, Missing, Peer, Progress, Report, Source,
+    Ticket, ToCoordinator,
 };
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::shelf::Shelf;
+use crate::{progress::Tracker, shelf::Shelf};
 
-pub struct Agenda(Mutex<State>);
+pub struct Agenda {
+    state: Mutex<State>,
+    started: Instant,
+    progressed: Notify,
+}
 
 struct State {
     entries: BTreeMap<AttemptId, Entry>,
@@ -33,11 +40,16 @@ struct State {
 
 struct Entry {
     ticket: Signed<Ticket>,
-    progress: Progress,
+    phase: Phase,
 }
 
-enum Progress {
-    Running { stage: String, news: mpsc::UnboundedSender<Arc<Vec<Source>>>, _task: AbortOnDropHandle<()> },
+enum Phase {
+    Running {
+        stage: String,
+        tracker: Option<Tracker>,
+        news: mpsc::UnboundedSender<Arc<Vec<Source>>>,
+        _task: AbortOnDropHandle<()>,
+    },
     Reported(Report),
 }
 
@@ -51,9 +63,10 @@ pub struct Activity {
 }
 
 impl Agenda {
-    pub fn new(cores: u32) -> Self {
+    pub fn new(cores: u32, started: Instant) -> Self {
         let entries = BTreeMap::new();
-        Self(Mutex::new(State { entries, outbox: None, cores, leaving: false, closed: false, finished: 0 }))
+        let state = State { entries, outbox: None, cores, leaving: false, closed: false, finished: 0 };
+        Self { state: Mutex::new(state), started, progressed: Notify::new() }
     }
 
     /// Starts `run` if the attempt is new. It is handed the news of the attempt's sources.
@@ -63,41 +76,53 @@ impl Agenda {
         ticket: Signed<Ticket>,
         run: impl FnOnce(Assignment, Signed<Ticket>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
     ) {
-        let (id, mut state) = (assignment.attempt, self.0.lock().unwrap());
-        match state.entries.get(&id).map(|entry| &entry.progress) {
+        let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
+        match state.entries.get(&id).map(|entry| &entry.phase) {
             // A new leader repeats an assignment, since news of its sources may have been missed.
-            Some(Progress::Running { news, .. }) => drop(news.send(assignment.sources)),
-            Some(Progress::Reported(report)) => state.send(report.clone()),
+            Some(Phase::Running { news, .. }) => drop(news.send(assignment.sources)),
+            Some(Phase::Reported(report)) => state.send(report.clone()),
             None if state.closed => {}
             None if state.cores == 0 => {
                 state.send(paused(id));
-                state.entries.insert(id, Entry { ticket, progress: Progress::Reported(paused(id)) });
+                state.entries.insert(id, Entry { ticket, phase: Phase::Reported(paused(id)) });
             }
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
+                let is_watched = ticket.body.fetched_stage().is_some() && !ticket.body.is_background;
+                let sources = match &ticket.body.grant {
+                    Grant::Inputs { reads, .. } => reads.producers.len() as u32,
+                    Grant::Output => 1,
+                };
+                let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
                 let (news, heard) = mpsc::unbounded_channel();
                 let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, ticket.clone(), heard)));
                 state
                     .entries
-                    .insert(id, Entry { ticket, progress: Progress::Running { stage, news, _task } });
+                    .insert(id, Entry { ticket, phase: Phase::Running { stage, tracker, news, _task } });
             }
         }
     }
 
     pub fn renew(&self, ticket: Signed<Ticket>) {
-        self.0.lock().unwrap().entries.entry(ticket.body.attempt).and_modify(|entry| entry.ticket = ticket);
+        self.state
+            .lock()
+            .unwrap()
+            .entries
+            .entry(ticket.body.attempt)
+            .and_modify(|entry| entry.ticket = ticket);
     }
 
     /// The latest ticket of an attempt that has not ended.
     pub fn ticket(&self, attempt: AttemptId) -> Option<Signed<Ticket>> {
-        self.0.lock().unwrap().entries.get(&attempt).map(|entry| entry.ticket.clone())
+        self.state.lock().unwrap().entries.get(&attempt).map(|entry| entry.ticket.clone())
     }
 
     /// Passes news of a stage's outputs to the attempts that read that stage.
     pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
-        for Entry { ticket: Signed { body: ticket, .. }, progress } in self.0.lock().unwrap().entries.values()
+        for Entry { ticket: Signed { body: ticket, .. }, phase } in
+            self.state.lock().unwrap().entries.values()
         {
-            if let Progress::Running { news, .. } = progress
+            if let Phase::Running { news, .. } = phase
                 && (ticket.job, ticket.fetched_stage()) == (job, Some(stage))
             {
                 let _ = news.send(sources.clone());
@@ -106,37 +131,72 @@ impl Agenda {
     }
 
     pub fn finish(&self, attempt: AttemptId, report: Report) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         if let Some(entry) = state.entries.get_mut(&attempt)
-            && matches!(entry.progress, Progress::Running { .. })
+            && matches!(entry.phase, Phase::Running { .. })
         {
-            entry.progress = Progress::Reported(report.clone());
+            entry.phase = Phase::Reported(report.clone());
             state.finished += u64::from(!matches!(report, Report::GaveUp { .. }));
             state.send(report);
         }
     }
 
+    /// Changes what an attempt's next progress report will say.
+    pub fn note_progress(&self, attempt: AttemptId, change: impl FnOnce(&mut Missing)) {
+        let mut state = self.state.lock().unwrap();
+        if state
+            .entries
+            .get_mut(&attempt)
+            .and_then(Entry::tracker)
+            .is_some_and(|tracker| tracker.update(change))
+        {
+            self.progressed.notify_one();
+        }
+    }
+
+    /// Waits until [`progress_due`](Self::progress_due) may have become sooner.
+    pub async fn progressed(&self) {
+        self.progressed.notified().await;
+    }
+
+    /// When the next progress report is due.
+    pub fn progress_due(&self, beat: Duration) -> Option<Duration> {
+        self.state.lock().unwrap().entries.values_mut().filter_map(|entry| entry.tracker()?.due(beat)).min()
+    }
+
+    /// Sends the progress reports that are due or nearly so, and returns their size in bytes.
+    pub fn send_progress(&self, now: Duration, beat: Duration) -> usize {
+        let mut state = self.state.lock().unwrap();
+        let reports = state.entries.iter_mut().filter_map(|(&attempt, entry)| {
+            Some(Progress { attempt, missing: entry.tracker()?.take_report(now, beat)? })
+        });
+        let report = Report::Progress(reports.take(Progress::BATCH_MAX).collect());
+        let bytes = postcard::serialize_with_flavor(&report, Size::default()).unwrap_or(0);
+        state.send(report);
+        bytes
+    }
+
     /// Says something that need not be repeated.
     pub fn send(&self, report: Report) {
-        self.0.lock().unwrap().send(report);
+        self.state.lock().unwrap().send(report);
     }
 
     pub fn end(&self, attempt: AttemptId) {
-        self.0.lock().unwrap().entries.remove(&attempt);
+        self.state.lock().unwrap().entries.remove(&attempt);
     }
 
     pub fn forget(&self, job: JobId) {
-        self.0.lock().unwrap().entries.retain(|_, entry| entry.ticket.body.job != job);
+        self.state.lock().unwrap().entries.retain(|_, entry| entry.ticket.body.job != job);
     }
 
     pub fn set_cores(&self, cores: u32) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         if std::mem::replace(&mut state.cores, cores) == cores {
             return;
         }
         state.send(Report::Cores(cores));
         if cores == 0 {
-            let is_running = |entry: &Entry| matches!(entry.progress, Progress::Running { .. });
+            let is_running = |entry: &Entry| matches!(entry.phase, Phase::Running { .. });
             let running = state.entries.iter().filter(|(_, entry)| is_running(entry));
             let running: Vec<_> = running.map(|(&id, _)| id).collect();
             drop(state);
@@ -145,48 +205,61 @@ impl Agenda {
     }
 
     pub fn leave(&self) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         state.leaving = true;
         state.send(Report::Leaving);
     }
 
     /// The shelf is listed under the lock, so that no `Dropped` or answer can fall between it and the reports.
     pub fn take_inventory(&self, peer: Peer, shelf: &Shelf, outbox: mpsc::UnboundedSender<ToCoordinator>) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         let running = state.entries.values().map(|entry| entry.ticket.clone()).collect();
-        let inventory = Inventory { peer, cores: state.cores, running, holding: shelf.holdings() };
+        let disk_bytes = shelf.disk_bytes_max();
+        let inventory =
+            Inventory { peer, cores: state.cores, disk_bytes, running, holding: shelf.holdings() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {
-            if let Progress::Reported(report) = &entry.progress {
+            if let Phase::Reported(report) = &entry.phase {
                 state.send(report.clone());
             }
         }
+        state.entries.values_mut().filter_map(Entry::tracker).for_each(Tracker::repeat);
+        self.progressed.notify_one();
         if state.leaving {
             state.send(Report::Leaving);
         }
     }
 
     pub fn disconnect(&self) {
-        self.0.lock().unwrap().outbox = None;
+        self.state.lock().unwrap().outbox = None;
     }
 
     /// Stops every attempt, and takes no more.
     pub fn close(&self) {
-        let mut state = self.0.lock().unwrap();
+        let mut state = self.state.lock().unwrap();
         state.closed = true;
         state.entries.clear();
     }
 
     /// The attempts under way, and how many have finished.
     pub fn activity(&self) -> (Vec<Activity>, u64) {
-        let state = self.0.lock().unwrap();
+        let state = self.state.lock().unwrap();
         let running = state.entries.values().filter_map(|entry| {
-            let Progress::Running { stage, .. } = &entry.progress else { return None };
+            let Phase::Running { stage, .. } = &entry.phase else { return None };
             let Ticket { job, task, duty, .. } = entry.ticket.body;
             Some(Activity { job, stage: stage.clone(), task, duty })
         });
         (running.collect(), state.finished)
+    }
+}
+
+impl Entry {
+    fn tracker(&mut self) -> Option<&mut Tracker> {
+        match &mut self.phase {
+            Phase::Running { tracker, .. } => tracker.as_mut(),
+            Phase::Reported(_) => None,
+        }
     }
 }
 

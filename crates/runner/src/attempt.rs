@@ -57,9 +57,11 @@ impl Attempt {
         ticket: Signed<Ticket>,
         news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
     ) -> Self {
-        // A task with many inputs is often run again with one of them changed, so the rest are kept.
-        let is_worth_keeping =
-            assignment.duty.runs_kernel() && assignment.pipeline.producers(assignment.task).count() > 1;
+        // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
+        // kept for the task's other runners, who would otherwise ask a notary.
+        let is_worth_keeping = assignment.duty.runs_kernel()
+            && (ticket.body.fetched_stage().is_none()
+                || assignment.pipeline.producers(assignment.task).count() > 1);
         Self {
             turn: Turn::of(assignment.duty, Instant::now()),
             sources: Sources::new(&assignment, news),
@@ -149,9 +151,9 @@ impl Attempt {
 
     /// Fetches what the task reads, waiting for as long as some of it has no holder. For duties that run a kernel.
     pub async fn inputs(&mut self) -> io::Result<Inputs> {
-        let Self { node, assignment, ticket, turn, sources, stash, .. } = self;
-        let fetcher = Fetcher { errand: Errand { node, ticket }, turn: *turn, stash };
-        Box::pin(fetcher.inputs(assignment.task, assignment.pipeline.reads(assignment.task), sources)).await
+        let Self { node, assignment, ticket, sources, stash, .. } = self;
+        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
+        Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await
     }
 
     /// Fetches what the task wrote. For the other duties.
@@ -161,8 +163,8 @@ impl Attempt {
 
     /// Fetches the pieces of it that are chosen from its table.
     pub async fn some_of_output(&mut self, choose: impl Fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
-        let Self { node, assignment, ticket, turn, sources, stash, .. } = self;
-        let fetcher = Fetcher { errand: Errand { node, ticket }, turn: *turn, stash };
+        let Self { node, assignment, ticket, sources, stash, .. } = self;
+        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
         Box::pin(fetcher.output(assignment.task, choose, sources)).await
     }
 
@@ -240,11 +242,7 @@ impl Attempt {
     }
 
     fn fetcher(&self) -> Fetcher<'_> {
-        Fetcher {
-            errand: Errand { node: &self.node, ticket: &self.ticket },
-            turn: self.turn,
-            stash: &self.stash,
-        }
+        Fetcher { errand: Errand { node: &self.node, ticket: &self.ticket }, stash: &self.stash }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A semaphore whose waiters pass in order of urgency.
 //!
-//! A runner has more attempts than cores or bandwidth. Sharing evenly would make all of them late, and every
+//! A runner has more attempts than cores. Sharing evenly would make all of them late, and every
 //! reducer waits for the mappers, so the most urgent attempt takes all that it can use.
 
 use std::{
@@ -40,10 +40,6 @@ pub struct Permit(Option<Gate>);
 impl Gate {
     pub fn new(permits: usize) -> Self {
         Self(Arc::new(Mutex::new(Queue { free: permits.max(1), arrivals: 0, waiting: BTreeMap::new() })))
-    }
-
-    pub fn try_enter(&self) -> Option<Permit> {
-        self.take_free(&mut self.0.lock().unwrap())
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
@@ -95,7 +91,7 @@ mod tests {
     fn older_work_goes_first_and_an_audit_waits_but_not_for_ever() {
         let (gate, start) = (Gate::new(1), Instant::now());
         let enter = |duty, second| gate.enter(Turn::of(duty, start + Duration::from_secs(second)));
-        let mut running = gate.try_enter().unwrap();
+        let mut running = gate.enter(Turn(start)).now_or_never().unwrap();
         let (much_later, audit) = (enter(Duty::Produce, 60), enter(Duty::Audit, 0));
         let (newer, older) = (enter(Duty::Produce, 2), enter(Duty::Produce, 1));
         drop(enter(Duty::Produce, 0));
@@ -105,8 +101,8 @@ mod tests {
             drop(running);
             running = next.now_or_never().unwrap();
         }
-        assert!(gate.try_enter().is_none());
+        assert!(gate.enter(Turn(start)).now_or_never().is_none());
         drop(running);
-        assert!(gate.try_enter().is_some());
+        assert!(gate.enter(Turn(start)).now_or_never().is_some());
     }
 }

@@ -20,6 +20,7 @@ mod node;
 mod office;
 mod peer;
 mod programs;
+mod progress;
 mod runner;
 mod session;
 mod setup;

@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::{Arc, RwLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_commit::{NodeId, SecretKey};
@@ -31,9 +31,8 @@ pub(crate) struct Node {
     pub peers: Peers,
     pub programs: Programs,
     pub cores: Gate,
-    pub transfers: Gate,
-    /// Input parts come in bulk from notaries with fast links, so a few transfers fill a downlink.
-    pub downloads: Gate,
+    /// The origin of the times that plans and reports go by.
+    pub started: Instant,
     #[cfg(feature = "lab")]
     pub mischief: Option<Arc<dyn crate::Mischief>>,
 }

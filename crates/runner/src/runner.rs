@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, RwLock},
+    time::Instant,
 };
 
 use serde::{Deserialize, Serialize};
@@ -11,13 +12,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Activity, Refusal, Setup, agenda::Agenda, contact::Contact, gate::Gate, links::Peers, node::Node, peer,
-    programs::Programs, session, shelf::Shelf,
+    programs::Programs, progress, session, shelf::Shelf,
 };
 
 /// Dropping it is a crash: attempts stop, peers are told nothing, and the shelf stays on disk.
 pub struct Runner {
     node: Arc<Node>,
-    _tasks: [AbortOnDropHandle<()>; 2],
+    _tasks: [AbortOnDropHandle<()>; 4],
 }
 
 /// What a runner is doing.
@@ -42,23 +43,26 @@ impl Runner {
         let limits = setup.limits;
         let listener = setup.endpoint.listen(peer::ALPN, limits.connections);
         let (pool, dialled) = assay_net::Pool::two_way(setup.endpoint.clone(), peer::ALPN);
+        let started = Instant::now();
         let node = Arc::new(Node {
             key: setup.key,
             roster: RwLock::new(Arc::new(setup.role.first_roster())),
             role: setup.role,
             contact: watch::Sender::new(Contact::default()),
-            agenda: Agenda::new(limits.cores),
+            agenda: Agenda::new(limits.cores, started),
             shelf,
             peers: Peers::new(pool, setup.up, setup.down),
             programs: Programs::new(setup.catalog),
             cores: Gate::new(limits.cores as usize),
-            transfers: Gate::new(limits.transfers),
-            downloads: Gate::new(limits.cores as usize),
+            started,
             limits,
             #[cfg(feature = "lab")]
             mischief: setup.mischief,
         });
+        let uplink_owner = node.clone();
         let tasks = [
+            tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
+            tokio::spawn(progress::report(node.clone())),
             tokio::spawn(session::keep(node.clone(), setup.endpoint)),
             tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];

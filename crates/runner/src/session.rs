@@ -179,6 +179,13 @@ fn obey(
             node.shelf.forget(job);
             node.office().inspect(|office| office.forget(job));
         }
+        ToRunner::Discard { job, task } => {
+            if let Some(output) = node.shelf.get(job, task) {
+                node.shelf.discard(&output);
+                // Deleting a large file blocks.
+                tokio::task::spawn_blocking(move || drop(output));
+            }
+        }
         ToRunner::Released => node.contact.send_modify(|contact| contact.released = true),
     }
     Ok(())

@@ -95,8 +95,6 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
     pub disk_bytes: u64,
-    /// How many requests for pieces are under way at once.
-    pub transfers: usize,
     /// How many peers may be connected to fetch from us.
     pub connections: usize,
     /// What all peers together can make us buffer, beyond a little for each connection.
@@ -111,8 +109,6 @@ impl Limits {
             cores: 1,
             memory_bytes: 1_000_000_000,
             disk_bytes: 20_000_000_000,
-            // A home downlink is five uplinks wide, and each of those is shared by many.
-            transfers: 64,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
             buffer_bytes: 64 << 20,
@@ -125,8 +121,6 @@ impl Limits {
         Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             disk_bytes: u64::MAX,
-            // It takes 500 home uplinks of 20 Mbit/s to fill 10 Gbit/s.
-            transfers: 512,
             connections: 32_768,
             // A quarter is lent for the asking, which is a part's buffer for each of 2,000 mappers.
             buffer_bytes: 4 << 30,

@@ -5,46 +5,57 @@ use std::collections::BTreeMap;
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Outage, Scheduler, board::Board};
+use crate::{
+    Outage,
+    state::{JobState, StageState, State},
+};
 
+/// The fleet, and what each running job is doing on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
-    /// Workers that take work, and their cores and accounts.
+    /// Workers that take work.
     pub workers: u32,
+    /// Their cores, by their own word.
     pub cores: u64,
+    /// Their accounts.
     pub accounts: u32,
     /// Workers that are paused, leaving, or between coordinators.
     pub resting: u32,
+    /// Notaries that take work.
     pub notaries: u32,
+    /// Every running job.
     pub jobs: BTreeMap<JobId, JobActivity>,
 }
 
+/// What one job is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobActivity {
-    /// Attempts that wait for a free worker, or for a free notary.
+    /// Attempts that wait for a free worker.
     pub queued_for_workers: u32,
+    /// Attempts that wait for a free notary.
     pub queued_for_notaries: u32,
+    /// In the pipeline's order.
     pub stages: Vec<StageActivity>,
     /// What the job is waiting out, if anything.
     pub outage: Option<Outage>,
 }
 
+/// What one stage is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageActivity {
-    /// Attempts of every kind, and how many of them are late and have been hedged.
+    /// Attempts of every kind.
     pub running: u32,
-    pub hedged: u32,
+    /// How many attempts and held outputs this leader has had redone because they were slow.
+    pub speculated: u32,
     /// Outputs that somebody holds.
     pub held: u32,
 }
 
-impl Scheduler {
-    /// It visits every runner, so ask a few times a second rather than at each step.
-    pub fn activity(&self) -> Activity {
-        let jobs = self.boards.iter().map(|(&id, board)| (id, board.activity())).collect();
-        let mut activity =
-            Activity { accounts: self.fleet.answering().len() as u32, jobs, ..Activity::default() };
-        for runner in self.fleet.iter() {
+impl Activity {
+    pub(crate) fn of(state: &State) -> Self {
+        let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(job))).collect();
+        let mut activity = Self { accounts: state.fleet.answering().len() as u32, jobs, ..Self::default() };
+        for runner in state.fleet.iter() {
             match (runner.account, runner.takes_work()) {
                 (None, is_here) => activity.notaries += u32::from(is_here),
                 (Some(_), false) => activity.resting += 1,
@@ -58,17 +69,19 @@ impl Scheduler {
     }
 }
 
-impl Board {
-    fn activity(&self) -> JobActivity {
-        let [narrow, gather, notary] = self.queues.each_ref().map(|queue| queue.len() as u32);
-        let stages = self.stages.iter();
-        JobActivity {
+impl JobActivity {
+    fn of(job: &JobState) -> Self {
+        let [narrow, gather, notary] = job.queues.each_ref().map(|queue| queue.len() as u32);
+        let stage = |stage: &StageState| StageActivity {
+            running: stage.running,
+            speculated: stage.speculated,
+            held: stage.available,
+        };
+        Self {
             queued_for_workers: narrow + gather,
             queued_for_notaries: notary,
-            outage: self.outage.clone(),
-            stages: stages
-                .map(|s| StageActivity { running: s.running, hedged: s.hedged, held: s.available })
-                .collect(),
+            stages: job.stages.iter().map(stage).collect(),
+            outage: job.outage.clone(),
         }
     }
 }

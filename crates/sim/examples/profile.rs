@@ -4,12 +4,18 @@
 //! cargo run --release -p assay-sim --example profile -- pilot 1 --leg calm
 //! ```
 
+use std::{path::PathBuf, time::Duration};
+
 use assay_sim::{
-    Conduct,
-    profile::{Liars, Profile},
+    ATTACKS, Conduct,
+    profile::{Costs, Liars, Profile},
 };
 use assay_tidewater::plan::Overrides;
-use clap::{Parser, ValueEnum};
+use clap::{
+    Parser, ValueEnum,
+    builder::{PossibleValuesParser, TypedValueParser},
+};
+use serde_json::Value;
 
 #[derive(Parser)]
 struct Options {
@@ -18,14 +24,16 @@ struct Options {
     seed: u64,
     #[arg(long, default_value = "faulty")]
     leg: Leg,
-    /// What some of the workers do, in place of the profile's liars
-    #[arg(long)]
-    attack: Option<Attack>,
+    /// What some of the workers do, in place of the profile's liars. They take several attacks in turn
+    #[arg(long, value_delimiter = ',', value_parser = attacks())]
+    attack: Vec<Conduct>,
     /// How many workers attack [default: 2%]
     #[arg(long)]
     attackers: Option<usize>,
     #[arg(long)]
     workers: Option<usize>,
+    #[arg(long)]
+    notaries: Option<usize>,
     #[arg(long)]
     bases: Option<f64>,
     #[arg(long)]
@@ -34,6 +42,21 @@ struct Options {
     reducers: Option<u32>,
     #[arg(long)]
     graph_tasks: Option<u32>,
+    /// Idle attackers hang up and come back every second
+    #[arg(long)]
+    rejoin: bool,
+    /// Some lines are very slow or halve their rates, and some PCs sleep
+    #[arg(long)]
+    failing_lines: bool,
+    /// Each worker's disk limit, in megabytes
+    #[arg(long)]
+    disk_mb: Option<u64>,
+    /// Submits a job of 1 MB after this many seconds
+    #[arg(long)]
+    small_job_at: Option<f64>,
+    /// Takes the fleet's size and the job's widths and bytes from this output of `assay lab bench --json`, and compares
+    #[arg(long, value_name = "FILE")]
+    like: Option<PathBuf>,
     /// Prints the figures without the timeline
     #[arg(long, short)]
     quiet: bool,
@@ -43,9 +66,13 @@ struct Options {
 enum Name {
     Pilot,
     Miniature,
-    Forty,
+    Saturated,
+    Second,
+    TenMinutes,
     Terabyte,
     Home,
+    /// A tenth of the full-size job and fleet, with tasks of the same size
+    Tenth,
     Tidewater,
     #[value(name = "tidewater-4x")]
     Tidewater4x,
@@ -61,22 +88,31 @@ enum Leg {
     Faulty,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Attack {
-    Withhold,
-    Stall,
-    Drip,
-    Trickle,
+fn attacks() -> impl TypedValueParser<Value = Conduct> {
+    let conduct = |name: String| ATTACKS.iter().find(|it| it.0 == name).expect("it is a possible value").1;
+    PossibleValuesParser::new(ATTACKS.map(|(name, _)| name)).map(conduct)
 }
 
 impl Options {
+    /// The real run to compare with, and its figures for our leg.
+    fn real(&self) -> Option<(Value, Value)> {
+        let text = std::fs::read(self.like.as_ref()?).expect("the file cannot be read");
+        let all: Value = serde_json::from_slice(&text).expect("the file is not JSON");
+        let leg = all["legs"][["unchecked", "calm", "hostile"][self.leg as usize]].clone();
+        assert!(leg.is_object(), "the file has no such leg");
+        Some((all, leg))
+    }
+
     fn profile(&self) -> Profile {
         let mut profile = match self.name {
             Name::Pilot => Profile::pilot(),
             Name::Miniature => Profile::miniature(),
-            Name::Forty => Profile::forty(),
+            Name::Saturated => Profile::saturated(),
+            Name::Second => Profile::second(),
+            Name::TenMinutes => Profile::ten_minutes(),
             Name::Terabyte => Profile::terabyte(),
             Name::Home => Profile::home(600, 600, 30.0),
+            Name::Tenth => Profile::tenth(),
             Name::Tidewater => Profile::tidewater(1),
             Name::Tidewater4x => Profile::tidewater(4),
         };
@@ -86,28 +122,40 @@ impl Options {
             let bases = bases.unwrap_or(profile.bases());
             profile = profile.planned(bases, Overrides { mappers, reducers, graph_tasks });
         }
+        if let Some((all, leg)) = self.real() {
+            profile = like(profile, &all, &leg);
+        }
+        profile.notaries = self.notaries.unwrap_or(profile.notaries);
         profile = match self.leg {
             Leg::Unchecked => profile.unchecked(),
             Leg::Calm => profile.calm(),
             Leg::Faulty => profile,
         };
-        if let Some(attack) = self.attack {
+        if !self.attack.is_empty() {
             let attackers = self.attackers.unwrap_or(profile.workers.div_ceil(50));
-            profile.liars = Liars::Listed(vec![attack.conduct(); attackers]);
+            profile.liars = Liars::Listed(self.attack.iter().copied().cycle().take(attackers).collect());
         }
+        profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
+        profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);
+        (profile.has_failing_lines, profile.small_job_at) = (self.failing_lines, self.small_job_at);
         profile
     }
 }
 
-impl Attack {
-    fn conduct(self) -> Conduct {
-        match self {
-            Self::Withhold => Conduct::Withholds,
-            Self::Stall => Conduct::Stalls,
-            Self::Drip => Conduct::Drips,
-            Self::Trickle => Conduct::Trickles(140.0),
-        }
-    }
+fn number(value: &Value) -> f64 {
+    value.as_f64().expect("a figure is missing from the file")
+}
+
+fn like(profile: Profile, all: &Value, leg: &Value) -> Profile {
+    let (bases, workers) = (number(&all["bases"]), number(&all["workers"]) as usize);
+    let [shuffle, tables, shard] =
+        ["shuffle", "tables", "result"].map(|of| number(&leg["payload_bytes"][of]) / bases);
+    let solid = tables * profile.costs.solid / (profile.costs.solid + profile.costs.witness);
+    let costs = Costs { shuffle, solid, witness: tables - solid, shard, ..profile.costs };
+    let churn_per_hour = number(&leg["workers_replaced"]) / workers as f64 * 3600.0 / number(&leg["seconds"]);
+    let [mappers, reducers, graph_tasks] = [0, 1, 2].map(|stage| Some(number(&leg["widths"][stage]) as u32));
+    Profile { workers, costs, churn_per_hour, ..profile }
+        .planned(bases, Overrides { mappers, reducers, graph_tasks })
 }
 
 fn main() {
@@ -124,17 +172,39 @@ fn main() {
             println!("{sample}");
         }
     });
-    let floor = profile.floor_seconds();
     println!(
-        "simulated: {:.1} s, {:.2} of the floor ({floor:.0} s); {} regenerated of {} tasks; {} notary runs; \
-         input sent {:.2} times; {} convicted; {}",
+        "simulated: {:.1} s ({:.0} upload), {:.2} of the floor ({:.0} s); {} regenerated of {} tasks; \
+         {} notary runs; input sent {:.2} times; disks {} MB at most, {} full; {} convicted; {} messages; {}",
         run.seconds,
-        run.seconds / floor,
+        run.upload_seconds,
+        run.time_vs_floor(),
+        run.floor_seconds,
         run.progress.regenerated,
         run.progress.tasks,
         run.progress.notary_runs,
         run.input_sent_times,
+        run.disk_bytes_max / 1_000_000,
+        run.full_disks,
         run.convictions,
-        if run.correct { "correct" } else { "WRONG" },
+        run.messages_to_coordinators,
+        if run.correct { "correct" } else { "WRONG OR STUCK" },
     );
+    if let Some((_, leg)) = options.real() {
+        let (real, simulated) =
+            (number(&leg["seconds"]) - number(&leg["upload_seconds"]), run.seconds - run.upload_seconds);
+        println!(
+            "real: {real:.1} s after the upload, so the simulator is off by {:+.0}%; floor {:.0} s; {} regenerated; \
+             input sent {:.2} times",
+            100.0 * (simulated / real - 1.0),
+            number(&leg["floor_seconds"]),
+            leg["progress"]["regenerated"],
+            number(&leg["input_sent_times"]),
+        );
+    }
+    if options.small_job_at.is_some() {
+        println!(
+            "the small job: {}",
+            run.small_job_seconds.map_or("unfinished".into(), |it| format!("{it:.1} s"))
+        );
+    }
 }

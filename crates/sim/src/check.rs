@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use assay_commit::Hash;
-use assay_dataflow::{Cover, JobId};
+use assay_dataflow::{Cover, JobId, TaskId};
 use assay_ledger::{Ending, Job, Phase, Progress, Taint};
 use assay_protocol::{Assignment, Duty};
 
@@ -37,6 +37,13 @@ impl Sim {
     /// Whether the job is finalized with the result that one honest machine would get.
     pub fn is_right(&self, job: JobId) -> bool {
         matches!(&self.job(job).ending, Some(Ending::Finalized { root, .. }) if self.checker.listings[root].0)
+    }
+
+    /// The tasks of a stage whose outputs in the ledger are now wrong.
+    pub fn wrong_tasks(&self, job: JobId, stage: u8) -> impl Iterator<Item = TaskId> {
+        let of_stage = self.job(job).tasks().filter(move |(id, _)| id.stage == stage);
+        let is_wrong = move |root| !self.jobs[&job].is_right(root);
+        of_stage.filter(move |(_, task)| task.root().is_some_and(is_wrong)).map(|(id, _)| id)
     }
 
     pub(crate) fn check(&mut self) {

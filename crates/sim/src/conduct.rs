@@ -1,19 +1,42 @@
 //! How workers behave. All liars collude: one that audits a friend repeats the friend's lie.
 
-use assay_dataflow::TaskId;
-use assay_protocol::{Assignment, Duty};
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::{Assignment, Duty, Missing, Report};
 use rand::{RngExt, seq::index};
 
 use crate::{
     NodeIndex, Sim,
-    data::{Flaws, MALFORMED},
+    data::{Flaws, MALFORMED, PADDED, RESPELLED},
     network::Transfer,
+    node::Attempt,
 };
 
 pub(crate) const INFLATION: u64 = 1000;
-/// Just too fast to be complained of.
-pub(crate) const DRIP_MBIT: f64 = 0.17;
+/// In bytes a second. It was once just too fast for a reader to complain of.
+const DRIP_RATE: f64 = 21_250.0;
 
+/// The attacks on a job's time that the `profile` example and the tests know by name.
+pub const ATTACKS: [(&str, Conduct); 17] = [
+    ("withhold", Conduct::Withholds),
+    ("starve", Conduct::Starves(16)),
+    ("trickle", Conduct::Trickles(140.0)),
+    ("trickle-21k", Conduct::Trickles(DRIP_RATE)),
+    ("pulse", Conduct::Pulses),
+    ("fade", Conduct::Fades),
+    ("tire", Conduct::Tires),
+    ("drip", Conduct::Drips),
+    ("pad", Conduct::Pads),
+    ("respell", Conduct::Respells),
+    ("confess", Conduct::Confesses),
+    ("stall", Conduct::Stalls),
+    ("stall-reducers", Conduct::StallsIn(1)),
+    ("read-slowly", Conduct::ReadsSlowly(2000.0)),
+    ("claim-missing", Conduct::ClaimsMissing),
+    ("claim-received", Conduct::ClaimsReceived),
+    ("blame", Conduct::Blames(8)),
+];
+
+/// How a worker behaves. In all that its conduct does not mention, it is honest.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
     Honest,
@@ -23,17 +46,45 @@ pub enum Conduct {
     LiesOnce(u8, Spread),
     /// Tells no lie of its own.
     Vouches,
+    /// Pads each table that it produces as far as a notary will still read it, and serves it at 21 kB/s.
+    Pads,
+    /// Spells a few pieces of each of its mappers in another way, and serves them at 21 kB/s.
+    Respells,
+    /// Respells likewise, serves at full speed, and has its false roots found out as the reducers finish.
+    Confesses,
+
+    /// Acknowledges every request, and sends nothing.
     Withholds,
-    Stalls,
-    /// Claims that its long tables are [`INFLATION`] times their size, and serves notaries at [`DRIP_MBIT`].
-    Drips,
+    /// Withholds from one reader in so many, but never from a notary.
+    Starves(u32),
     /// Serves every transfer at this many bytes a second.
     Trickles(f64),
-    /// Complains of every holder that it fetches from.
-    Complains,
+    /// Serves at full speed for three seconds in every minute, and sends a byte a second in between.
+    Pulses,
+    /// Slows each transfer as its remainder shrinks, so that it always seems to be nearly done.
+    Fades,
+    /// Serves ever more slowly as the readers' stage nears its end.
+    Tires,
+    /// Claims that its long tables are a thousand times their size, and feeds notaries that much at 21 kB/s.
+    Drips,
+
+    /// Fetches its inputs, and never answers.
+    Stalls,
+    /// Stalls in this stage only.
+    StallsIn(u8),
+    /// Takes each transfer at this many bytes a second, and truly reports its progress.
+    ReadsSlowly(f64),
+    /// Reports that it lacks everything, until it answers.
+    ClaimsMissing,
+    /// Reports that it has everything from the start, which covers for friends who withhold, and never answers.
+    ClaimsReceived,
+    /// Reports that it has everything but one source in so many, and never answers.
+    Blames(u32),
+    /// Says that its disk is full, once it has done the work.
     GivesUp,
 }
 
+/// How much of an output a lie spoils.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Spread {
     /// This many pieces are wrong, and well-formed.
@@ -45,27 +96,86 @@ pub enum Spread {
 }
 
 impl Conduct {
+    /// Whether it ever signs a false root.
     pub fn may_lie(self) -> bool {
-        matches!(self, Self::Lies(..) | Self::LiesOnce(..) | Self::Vouches)
+        matches!(
+            self,
+            Self::Lies(..)
+                | Self::LiesOnce(..)
+                | Self::Vouches
+                | Self::Pads
+                | Self::Respells
+                | Self::Confesses
+        )
+    }
+
+    pub(crate) fn stalls_at(self, task: TaskId) -> bool {
+        matches!(self, Self::Stalls | Self::ClaimsReceived | Self::Blames(_))
+            || self == Self::StallsIn(task.stage)
+    }
+
+    /// What goes into an attempt's progress report.
+    pub(crate) fn claims_to_lack(self, attempt: &Attempt) -> Missing {
+        let sources = attempt.fetch.sources();
+        let all_but = |is_here: &dyn Fn(&u32) -> bool| {
+            let mut missing = Missing::all(sources);
+            (0..sources).filter(is_here).for_each(|source| missing.set(source, 0));
+            missing
+        };
+        match self {
+            Self::ClaimsMissing => all_but(&|_| false),
+            Self::ClaimsReceived => all_but(&|_| true),
+            Self::Blames(one_in) => all_but(&|source| !source.is_multiple_of(one_in)),
+            _ => attempt.missing(),
+        }
     }
 }
 
-/// How fast a holder is willing to send.
-pub(crate) enum Pace {
-    Full,
-    BytesPerSecond(f64),
-}
-
 impl Sim {
-    pub(crate) fn pace(&self, transfer: &Transfer) -> Pace {
-        match self.nodes[transfer.holder].conduct {
-            Conduct::Trickles(rate) => Pace::BytesPerSecond(rate),
-            Conduct::Drips if self.nodes[transfer.reader].is_notary => {
-                // A kernel's pieces have met their spot check, so only a whole output can be passed off as larger.
-                let padding = if transfer.duty.runs_kernel() { INFLATION } else { 1 };
-                Pace::BytesPerSecond(DRIP_MBIT * 1e6 / 8.0 / padding as f64)
+    /// The most bytes a second that a transfer's two ends are willing to move.
+    pub(crate) fn pace(&self, transfer: &Transfer) -> f64 {
+        let (holder, reader) = (&self.nodes[transfer.holder], &self.nodes[transfer.reader]);
+        let sends = match holder.conduct {
+            Conduct::Withholds => 0.0,
+            Conduct::Starves(one_in) if !reader.is_notary && transfer.task.index.is_multiple_of(one_in) => {
+                0.0
             }
-            _ => Pace::Full,
+            Conduct::Trickles(rate) => rate,
+            Conduct::Pulses if self.now.as_secs() % 60 < 57 => 1.0,
+            Conduct::Fades => {
+                (transfer.left as f64 / (2.0 + (self.now - transfer.opened).as_secs_f64())).max(1.0)
+            }
+            Conduct::Tires => {
+                let (job, stage) = (self.job(transfer.job), transfer.task.stage);
+                let done = f64::from(job.counts(stage).standing) / f64::from(job.pipeline.stage(stage).tasks);
+                (holder.machine.up_bytes_per_s() * (1.0 - done).powi(4)).max(100.0)
+            }
+            // The padding itself is left out: each second brings the same share of the true bytes.
+            Conduct::Drips if reader.is_notary => DRIP_RATE / INFLATION as f64,
+            Conduct::Pads if reader.is_notary && transfer.task.stage == 1 => DRIP_RATE,
+            Conduct::Respells if transfer.task.stage <= 1 => DRIP_RATE,
+            _ => f64::INFINITY,
+        };
+        match reader.conduct {
+            Conduct::ReadsSlowly(rate) => sends.min(rate),
+            _ => sends,
+        }
+    }
+
+    /// Once half of the reducers are done, a worker that [`Confesses`](Conduct::Confesses) drops its mappers' outputs.
+    /// Whoever restores them signs the true roots.
+    pub(crate) fn confess_when_it_hurts(&mut self, who: NodeIndex, id: JobId) {
+        let job = self.job(id);
+        if self.nodes[who].conduct == Conduct::Confesses
+            && 2 * job.counts(1).standing >= job.pipeline.stage(1).tasks
+        {
+            self.nodes[who].conduct = Conduct::Honest;
+            for held in
+                self.nodes[who].disk.holdings().into_iter().filter(|it| (it.job, it.task.stage) == (id, 0))
+            {
+                self.nodes[who].disk.discard((id, held.task));
+                self.report(who, Report::Dropped { job: id, task: held.task });
+            }
         }
     }
 
@@ -81,23 +191,32 @@ impl Sim {
             self.nodes[who].has_lied = true;
             return lie.clone();
         }
-        let spread = match conduct {
-            Conduct::Lies(chance, spread) if self.dice.random_bool(chance) => spread,
-            Conduct::LiesOnce(stage, spread) if (stage, Duty::Produce) == (of.task.stage, of.duty) => {
+        let (flaws, pieces) = (truth.clone().unwrap_or_default(), of.pipeline.pieces(of.task));
+        let produces = |stage| (stage, Duty::Produce) == (of.task.stage, of.duty);
+        let lie = match conduct {
+            Conduct::Lies(chance, spread) if self.dice.random_bool(chance) => {
+                self.forge(pieces, flaws, spread)
+            }
+            Conduct::LiesOnce(stage, spread) if produces(stage) => {
                 self.nodes[who].conduct = Conduct::Vouches;
-                spread
+                self.forge(pieces, flaws, spread)
+            }
+            Conduct::Pads if produces(1) => Some((0..pieces).map(|piece| (piece, PADDED)).collect()),
+            Conduct::Respells | Conduct::Confesses if produces(0) => {
+                // As many as are likely to get past the spot check, which reads one piece in 64.
+                let count = (pieces / 4).clamp(1, 63) as usize;
+                let respelled = index::sample(&mut self.dice, pieces as usize, count);
+                Some(respelled.into_iter().map(|piece| (piece as u32, RESPELLED)).collect())
             }
             _ => return truth,
         };
-        let lie = self.forge(of, of.task, truth.clone().unwrap_or_default(), spread);
         self.nodes[who].has_lied = true;
         self.totals.lies += 1;
         self.told.insert(key, (truth, lie.clone()));
         lie
     }
 
-    fn forge(&mut self, of: &Assignment, task: TaskId, mut flaws: Flaws, spread: Spread) -> Option<Flaws> {
-        let pieces = of.pipeline.pieces(task);
+    fn forge(&mut self, pieces: u32, mut flaws: Flaws, spread: Spread) -> Option<Flaws> {
         let count = match spread {
             Spread::Pieces(count) => count.min(pieces),
             Spread::EveryPiece => pieces,
@@ -106,7 +225,7 @@ impl Sim {
         };
         for piece in index::sample(&mut self.dice, pieces as usize, count as usize) {
             let flaw =
-                if spread == Spread::Malformed { MALFORMED } else { self.dice.random_range(1..MALFORMED) };
+                if spread == Spread::Malformed { MALFORMED } else { self.dice.random_range(1..RESPELLED) };
             flaws.insert(piece as u32, flaw);
         }
         Some(flaws)

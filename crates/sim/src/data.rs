@@ -17,6 +17,18 @@ pub(crate) type Flaw = u64;
 /// A flaw that makes its reader reject it.
 pub(crate) const MALFORMED: Flaw = u64::MAX;
 
+/// A flaw of every piece of an output that is [`PADDING`] times its honest size. A notary refuses to read a longer one.
+pub(crate) const PADDED: Flaw = MALFORMED - 1;
+const PADDING: u64 = 9;
+
+/// A flaw that spells the right items in another way. It changes the root, and neither a tally nor a reader's output.
+pub(crate) const RESPELLED: Flaw = MALFORMED - 2;
+
+/// Whether a piece says something false.
+pub(crate) fn is_harmful(flaw: Flaw) -> bool {
+    flaw != 0 && flaw != RESPELLED
+}
+
 /// The wrong pieces of one output.
 pub(crate) type Flaws = BTreeMap<u32, Flaw>;
 
@@ -37,7 +49,7 @@ impl JobData {
     /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.
     pub fn run(&self, task: TaskId, inputs: impl Iterator<Item = Flaw>) -> Option<Flaws> {
         let mut flaws = Flaws::new();
-        for (at, input) in inputs.enumerate().filter(|&(_, flaw)| flaw != 0) {
+        for (at, input) in inputs.enumerate().filter(|&(_, flaw)| is_harmful(flaw)) {
             if input == MALFORMED {
                 return None;
             }
@@ -54,7 +66,7 @@ impl JobData {
         let pieces = self.pipeline.pieces(task);
         let piece = |piece| PieceRef {
             hash: Hash::of_value("piece", &(self.id, task, piece, flaws.get(&piece))),
-            bytes: self.model.piece_bytes(&self.pipeline, task, piece),
+            bytes: self.model.piece_bytes(&self.pipeline, task, piece) * padding(&flaws),
         };
         let table = (pieces <= INLINE_PIECES_MAX).then(|| PieceTable((0..pieces).map(piece).collect()));
         let root = table
@@ -71,7 +83,13 @@ impl JobData {
     }
 
     pub fn is_right(&self, root: Root) -> bool {
-        root != Root::REJECTED && !self.wrong.contains_key(&root)
+        let says_something_false = |flaws: &Flaws| flaws.values().copied().any(is_harmful);
+        root != Root::REJECTED && !self.wrong.get(&root).is_some_and(says_something_false)
+    }
+
+    /// How many times its honest size an output is.
+    pub fn padding(&self, root: Root) -> u64 {
+        self.wrong.get(&root).map_or(1, padding)
     }
 
     pub fn changed(&self, task: TaskId, earlier: Root, later: Root) -> Vec<u32> {
@@ -81,7 +99,11 @@ impl JobData {
     }
 }
 
-/// A number that depends on `value`, and is neither 0 nor `MALFORMED`.
+fn padding(flaws: &Flaws) -> u64 {
+    if flaws.get(&0) == Some(&PADDED) { PADDING } else { 1 }
+}
+
+/// A number that depends on `value`, and is neither 0 nor one of the named flaws.
 pub(crate) fn mix(value: &impl serde::Serialize) -> u64 {
     let bytes = Hash::of_value("mix", value).0;
     u64::from_le_bytes(*bytes.first_chunk().expect("a hash is longer")) >> 1 | 1

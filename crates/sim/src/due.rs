@@ -9,25 +9,35 @@ use crate::{NodeIndex, network::TransferId};
 pub(crate) enum Due {
     /// A request reaches its holder.
     Requested(TransferId),
+    /// A holder that has not begun to serve a request says that it is queued.
+    Acknowledged(TransferId),
     /// A chunk has left an uplink, and maybe has arrived `with_it`.
-    Sent {
-        holder: u32,
-        with_it: Option<TransferId>,
-    },
+    Sent { holder: u32, with_it: Option<TransferId> },
     /// A chunk has come through its reader's downlink.
     Arrived(TransferId),
     /// A reader finds that its holder is gone.
     Broken(TransferId),
     /// A reader's plan asked to be woken.
-    Wake {
-        who: NodeIndex,
-        attempt: AttemptId,
-    },
-    Computed {
-        who: NodeIndex,
-        attempt: AttemptId,
-    },
+    Wake { who: NodeIndex, attempt: AttemptId },
+    /// An attempt may report its progress.
+    Report { who: NodeIndex, attempt: AttemptId },
+    /// An attempt's kernel or check has finished.
+    Computed { who: NodeIndex, attempt: AttemptId },
+    /// A runner that was suspended wakes.
+    Resume(NodeIndex),
+    /// A runner opens a session.
     Connect(NodeIndex),
     /// The coordinator would by now have missed a runner's heartbeats.
     Missed(NodeIndex),
+}
+
+impl Due {
+    /// The runner that has to be awake for it.
+    pub fn actor(self) -> Option<NodeIndex> {
+        match self {
+            Self::Wake { who, .. } | Self::Report { who, .. } | Self::Computed { who, .. } => Some(who),
+            Self::Resume(who) | Self::Connect(who) => Some(who),
+            _ => None,
+        }
+    }
 }

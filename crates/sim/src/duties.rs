@@ -1,5 +1,7 @@
 //! What a modelled runner does once it has its inputs.
 
+use std::time::Duration;
+
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::Cover;
 use assay_protocol::{
@@ -8,7 +10,7 @@ use assay_protocol::{
 };
 use rand::seq::index;
 
-use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, due::Due, node::Attempt};
+use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, data::is_harmful, due::Due, node::Attempt};
 
 impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
@@ -24,16 +26,20 @@ impl Sim {
         self.totals.making_cpu_s += if matches!(duty, Duty::Produce | Duty::Restore) { seconds } else { 0.0 };
         // Tasks share the cores, but none can use more than one.
         let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
-        if node.conduct != Conduct::Stalls {
-            self.at(
-                shared.max(self.now + std::time::Duration::from_secs_f64(seconds)),
-                Due::Computed { who, attempt: id },
-            );
-        }
+        self.at(shared.max(self.now + Duration::from_secs_f64(seconds)), Due::Computed { who, attempt: id });
     }
 
     pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {
-        let Some(mut attempt) = self.nodes[who].attempts.remove(&id) else { return };
+        let node = &mut self.nodes[who];
+        let Some(Attempt { assignment, .. }) = node.attempts.get(&id) else { return };
+        if node.conduct.stalls_at(assignment.task) {
+            return;
+        }
+        let bytes = self.jobs[&assignment.job].model.output_bytes(assignment.task);
+        if !node.has_room_for(bytes) {
+            return self.give_up(who, id, FailureKind::DiskFull);
+        }
+        let mut attempt = node.attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
         let report = match attempt.assignment.duty {
             _ if self.nodes[who].conduct == Conduct::GivesUp => {
@@ -45,7 +51,7 @@ impl Sim {
                 Report::GaveUp { attempt: id, error }
             }
             Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
-            Duty::Copy => Report::Copied { attempt: id, root: self.shelve_fetched(who, &attempt) },
+            Duty::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
             Duty::Judge => finding(self.judge(who, &attempt)),
             Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
@@ -53,7 +59,7 @@ impl Sim {
             Duty::SpotCheck => finding(self.spot_check(&attempt)),
             Duty::Seal => finding(self.seal(who, &attempt)),
             Duty::Keep => {
-                let root = self.shelve_fetched(who, &attempt);
+                let root = self.hold_fetched(who, &attempt);
                 self.stored.insert(root);
                 finding(Finding::Kept { root })
             }
@@ -64,13 +70,31 @@ impl Sim {
         self.report(who, report);
     }
 
+    /// Ends an attempt that has not finished, for a fault of its own machine.
+    pub(crate) fn give_up(&mut self, who: NodeIndex, id: AttemptId, kind: FailureKind) {
+        self.close_transfers(who, id);
+        self.totals.full_disks += u64::from(kind == FailureKind::DiskFull);
+        let report = Report::GaveUp { attempt: id, error: kind.because("it was simulated") };
+        let attempt = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        (attempt.fetch.is_over, attempt.report) = (true, Some(report.clone()));
+        self.report(who, report);
+    }
+
+    /// Keeps an output, for which there is room.
+    fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root) {
+        let node = &mut self.nodes[who];
+        node.disk.put((job, task), root, self.jobs[&job].model.output_bytes(task), node.machine.disk_bytes);
+        let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
+        self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
+    }
+
     fn run(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Answer {
         let Assignment { job, task, attempt, duty, replaces, .. } = *assignment;
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
         let output = self.testify(who, assignment, truth);
-        let (data, node) = (self.jobs.get_mut(&job).expect("it was submitted"), &mut self.nodes[who]);
-        let (root, inline) = data.commit(task, output);
-        node.shelf.insert((job, task), root);
+        let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
+        self.hold(who, assignment, root);
+        let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(duty == Duty::Produce);
         let table = match inline {
             Some(table) => Table::Inline(table),
@@ -79,7 +103,11 @@ impl Sim {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
                 let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
-                let bytes = if node.conduct == Conduct::Drips { bytes * INFLATION } else { bytes };
+                let bytes = if node.conduct == Conduct::Drips {
+                    bytes * INFLATION
+                } else {
+                    bytes * data.padding(root)
+                };
                 Table::Deposited(node.sign(Deposit { job, root, pieces, bytes, changed }).into())
             }
         };
@@ -92,7 +120,7 @@ impl Sim {
         let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
         let can_blame = *diagnose && pipeline.stage(task.stage - 1).cover == Cover::NextSeal;
         let blame = can_blame
-            .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| flaw != 0).map(|(at, _)| at).collect());
+            .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| is_harmful(flaw)).map(|(at, _)| at).collect());
         Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
     }
 
@@ -116,15 +144,15 @@ impl Sim {
         let holds = self.jobs[&job].is_right(root)
             && !(tally_round == 0 && self.faulty_tallies.contains(&(job, task)));
         if holds {
-            self.shelve_fetched(who, attempt);
+            self.hold_fetched(who, attempt);
             self.stored.insert(root);
         }
         Finding::Sealed { root, tally_round, holds }
     }
 
-    fn shelve_fetched(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Root {
+    fn hold_fetched(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Root {
         let root = fetch.roots().next().expect("it fetched the output");
-        self.nodes[who].shelf.insert((assignment.job, assignment.task), root);
+        self.hold(who, assignment, root);
         root
     }
 

@@ -9,15 +9,15 @@ use std::{
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
-use assay_protocol::FailureKind;
-use assay_protocol::{Report, Welcome};
+use assay_protocol::{AttemptId, FailureKind, Report, Welcome};
 use assay_schedule::Event;
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
     Conduct, JobModel, Machine, NodeIndex, Timing,
     check::Checker,
     data::{Flaws, JobData},
+    disk::Disk,
     due::Due,
     leader::Leader,
     network::Network,
@@ -55,6 +55,10 @@ pub struct Totals {
     /// The part of it that was the job's input.
     pub input_bytes_from_notaries: u64,
     pub bytes_to_notaries: u64,
+    /// Attempts that were given up because a disk was full.
+    pub full_disks: u64,
+    /// The most that any worker had to keep on its disk.
+    pub disk_bytes_max: u64,
     pub cpu_s: f64,
     /// The part of it that went into producing and restoring outputs.
     pub making_cpu_s: f64,
@@ -111,7 +115,7 @@ impl Sim {
 
     fn add(&mut self, is_notary: bool, machine: Machine, conduct: Conduct) -> NodeIndex {
         let index = self.nodes.len();
-        self.nodes.push(Node::new(index, is_notary, machine, conduct));
+        self.nodes.push(Node::new(index, self.dice.random(), is_notary, machine, conduct));
         self.at(self.now, Due::Connect(index));
         index
     }
@@ -147,16 +151,14 @@ impl Sim {
 
     /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
     pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
-        while let Some((&attempt, _)) = self.nodes[who].attempts.last_key_value() {
-            self.end(who, attempt);
-        }
+        self.attempt_ids(who).into_iter().for_each(|attempt| self.end(who, attempt));
         self.break_transfers_from(who);
         let node = &mut self.nodes[who];
         (node.is_up, node.is_connected) = (false, false);
-        node.cache.clear();
+        node.disk.drop_inputs();
         node.cpu = Line::default();
         if loses_disk {
-            node.shelf.clear();
+            node.disk = Disk::default();
         }
         self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
     }
@@ -164,6 +166,24 @@ impl Sim {
     pub fn restart(&mut self, who: NodeIndex) {
         self.nodes[who].is_up = true;
         self.at(self.now, Due::Connect(who));
+    }
+
+    /// The PC goes to sleep, and its connections break. When it wakes, its attempts go on where they were.
+    pub fn suspend(&mut self, who: NodeIndex, span: Duration) {
+        self.attempt_ids(who).into_iter().for_each(|attempt| self.close_transfers(who, attempt));
+        self.break_transfers_from(who);
+        self.nodes[who].suspended_until = self.now + span;
+        self.cut_off(who, span);
+        self.at(self.now + span, Due::Resume(who));
+    }
+
+    fn attempt_ids(&self, who: NodeIndex) -> Vec<AttemptId> {
+        self.nodes[who].attempts.keys().copied().collect()
+    }
+
+    /// Changes a runner's line, without a word to anybody.
+    pub fn set_machine(&mut self, who: NodeIndex, machine: Machine) {
+        self.nodes[who].machine = machine;
     }
 
     /// The runner loses its session for a while, and works on.
@@ -203,21 +223,33 @@ impl Sim {
         while let Some(&Reverse((at, due))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= end) {
             self.agenda.pop();
             self.now = self.now.max(at);
-            match due {
-                Due::Requested(transfer) => self.on_requested(transfer),
-                Due::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
-                Due::Arrived(transfer) => self.on_arrived(transfer),
-                Due::Broken(transfer) => self.on_broken(transfer),
-                Due::Computed { who, attempt } => self.on_computed(who, attempt),
-                Due::Wake { who, attempt } => self.on_wake(who, attempt),
-                Due::Connect(who) => self.connect(who),
-                Due::Missed(who) if self.nodes[who].is_connected => {}
-                Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),
+            match due.actor().map(|who| self.nodes[who].suspended_until).filter(|&until| self.now < until) {
+                Some(until) => self.at(until, due),
+                None => self.handle(due),
             }
         }
         self.now = end;
         self.step_leader();
         self.check();
+    }
+
+    fn handle(&mut self, due: Due) {
+        match due {
+            Due::Requested(transfer) => self.on_requested(transfer),
+            Due::Acknowledged(transfer) => self.on_acknowledged(transfer),
+            Due::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
+            Due::Arrived(transfer) => self.on_arrived(transfer),
+            Due::Broken(transfer) => self.on_broken(transfer),
+            Due::Wake { who, attempt } => self.on_wake(who, attempt),
+            Due::Report { who, attempt } => self.on_report_due(who, attempt),
+            Due::Computed { who, attempt } => self.on_computed(who, attempt),
+            Due::Resume(who) => {
+                self.attempt_ids(who).into_iter().for_each(|attempt| self.advance(who, attempt))
+            }
+            Due::Connect(who) => self.connect(who),
+            Due::Missed(who) if self.nodes[who].is_connected => {}
+            Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),
+        }
     }
 
     /// Steps until `done`, and says whether that was within `limit` of virtual time.

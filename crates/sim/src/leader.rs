@@ -1,14 +1,22 @@
 //! The coordinators, as one log and one scheduler. Raft itself is tested in `assay-replica`; here it is what it
 //! promises: a failover keeps some prefix of the entries under way, and nothing else of the old leader.
 
-use std::time::{Duration, Instant};
+use std::{
+    fmt,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
 
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Report, Ticket, ToRunner, Welcome};
+use assay_protocol::{Assignment, Report, Ticket, ToRunner, Welcome};
 use assay_schedule::{Activity, Effect, Event, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
-use crate::{NodeIndex, Sim, due::Due, node::index_of};
+use crate::{
+    NodeIndex, Sim,
+    due::Due,
+    node::{Node, index_of},
+};
 
 pub(crate) struct Leader {
     pub ledger: Ledger,
@@ -93,11 +101,19 @@ impl Sim {
             let reports: Vec<_> =
                 node.attempts.values().filter_map(|attempt| attempt.report.clone()).collect();
             reports.into_iter().for_each(|report| self.report(who, report));
+            self.report_progress(who, |_| true);
         }
     }
 
     pub(crate) fn report(&mut self, who: NodeIndex, report: Report) {
         if self.nodes[who].is_connected {
+            match &report {
+                Report::Progress(_) => {}
+                Report::Answer(it) => {
+                    self.trace(who, format_args!("answers {:?}", it.commitment.body.attempt))
+                }
+                other => self.trace(who, format_args!("says {other:?}")),
+            }
             self.totals.messages_to_coordinators += 1;
             self.leader.tell(Event::Report { runner: self.nodes[who].id, report });
         }
@@ -119,6 +135,8 @@ impl Sim {
             match effect {
                 Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
                 Effect::Assign { to, assignment } => {
+                    let Assignment { attempt, duty, task, .. } = assignment;
+                    self.trace(index_of(to), format_args!("is given {attempt:?}: {duty:?} {task:?}"));
                     self.check_assignment(index_of(to), &assignment);
                     if self.nodes[index_of(to)].is_connected {
                         self.begin(index_of(to), assignment);
@@ -129,6 +147,15 @@ impl Sim {
                     to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
                 }
             }
+        }
+    }
+
+    fn trace(&self, who: NodeIndex, event: fmt::Arguments) {
+        static IS_ON: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ASSAY_TRACE").is_some());
+        if *IS_ON {
+            let Node { is_notary, conduct, .. } = self.nodes[who];
+            let role = if is_notary { "notary".into() } else { format!("{conduct:?}") };
+            println!("{:9.2} {who} ({role}) {event}", self.now.as_secs_f64());
         }
     }
 
@@ -145,12 +172,10 @@ impl Sim {
         let node = &mut self.nodes[who];
         match message {
             _ if !node.is_connected => {}
-            ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, *stage, sources),
+            ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, Some(*stage), sources),
             ToRunner::End(attempt) => self.end(who, *attempt),
-            ToRunner::Forget(job) => {
-                node.shelf.retain(|(of, _), _| of != job);
-                node.cache.retain(|(of, _), _| of != job);
-            }
+            ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
+            ToRunner::Forget(job) => node.disk.forget(*job),
             ToRunner::Refused(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),
         }

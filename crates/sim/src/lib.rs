@@ -1,26 +1,32 @@
 //! A grid in virtual time.
 //!
-//! The ledger and the scheduler are the ones that coordinators run. Everything around them is modelled: the log,
-//! the sessions, the runners, their links and their data. A seed replays exactly, and every promise is checked
-//! after every step. All figures that come from here are simulated.
+//! The ledger and the scheduler are the ones that coordinators run, and the policies for fetching and serving are the
+//! ones that runners run. Everything around them is modelled: the log, the sessions, the runners, their links and
+//! their data. A seed replays exactly, and every promise is checked after every step. All figures that come from here
+//! are simulated.
+//!
+//! With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
 
 mod check;
 mod conduct;
 mod data;
+mod disk;
 mod due;
 mod duties;
 mod grid;
 mod leader;
+pub mod lines;
 mod model;
 mod network;
 mod node;
-mod planner;
 pub mod profile;
+mod progress;
 mod reader;
+mod run;
 mod timeline;
 mod tricks;
 
-pub use conduct::{Conduct, Spread};
+pub use conduct::{ATTACKS, Conduct, Spread};
 pub use grid::{Sim, Totals};
 pub use model::{JobModel, Machine, StageModel, Timing, Wire};
 pub use node::NodeIndex;

@@ -10,11 +10,19 @@ pub struct Machine {
     pub cores: u32,
     pub down_mbit: f64,
     pub up_mbit: f64,
+    /// The most that it keeps of outputs, and of its running attempts' inputs.
+    pub disk_bytes: u64,
 }
 
 impl Machine {
-    pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0 };
-    pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0 };
+    /// A volunteer's PC, with more disk than any job needs.
+    pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50 };
+    pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX };
+
+    /// The same machine on a line that is this many times as fast, both ways.
+    pub fn with_links_times(self, factor: f64) -> Self {
+        Self { down_mbit: self.down_mbit * factor, up_mbit: self.up_mbit * factor, ..self }
+    }
 
     pub(crate) fn up_bytes_per_s(&self) -> f64 {
         self.up_mbit * 1e6 / 8.0
@@ -40,7 +48,7 @@ pub struct Timing {
     pub wire: Option<Wire>,
 }
 
-/// What a transfer between workers takes of their uplinks besides its bytes.
+/// What a transfer takes of its links besides its bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Wire {
     /// Headers, acknowledgements and keep-alives, as a share of the bytes.

@@ -1,7 +1,7 @@
 //! Bytes on their way between runners.
 //!
-//! Each uplink sends one chunk at a time, to whichever of its open requests its policy puts first. The chunk also
-//! queues on the reader's downlink, and the request gets no other chunk until this one has arrived. That is flow
+//! Each uplink sends one chunk at a time, to whichever of its open requests the real [`Queue`] puts first. The chunk
+//! also queues on the reader's downlink, and the request gets no other chunk until this one has arrived. That is flow
 //! control: a slow or busy reader takes only what it can use, and the uplink goes on to the next request.
 
 use std::{
@@ -9,15 +9,22 @@ use std::{
     time::Duration,
 };
 
-use assay_protocol::{AttemptId, Duty};
+use assay_dataflow::{JobId, TaskId};
+use assay_fetch::{Class, History, Priority, Queue, params::ACKNOWLEDGEMENT_DELAY};
+use assay_protocol::AttemptId;
 use slab::Slab;
 
-use crate::{Conduct, NodeIndex, Sim, conduct::Pace, due::Due, node::Line, reader::Piece};
+use crate::{
+    NodeIndex, Sim,
+    due::Due,
+    node::Line,
+    reader::{Piece, Reply},
+};
 
-/// A reader gives up on a holder that has sent nothing for this long.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// How long a connection outlives a peer that has stopped without a word.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// One packet.
-const CHUNK_BYTES_MIN: u64 = 1150;
+const CHUNK_BYTES_MIN: f64 = 1150.0;
 
 #[derive(Default)]
 pub(crate) struct Network {
@@ -30,8 +37,8 @@ pub(crate) struct Network {
 /// Events may outlive their transfer, so a slot is not enough to name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TransferId {
-    slot: u32,
     serial: u32,
+    slot: u32,
 }
 
 /// One request, from when it is sent until its last byte has arrived.
@@ -39,43 +46,56 @@ pub(crate) struct Transfer {
     serial: u32,
     pub holder: NodeIndex,
     pub reader: NodeIndex,
-    pub attempt: AttemptId,
-    pub duty: Duty,
-    /// Whether it is for parts of the job's input.
-    pub is_input: bool,
+    pub job: JobId,
+    /// The reader's task.
+    pub task: TaskId,
+    pub opened: Duration,
+    /// The bytes that have not arrived, and the size of the chunk that is on its way.
+    pub left: u64,
+    in_flight: u64,
     /// The pieces that have not wholly arrived, and how much of the first has.
     pieces: VecDeque<Piece>,
     received: u64,
-    /// The bytes that have not arrived, and the size of the chunk that is on its way.
-    left: u64,
-    in_flight: u64,
+    priority: Priority,
+    /// The holder's [`Uplink::outages`] when the request was sent. One more breaks it.
+    outages: u32,
+    is_input: bool,
     is_relayed: bool,
-    is_accepted: bool,
-    issued: Duration,
 }
 
 /// The sending side of a runner's line.
 #[derive(Default)]
 pub(crate) struct Uplink {
-    pub line: Line,
+    line: Line,
     is_sending: bool,
-    /// The requests that can take a chunk, in turn: those of workers, and those of notaries.
-    ready: [BTreeSet<(Duration, TransferId)>; 2],
-    last_served: usize,
+    /// The requests that can take a chunk.
+    queue: Queue<JobId, TransferId>,
+    history: History,
+    /// How often the runner has stopped.
+    outages: u32,
+}
+
+/// The receiving side of a runner's line.
+#[derive(Default)]
+pub(crate) struct Downlink {
+    line: Line,
+    /// How many open transfers have begun to come over it.
+    pub delivering: usize,
 }
 
 impl Network {
     fn get(&mut self, id: TransferId) -> Option<&mut Transfer> {
         self.transfers.get_mut(id.slot as usize).filter(|transfer| transfer.serial == id.serial)
     }
+}
 
-    /// Ends a transfer, if it is still open. Nobody is told.
-    pub fn close(&mut self, id: TransferId) -> Option<Transfer> {
-        self.get(id)?;
-        Some(self.transfers.remove(id.slot as usize))
+impl Transfer {
+    fn attempt(&self) -> AttemptId {
+        AttemptId(self.priority.attempt)
     }
 }
 
+/// Opening and closing transfers.
 impl Sim {
     /// Sends a request. It reaches its holder after a whole round trip, so that chunks need no delay of their own.
     pub(crate) fn open_transfer(
@@ -86,36 +106,42 @@ impl Sim {
         pieces: VecDeque<Piece>,
     ) -> TransferId {
         let of = &self.nodes[reader].attempts[&attempt];
+        let class = match (self.nodes[reader].is_notary, of.is_background()) {
+            (true, _) => Class::Notary,
+            (_, false) => Class::Ordinary,
+            (_, true) => Class::Background,
+        };
         self.network.serials += 1;
         let transfer = Transfer {
             serial: self.network.serials,
             holder,
             reader,
-            attempt,
-            duty: of.assignment.duty,
-            is_input: of.fetch.stage.is_none(),
+            job: of.assignment.job,
+            task: of.assignment.task,
+            opened: self.now,
             left: pieces.iter().map(|piece| piece.bytes).sum(),
+            in_flight: 0,
             pieces,
             received: 0,
-            in_flight: 0,
+            priority: Priority { is_repeat: false, class, has_begun: false, attempt: attempt.0 },
+            outages: self.nodes[holder].uplink.outages,
+            is_input: of.fetch.stage.is_none(),
             is_relayed: self.is_relayed(reader, holder),
-            is_accepted: false,
-            issued: of.fetch.turn,
         };
-        let delay = if self.is_local(reader, holder) {
-            Duration::ZERO
-        } else {
-            let round_trips = 1 + u32::from(self.dial(reader, holder, transfer.left));
-            self.timing.round_trip * round_trips * (1 + u32::from(transfer.is_relayed))
-        };
+        let round_trips = 1 + u32::from(self.dial(reader, holder, transfer.left));
+        let delay = self.timing.round_trip * round_trips * (1 + u32::from(transfer.is_relayed));
         let id = TransferId { serial: transfer.serial, slot: self.network.transfers.insert(transfer) as u32 };
         self.at(self.now + delay, Due::Requested(id));
         id
     }
 
-    /// Notaries share a data centre, whose network is taken to be free.
-    fn is_local(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
-        reader == holder || self.nodes[reader].is_notary && self.nodes[holder].is_notary
+    /// Ends a transfer, if it is still open. Its reader is not told.
+    pub(crate) fn close_transfer(&mut self, id: TransferId) -> Option<Transfer> {
+        self.network.get(id)?;
+        let transfer = self.network.transfers.remove(id.slot as usize);
+        self.nodes[transfer.holder].uplink.queue.remove(transfer.job, transfer.priority, id);
+        self.nodes[transfer.reader].downlink.delivering -= usize::from(transfer.priority.has_begun);
+        Some(transfer)
     }
 
     fn is_relayed(&self, one: NodeIndex, other: NodeIndex) -> bool {
@@ -128,7 +154,7 @@ impl Sim {
     fn dial(&mut self, reader: NodeIndex, holder: NodeIndex, bytes: u64) -> bool {
         let Some(wire) = self.timing.wire else { return false };
         // Beside a large piece, it is not worth remembering four million pairs to halve the cost of a dial.
-        let is_large = bytes > 100 * wire.dial_bytes && !self.nodes[holder].is_notary;
+        let is_large = bytes > 100 * wire.dial_bytes && self.nodes.len() > 1000;
         let pair = (reader.min(holder) as u32, reader.max(holder) as u32);
         let is_new = is_large || self.network.connected.insert(pair);
         for end in [reader, holder].into_iter().filter(|_| is_new) {
@@ -140,80 +166,125 @@ impl Sim {
 
     /// A request has reached its holder, which leaves out the pieces that it does not have.
     pub(crate) fn on_requested(&mut self, id: TransferId) {
-        let Some(transfer) = self.network.get(id) else { return };
-        let (reader, attempt, holder) = (transfer.reader, transfer.attempt, transfer.holder);
+        let Some(transfer) = self.unless_broken(id) else { return };
+        let (reader, attempt, holder) = (transfer.reader, transfer.attempt(), transfer.holder);
         let mut pieces = std::mem::take(&mut transfer.pieces);
-        let node = &self.nodes[holder];
-        if !node.is_up {
-            return self.at(self.now + SILENCE_MAX, Due::Broken(id));
-        }
-        let refuses = node.conduct == Conduct::Withholds && reader != holder;
-        pieces.retain(|piece| !refuses && self.holds(holder, reader, attempt, piece));
-        let transfer = self.network.get(id).expect("it was just there");
+        pieces.retain(|piece| self.holds(holder, reader, attempt, piece));
+        let (from, to) = (&self.nodes[holder], &self.nodes[reader]);
+        let transfer = &mut self.network.transfers[id.slot as usize];
+        transfer.priority.is_repeat =
+            pieces.iter().any(|it| from.uplink.history.is_repeat(attempt.0, it.input));
         (transfer.left, transfer.pieces) = (pieces.iter().map(|piece| piece.bytes).sum(), pieces);
-        transfer.is_accepted = true;
-        if transfer.left == 0 || reader == holder || self.nodes[reader].is_notary && node.is_notary {
+        // Notaries share a data centre, whose network is taken to be free.
+        if transfer.left == 0 || from.is_notary && to.is_notary {
             transfer.in_flight = transfer.left;
             return self.on_arrived(id);
         }
         self.enqueue(id);
-        self.send_next(holder);
+        if self.network.get(id).is_some_and(|transfer| !transfer.priority.has_begun) {
+            self.at(self.now + ACKNOWLEDGEMENT_DELAY, Due::Acknowledged(id));
+        }
     }
 
+    pub(crate) fn on_acknowledged(&mut self, id: TransferId) {
+        if let Some(transfer) = self.unless_broken(id).filter(|transfer| !transfer.priority.has_begun) {
+            let (reader, attempt, holder) = (transfer.reader, transfer.attempt(), transfer.holder);
+            self.on_reply(reader, attempt, holder, Reply::Queued);
+        }
+    }
+
+    /// The transfer, if it is open and its holder has not stopped since it was opened.
+    fn unless_broken(&mut self, id: TransferId) -> Option<&mut Transfer> {
+        let transfer = self.network.get(id)?;
+        let holder = &self.nodes[transfer.holder];
+        if !holder.is_awake(self.now) || holder.uplink.outages != transfer.outages {
+            self.at(self.now + IDLE_TIMEOUT, Due::Broken(id));
+            return None;
+        }
+        self.network.get(id)
+    }
+
+    /// A holder has stopped without a word, so its readers find out when their connections time out.
+    pub(crate) fn break_transfers_from(&mut self, holder: NodeIndex) {
+        let uplink = &mut self.nodes[holder].uplink;
+        uplink.outages += 1;
+        for (_, waiting) in std::mem::take(&mut uplink.queue).by_job() {
+            waiting.for_each(|(_, id)| self.at(self.now + IDLE_TIMEOUT, Due::Broken(id)));
+        }
+    }
+
+    pub(crate) fn on_broken(&mut self, id: TransferId) {
+        if let Some(transfer) = self.close_transfer(id) {
+            self.on_reply(transfer.reader, transfer.attempt(), transfer.holder, Reply::Ended(&[]));
+        }
+    }
+}
+
+/// Moving chunks.
+impl Sim {
     /// The transfer can take another chunk.
     fn enqueue(&mut self, id: TransferId) {
-        let transfer = &self.network.transfers[id.slot as usize];
-        if let Pace::BytesPerSecond(rate) = self.pace(transfer) {
-            // It has an uplink of its own, in effect, and sends something every second.
-            let bytes = transfer.left.min(rate.ceil() as u64);
-            self.depart(id, bytes);
-            return self.at(self.now + Duration::from_secs_f64(bytes as f64 / rate), Due::Arrived(id));
-        }
-        let turn = if transfer.is_input { transfer.issued } else { self.now };
-        let class = usize::from(self.nodes[transfer.reader].is_notary);
-        self.nodes[transfer.holder].uplink.ready[class].insert((turn, id));
+        let Transfer { holder, job, priority, .. } = self.network.transfers[id.slot as usize];
+        self.nodes[holder].uplink.queue.push(job, priority, id);
+        self.send_next(holder);
     }
 
     /// Starts the uplink's next chunk, if it is free and some request can take one.
     fn send_next(&mut self, holder: NodeIndex) {
-        let uplink = &mut self.nodes[holder].uplink;
-        let (id, transfer) = loop {
-            let class = if uplink.ready[1 - uplink.last_served].is_empty() {
-                uplink.last_served
-            } else {
-                1 - uplink.last_served
-            };
-            if uplink.is_sending {
-                return;
+        while !self.nodes[holder].uplink.is_sending
+            && let Some((job, priority, id)) = self.nodes[holder].uplink.queue.first()
+        {
+            let pace = self.pace(&self.network.transfers[id.slot as usize]);
+            let bytes = self.chunk_bytes(id, pace);
+            let queue = &mut self.nodes[holder].uplink.queue;
+            queue.charge(job, bytes);
+            queue.remove(job, priority, id);
+            match bytes {
+                // The holder may yet change its mind, or stop.
+                0 => self.at(self.now + IDLE_TIMEOUT, Due::Arrived(id)),
+                _ => self.send(id, bytes, pace),
             }
-            let Some((_, id)) = uplink.ready[class].pop_first() else { return };
-            uplink.last_served = class;
-            if let Some(transfer) = self.network.get(id) {
-                break (id, transfer);
-            }
-        };
-        let crowd = if transfer.is_input { 1 } else { uplink.ready[0].len() + 1 };
-        let (from, to) = (&self.nodes[holder], &self.nodes[transfer.reader]);
-        let overhead = self.timing.wire.map_or(0.0, |wire| wire.overhead);
-        let (up, down) = (from.machine.up_bytes_per_s(), to.machine.down_bytes_per_s());
-        let chunk = (up.min(down) * self.timing.chunk.as_secs_f64()).min(up / crowd as f64) as u64;
-        let (bytes, reader) = (transfer.left.min(chunk.max(CHUNK_BYTES_MIN)), transfer.reader);
-        let on_the_wire = bytes as f64 * (1.0 + overhead);
+        }
+    }
 
-        let uplink = &mut self.nodes[holder].uplink;
-        uplink.is_sending = true;
-        let sent = uplink.line.reserve(self.now, on_the_wire / up);
-        let arrived = self.nodes[reader].downlink.reserve(self.now, on_the_wire / down);
-        self.depart(id, bytes);
+    /// A transfer that is paced gets something every second, and others more often. Those that share a downlink get
+    /// smaller chunks, so that their reader sees them all move as it would.
+    fn chunk_bytes(&self, id: TransferId, pace: f64) -> u64 {
+        let transfer = &self.network.transfers[id.slot as usize];
+        let (from, to) = (&self.nodes[transfer.holder], &self.nodes[transfer.reader]);
+        let share_of_downlink = to.machine.down_bytes_per_s() / to.downlink.delivering.max(1) as f64;
+        let chunk = from.machine.up_bytes_per_s().min(share_of_downlink) * self.timing.chunk.as_secs_f64();
+        transfer.left.min(chunk.max(CHUNK_BYTES_MIN).min(pace.ceil()) as u64)
+    }
+
+    fn send(&mut self, id: TransferId, bytes: u64, pace: f64) {
+        let transfer = &mut self.network.transfers[id.slot as usize];
+        let Transfer { holder, reader, .. } = *transfer;
+        transfer.in_flight = bytes;
+        let on_the_wire = bytes as f64 * (1.0 + self.timing.wire.map_or(0.0, |wire| wire.overhead));
+        let from = &mut self.nodes[holder];
+        from.uplink.is_sending = true;
+        let sent = from.uplink.line.reserve(self.now, on_the_wire / from.machine.up_bytes_per_s());
+        let to = &mut self.nodes[reader];
+        let received = to.downlink.line.reserve(self.now, on_the_wire / to.machine.down_bytes_per_s());
+        let arrived = received.max(self.now + Duration::from_secs_f64(bytes as f64 / pace));
         if arrived > sent {
             self.at(arrived, Due::Arrived(id));
         }
         self.at(sent, Due::Sent { holder: holder as u32, with_it: (arrived <= sent).then_some(id) });
+        self.count(id, bytes);
+
+        let transfer = &mut self.network.transfers[id.slot as usize];
+        if !std::mem::replace(&mut transfer.priority.has_begun, true) {
+            let (attempt, first) = (transfer.attempt(), transfer.pieces[0].input);
+            self.nodes[holder].uplink.history.record(attempt.0, first);
+            self.nodes[reader].downlink.delivering += 1;
+            self.on_reply(reader, attempt, holder, Reply::Bytes { whole: &[], next: first, of_next: 1 });
+        }
     }
 
-    fn depart(&mut self, id: TransferId, bytes: u64) {
-        let (transfer, totals) = (&mut self.network.transfers[id.slot as usize], &mut self.totals);
-        transfer.in_flight = bytes;
+    fn count(&mut self, id: TransferId, bytes: u64) {
+        let (transfer, totals) = (&self.network.transfers[id.slot as usize], &mut self.totals);
         let is_from_notary = self.nodes[transfer.holder].is_notary;
         *match (is_from_notary, self.nodes[transfer.reader].is_notary) {
             (true, _) => &mut totals.bytes_from_notaries,
@@ -232,7 +303,7 @@ impl Sim {
     }
 
     pub(crate) fn on_arrived(&mut self, id: TransferId) {
-        let Some(transfer) = self.network.get(id).filter(|transfer| transfer.is_accepted) else { return };
+        let Some(transfer) = self.unless_broken(id) else { return };
         let bytes = std::mem::take(&mut transfer.in_flight);
         (transfer.left, transfer.received) = (transfer.left - bytes, transfer.received + bytes);
         let mut whole = Vec::new();
@@ -240,34 +311,18 @@ impl Sim {
             transfer.received -= piece.bytes;
             whole.push(piece);
         }
-        let Transfer { holder, reader, attempt, left, .. } = *transfer;
-        if left == 0 {
-            self.network.close(id);
-        } else {
-            self.enqueue(id);
-            self.send_next(holder);
-        }
-        self.totals.pieces_fetched += if reader == holder { 0 } else { whole.len() as u64 };
-        self.on_received(reader, attempt, holder, bytes, &whole, left == 0);
-    }
-
-    pub(crate) fn on_broken(&mut self, id: TransferId) {
-        if let Some(Transfer { reader, attempt, holder, .. }) = self.network.close(id) {
-            self.on_received(reader, attempt, holder, 0, &[], true);
-        }
-    }
-
-    /// A holder has stopped without a word, so its readers find out when their connections time out.
-    pub(crate) fn break_transfers_from(&mut self, holder: NodeIndex) {
-        self.nodes[holder].uplink.ready = Default::default();
-        let served =
-            self.network.transfers.iter_mut().filter(|(_, it)| it.holder == holder && it.is_accepted);
-        let silence = |(slot, transfer): (usize, &mut Transfer)| {
-            transfer.is_accepted = false;
-            TransferId { slot: slot as u32, serial: transfer.serial }
+        let (holder, reader, attempt) = (transfer.holder, transfer.reader, transfer.attempt());
+        let next = transfer.pieces.front().map(|piece| (piece.input, transfer.received));
+        self.totals.pieces_fetched += whole.len() as u64;
+        let Some((next, of_next)) = next else {
+            self.close_transfer(id);
+            return self.on_reply(reader, attempt, holder, Reply::Ended(&whole));
         };
-        for id in served.map(silence).collect::<Vec<_>>() {
-            self.at(self.now + SILENCE_MAX, Due::Broken(id));
+        if bytes > 0 {
+            self.on_reply(reader, attempt, holder, Reply::Bytes { whole: &whole, next, of_next });
+        }
+        if self.network.get(id).is_some() {
+            self.enqueue(id);
         }
     }
 }

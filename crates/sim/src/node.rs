@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use assay_commit::{Hash, NodeId, Root, Signed};
-use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Assignment, AttemptId, Holding, Inventory, Peer, Report};
+use assay_commit::{Hash, NodeId, Signed};
+use assay_protocol::{Assignment, AttemptId, Inventory, Peer, Report};
 
 use crate::{
     Conduct, Machine,
-    network::Uplink,
-    reader::{Fetch, Name},
+    disk::Disk,
+    network::{Downlink, Uplink},
+    progress::Reporter,
+    reader::Fetch,
 };
 
 /// A runner's place in the simulation.
@@ -17,22 +18,22 @@ pub type NodeIndex = usize;
 
 pub(crate) struct Node {
     pub id: NodeId,
+    /// Keys its pseudo-random order of holders.
+    pub seed: u64,
     pub is_notary: bool,
     pub machine: Machine,
     pub conduct: Conduct,
     pub has_lied: bool,
+    pub assignments: u64,
     pub is_up: bool,
+    pub suspended_until: Duration,
     /// Whether the present leader has its inventory.
     pub is_connected: bool,
     pub uplink: Uplink,
-    pub downlink: Line,
-    /// Transfers of outputs, and of input parts.
-    pub permits_out: [usize; 2],
+    pub downlink: Downlink,
     pub cpu: Line,
+    pub disk: Disk,
     pub attempts: BTreeMap<AttemptId, Attempt>,
-    pub shelf: BTreeMap<(JobId, TaskId), Root>,
-    /// The pieces that it fetched for a task, should it get that task again.
-    pub cache: BTreeMap<(JobId, TaskId), Vec<Option<Name>>>,
 }
 
 pub(crate) struct Attempt {
@@ -40,7 +41,15 @@ pub(crate) struct Attempt {
     /// When its latest ticket was issued.
     pub issued: Duration,
     pub fetch: Fetch,
+    pub reporter: Reporter,
+    /// How it ended, to be repeated after each inventory.
     pub report: Option<Report>,
+}
+
+impl Attempt {
+    pub fn is_background(&self) -> bool {
+        self.assignment.duty.is_background(&self.assignment.pipeline, self.assignment.task)
+    }
 }
 
 /// Something that serves one request after another.
@@ -58,25 +67,39 @@ impl Line {
 }
 
 impl Node {
-    pub fn new(index: NodeIndex, is_notary: bool, machine: Machine, conduct: Conduct) -> Self {
+    pub fn new(index: NodeIndex, seed: u64, is_notary: bool, machine: Machine, conduct: Conduct) -> Self {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&(index as u64).to_le_bytes());
         Self {
             id: NodeId::from_bytes(id),
+            seed,
             is_notary,
             machine,
             conduct,
             has_lied: false,
+            assignments: 0,
             is_up: true,
             is_connected: false,
             uplink: Uplink::default(),
-            downlink: Line::default(),
-            permits_out: [0; 2],
+            suspended_until: Duration::ZERO,
+            downlink: Downlink::default(),
             cpu: Line::default(),
+            disk: Disk::default(),
             attempts: BTreeMap::new(),
-            shelf: BTreeMap::new(),
-            cache: BTreeMap::new(),
         }
+    }
+
+    pub fn is_awake(&self, now: Duration) -> bool {
+        self.is_up && now >= self.suspended_until
+    }
+
+    /// Makes room for this many bytes, and says whether it could.
+    pub fn claim_disk(&mut self, bytes: u64) -> bool {
+        self.disk.claim(bytes, self.machine.disk_bytes)
+    }
+
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.disk.claimed_bytes() + bytes <= self.machine.disk_bytes
     }
 
     /// The core takes signatures as checked, so the simulation makes none.
@@ -88,12 +111,13 @@ impl Node {
         Inventory {
             peer: Peer { id: self.id, addresses: Vec::new() },
             cores: self.machine.cores,
+            disk_bytes: self.machine.disk_bytes,
             running: self
                 .attempts
                 .values()
                 .map(|attempt| self.sign(attempt.assignment.ticket(self.id, attempt.issued.as_secs())))
                 .collect(),
-            holding: self.shelf.iter().map(|(&(job, task), &root)| Holding { job, task, root }).collect(),
+            holding: self.disk.holdings(),
         }
     }
 }

@@ -1,57 +1,64 @@
-//! An attempt's inputs. The real planner decides what to ask of whom, and the modelled network carries it.
+//! An attempt's inputs. The real [`Plan`] decides what to ask of whom, and the modelled network carries it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::planner::{Order, Plan, Rank, Want};
-use assay_commit::{NodeId, Root};
+use assay_commit::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Assignment, AttemptId, Duty, Peer, Report, Source, Welcome, spot_check_pieces};
+use assay_fetch::{Action, Downlink, Holder, Plan};
+use assay_protocol::{Assignment, AttemptId, DIAL_BYTES, Duty, FailureKind, Peer, Source, spot_check_pieces};
 
 use crate::{
-    Conduct, NodeIndex, Sim,
-    conduct::INFLATION,
-    data::{Flaw, JobData},
+    NodeIndex, Sim,
+    data::{Flaw, JobData, mix},
     due::Due,
     network::TransferId,
     node::{Attempt, index_of},
+    progress::Reporter,
 };
-
-// These are the runner's.
-const TICK: Duration = Duration::from_millis(200);
-const COMPLAINT_BEATS: u32 = Welcome::BEATS_MISSED_MAX + 3;
-const HANDICAP: Duration = Duration::from_secs(10);
-const WORKER_TRANSFERS: usize = 64;
-const NOTARY_TRANSFERS: usize = 512;
-
-pub(crate) struct Fetch {
-    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
-    pub stage: Option<u8>,
-    first: u32,
-    inputs: Vec<Input>,
-    missing: usize,
-    pub turn: Duration,
-    plan: Plan<Box<dyn Fn(NodeId) -> Rank>>,
-    /// By holder, and whether each has one of the runner's permits.
-    transfers: BTreeMap<NodeIndex, (TransferId, bool)>,
-    is_computing: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Input {
-    root: Option<Root>,
-    /// The name of the piece that is here.
-    here: Option<Name>,
-}
 
 /// Stands for a piece's hash: its flaw if a kernel reads it, and otherwise the start of its output's root.
 pub(crate) type Name = u64;
 
-/// What is asked for of one source.
+/// What is asked for of one source. Several pieces of one output are modelled as one.
 #[derive(Clone, Copy)]
 pub(crate) struct Piece {
-    input: u32,
+    pub input: u32,
     name: Name,
     pub bytes: u64,
+}
+
+/// What a reader hears from a holder.
+pub(crate) enum Reply<'a> {
+    Queued,
+    /// These pieces are now `whole`, and so many bytes `of_next` are here.
+    Bytes {
+        whole: &'a [Piece],
+        next: u32,
+        of_next: u64,
+    },
+    /// These pieces are now whole, and no more will come.
+    Ended(&'a [Piece]),
+}
+
+pub(crate) struct Fetch {
+    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
+    pub stage: Option<u8>,
+    pub first: u32,
+    inputs: Vec<Input>,
+    pub plan: Plan<u32>,
+    transfers: BTreeMap<u32, TransferId>,
+    wake_at: Option<Duration>,
+    /// What its pieces take of the disk.
+    claimed_bytes: u64,
+    /// It has all its inputs, or has given up.
+    pub is_over: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Input {
+    root: Option<Root>,
+    /// The piece that is here. One that was kept from an earlier attempt may turn out not to be wanted.
+    here: Option<Name>,
 }
 
 impl Fetch {
@@ -63,6 +70,26 @@ impl Fetch {
     pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
         (self.first..).zip(self.inputs.iter().filter_map(|input| input.here))
     }
+
+    pub fn sources(&self) -> u32 {
+        self.inputs.len() as u32
+    }
+
+    /// What the attempt reads of one source, if that has this root.
+    fn piece(&self, input: u32, root: Root, of: &Assignment, data: &JobData) -> Piece {
+        let (model, pipeline) = (&data.model, &of.pipeline);
+        let bytes = match (self.stage, of.duty) {
+            (None, _) => model.input_bytes / u64::from(model.parts),
+            (_, Duty::SpotCheck) => {
+                let pieces = spot_check_pieces(pipeline.pieces(of.task));
+                model.piece_bytes(pipeline, of.task, 0) * u64::from(pieces)
+            }
+            (_, Duty::Keep) => model.extra_bytes(of.task),
+            (_, duty) if !duty.runs_kernel() => model.output_bytes(of.task),
+            (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
+        };
+        Piece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
+    }
 }
 
 fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
@@ -72,223 +99,222 @@ fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
     u64::from_le_bytes(*root.0.0.first_chunk().expect("a hash is longer"))
 }
 
-/// How much the attempt reads of each source.
-fn input_bytes(of: &Assignment, fetch: &Fetch, data: &JobData) -> u64 {
-    let (model, pipeline) = (&data.model, &of.pipeline);
-    match (fetch.stage, of.duty) {
-        (None, _) => model.input_bytes / u64::from(model.parts),
-        (_, Duty::SpotCheck) => {
-            model.piece_bytes(pipeline, of.task, 0) * u64::from(spot_check_pieces(pipeline.pieces(of.task)))
-        }
-        (_, Duty::Keep) => model.extra_bytes(of.task),
-        (_, duty) if !duty.runs_kernel() => model.output_bytes(of.task),
-        (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, fetch.first), 0),
-    }
-}
-
+/// Starting and ending attempts.
 impl Sim {
     pub(crate) fn begin(&mut self, who: NodeIndex, assignment: Assignment) {
-        let Assignment { job, task, attempt, duty, .. } = assignment;
+        let Assignment { job, task, attempt, duty, ref pipeline, .. } = assignment;
         let (stage, read) = match duty {
             Duty::Publish => (None, 0..0),
-            _ if duty.runs_kernel() => (task.stage.checked_sub(1), assignment.pipeline.reads(task).producers),
+            _ if duty.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
             _ => (Some(task.stage), task.index..task.index + 1),
         };
-        let cached = duty.runs_kernel().then(|| self.nodes[who].cache.remove(&(job, task))).flatten();
-        let inputs =
-            cached.unwrap_or(vec![None; read.len()]).into_iter().map(|here| Input { root: None, here });
-        let notaries = self.notaries.clone();
-        let rank = move |holder| match index_of(holder) {
-            holder if holder == who => Rank::Own,
-            holder if notaries.contains(&holder) => Rank::Notary,
-            _ => Rank::Worker,
-        };
+        let node = &mut self.nodes[who];
+        node.assignments += 1;
+        let kept = duty.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
+        let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
+        let (pieces, claimed_bytes) = kept.unwrap_or_else(|| (vec![None; read.len()], 0));
         let fetch = Fetch {
             stage,
             first: read.start,
-            inputs: inputs.collect(),
-            missing: read.len(),
-            turn: self.now + HANDICAP * u32::from(matches!(duty, Duty::Audit | Duty::Copy)),
-            plan: Plan::new(read.len(), Box::new(rank)),
+            inputs: pieces.into_iter().map(|here| Input { root: None, here }).collect(),
+            plan: Plan::new(read.len() as u32, node.seed),
             transfers: BTreeMap::new(),
-            is_computing: false,
+            wake_at: None,
+            claimed_bytes,
+            is_over: false,
         };
-        let sources = assignment.sources.clone();
-        self.nodes[who]
-            .attempts
-            .insert(attempt, Attempt { assignment, issued: self.now, fetch, report: None });
-        self.at(self.now + TICK, Due::Wake { who, attempt });
+        let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now, fetch.sources()));
+        node.attempts
+            .insert(attempt, Attempt { assignment, issued: self.now, fetch, reporter, report: None });
         self.learn(who, attempt, &sources);
     }
 
-    /// Stops an attempt, and keeps what it has fetched for a kernel.
+    /// Stops an attempt. A task with many inputs is often run again with one of them changed, and others may ask for
+    /// parts of the job's input, so those are kept.
     pub(crate) fn end(&mut self, who: NodeIndex, id: AttemptId) {
+        self.close_transfers(who, id);
         let node = &mut self.nodes[who];
         let Some(Attempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
-        if assignment.duty.runs_kernel() {
+        node.disk.release(fetch.claimed_bytes);
+        if assignment.duty.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
             let pieces = fetch.inputs.iter().map(|input| input.here).collect();
-            node.cache.insert((assignment.job, assignment.task), pieces);
+            node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
         }
-        for (transfer, has_permit) in fetch.transfers.into_values() {
-            node.permits_out[usize::from(fetch.stage.is_none())] -= usize::from(has_permit);
-            self.network.close(transfer);
-        }
-        self.start_transfers(who);
     }
 
-    pub(crate) fn on_sources(&mut self, who: NodeIndex, job: JobId, stage: u8, sources: &[Source]) {
-        let reads_it =
-            |attempt: &&Attempt| attempt.assignment.job == job && attempt.fetch.stage == Some(stage);
+    /// Breaks all of an attempt's requests.
+    pub(crate) fn close_transfers(&mut self, who: NodeIndex, id: AttemptId) {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        let transfers = std::mem::take(&mut fetch.transfers);
+        transfers.keys().for_each(|&holder| fetch.plan.failed(self.now, holder));
+        transfers.into_values().for_each(|transfer| _ = self.close_transfer(transfer));
+    }
+}
+
+/// Learning what to fetch, and from whom.
+impl Sim {
+    pub(crate) fn on_sources(&mut self, who: NodeIndex, job: JobId, stage: Option<u8>, sources: &[Source]) {
+        let reads_it = |attempt: &&Attempt| (attempt.assignment.job, attempt.fetch.stage) == (job, stage);
         let readers: Vec<_> =
             self.nodes[who].attempts.values().filter(reads_it).map(|at| at.assignment.attempt).collect();
         readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
     }
 
     fn learn(&mut self, who: NodeIndex, id: AttemptId, sources: &[Source]) {
-        let notaries = self.notaries.iter().filter(|&&notary| !self.nodes[who].is_notary || notary == who);
-        let notaries: Vec<_> =
-            notaries.map(|&at| Peer { id: self.nodes[at].id, addresses: Vec::new() }).collect();
-        let listed =
-            sources.iter().take(1).flat_map(|source| &source.holders).map(|holder| index_of(holder.id));
-        let drippers: Vec<_> = listed.filter(|&at| self.nodes[at].conduct == Conduct::Drips).collect();
-        let Attempt { assignment, fetch, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
-        if fetch.is_computing {
-            return;
-        }
-        let data = &self.jobs[&assignment.job];
-        let bytes = input_bytes(assignment, fetch, data);
-        for source in sources {
-            let at = source.index.wrapping_sub(fetch.first) as usize;
-            let Some(input) = fetch.inputs.get_mut(at) else { continue };
-            let (was_here, name) =
-                (input.root.and(input.here).is_some(), name_in(source.root, assignment, data));
-            *input = Input { root: Some(source.root), here: input.here.filter(|&here| here == name) };
-            fetch.missing = fetch.missing + usize::from(was_here) - usize::from(input.here.is_some());
-            let is_padded = !assignment.duty.runs_kernel()
-                && source.holders.first().is_some_and(|it| drippers.contains(&index_of(it.id)));
-            let bytes = if is_padded { bytes * INFLATION } else { bytes };
-            let holders = if fetch.stage.is_some() { &source.holders } else { &notaries };
-            match input.here {
-                Some(_) => fetch.plan.release(at),
-                None => fetch.plan.need(at, Want { name, bytes }, holders.clone()),
-            }
-        }
-        self.advance(who, id);
-    }
-
-    /// Whether `holder` has the piece that an attempt of `reader` asks for.
-    pub(crate) fn holds(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
-        let Attempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
-        let Some(stage) = fetch.stage else { return self.nodes[holder].is_notary };
-        let held =
-            self.nodes[holder].shelf.get(&(assignment.job, TaskId::new(stage, fetch.first + piece.input)));
-        held.is_some_and(|&root| name_in(root, assignment, &self.jobs[&assignment.job]) == piece.name)
-    }
-
-    /// Some bytes have come from a holder, and with them the ends of these pieces.
-    pub(crate) fn on_received(
-        &mut self,
-        who: NodeIndex,
-        id: AttemptId,
-        holder: NodeIndex,
-        bytes: u64,
-        whole: &[Piece],
-        is_last: bool,
-    ) {
-        let from = self.nodes[holder].id;
-        let Attempt { assignment, fetch, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
-        fetch.plan.hear(from, bytes, self.now);
-        for piece in whole {
-            let input = &mut fetch.inputs[piece.input as usize];
-            let wanted = input.root.map(|root| name_in(root, assignment, &self.jobs[&assignment.job]));
-            if input.here.is_none() && wanted == Some(piece.name) {
-                (input.here, fetch.missing) = (wanted, fetch.missing - 1);
-                fetch.plan.release(piece.input as usize);
-            }
-        }
-        if is_last {
-            self.conclude(who, id, holder);
-            if self.nodes[who].conduct == Conduct::Complains {
-                self.report(who, Report::Complaint { attempt: id, holders: vec![from] });
-            }
-        }
-        if is_last || !whole.is_empty() {
+        let fetch = &self.nodes[who].attempts[&id].fetch;
+        if !fetch.is_over {
+            let read = fetch.first..fetch.first + fetch.sources();
+            sources.iter().filter(|it| read.contains(&it.index)).for_each(|it| self.learn_of(who, id, it));
             self.advance(who, id);
         }
     }
 
-    fn conclude(&mut self, who: NodeIndex, id: AttemptId, holder: NodeIndex) {
-        let from = self.nodes[holder].id;
-        let node = &mut self.nodes[who];
-        let fetch = &mut node.attempts.get_mut(&id).expect("it is running").fetch;
-        let (transfer, has_permit) = fetch.transfers.remove(&holder).expect("it was asked");
-        node.permits_out[usize::from(fetch.stage.is_none())] -= usize::from(has_permit);
-        self.network.close(transfer);
-        fetch.plan.end(from, self.now, &mut self.dice);
+    fn learn_of(&mut self, who: NodeIndex, id: AttemptId, source: &Source) {
+        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let (at, data) = (source.index - fetch.first, &self.jobs[&assignment.job]);
+        let (input, piece) = (fetch.inputs[at as usize], fetch.piece(at, source.root, assignment, data));
+        let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
+        let is_at_hand =
+            input.here == Some(piece.name) || piece.bytes == 0 || self.has_output(who, who, id, &piece);
+        let holders =
+            if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source, piece.bytes) };
+
+        let Attempt { fetch, reporter, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        fetch.inputs[at as usize] = Input { root: Some(source.root), here: is_at_hand.then_some(piece.name) };
+        reporter.note(at, is_at_hand);
+        if is_at_hand {
+            return fetch.plan.have(self.now, at);
+        }
+        if is_replaced {
+            fetch.plan.forget(self.now, at);
+        }
+        fetch.plan.list(self.now, at, piece.bytes, holders);
     }
 
-    /// Starts as many transfers as it may, or the work itself once all is here.
-    fn advance(&mut self, who: NodeIndex, id: AttemptId) {
-        for holder in self.nodes[who].attempts[&id].fetch.plan.needless() {
-            self.conclude(who, id, index_of(holder));
+    /// A source's holders, ranked as the real runner does. Workers come before notaries, unless the scheduler lists a
+    /// notary first or the piece is smaller than a dial. The notaries that store an input part are the last resort.
+    fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source, bytes: u64) -> Vec<Holder<u32>> {
+        let holder =
+            |at: NodeIndex, rank| Holder { id: at as u32, rank, is_notary: self.nodes[at].is_notary };
+        let listed = source.holders.iter().map(|peer| index_of(peer.id)).filter(|&at| at != who);
+        let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
+        let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);
+        let rank = |at: NodeIndex| match self.nodes[at].is_notary {
+            true if prefers_notaries => holder(at, 1),
+            true => holder(at, 3),
+            false => holder(at, 2),
+        };
+        let mut holders: Vec<_> = listed.map(rank).collect();
+        if stage.is_none() {
+            let (front, back) =
+                self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
+            holders.extend(back.iter().chain(front).zip(3..=u8::MAX).map(|(&at, rank)| holder(at, rank)));
         }
-        let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
-        if fetch.missing == 0 && !std::mem::replace(&mut fetch.is_computing, true) {
-            self.compute(who, id);
-        }
-        self.start_transfers(who);
+        holders
     }
 
-    /// A runner's attempts share its permits, and the most urgent takes all that it can use.
-    fn start_transfers(&mut self, who: NodeIndex) {
-        let node = &self.nodes[who];
-        let permits =
-            [if node.is_notary { NOTARY_TRANSFERS } else { WORKER_TRANSFERS }, node.machine.cores as usize];
-        let fetching = node.attempts.iter().filter(|(_, attempt)| !attempt.fetch.is_computing);
-        let mut turns: Vec<_> = fetching.map(|(&id, attempt)| (attempt.fetch.turn, id)).collect();
-        turns.sort_unstable();
-        for (_, id) in turns {
-            loop {
-                let node = &mut self.nodes[who];
-                let fetch = &mut node.attempts.get_mut(&id).expect("it is running").fetch;
-                let gate = usize::from(fetch.stage.is_none());
-                let has_permit = node.permits_out[gate] < permits[gate];
-                let Some(order) = has_permit.then(|| fetch.plan.order(self.now, &mut self.dice)).flatten()
-                else {
-                    break;
-                };
-                node.permits_out[gate] += 1;
-                self.start(who, id, order, true);
+    /// Whether `holder` can serve the piece that an attempt of `reader` asks for.
+    pub(crate) fn holds(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
+        let Attempt { assignment: Assignment { job, task, .. }, fetch, .. } =
+            &self.nodes[reader].attempts[&id];
+        if fetch.stage.is_some() {
+            return self.has_output(holder, reader, id, piece);
+        }
+        let (node, at) = (&self.nodes[holder], piece.input as usize);
+        let is_using_it = |of: &Attempt| {
+            (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
+                && of.fetch.inputs[at].here.is_some()
+        };
+        node.is_notary
+            || node.disk.kept_inputs((*job, *task)).is_some_and(|pieces| pieces[at].is_some())
+            || node.attempts.values().any(is_using_it)
+    }
+
+    /// Whether the piece is in one of the holder's outputs or, for a notary, in the store.
+    fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
+        let Attempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
+        let Some(stage) = fetch.stage else { return self.nodes[holder].is_notary };
+        let held =
+            self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
+        held.is_some_and(|root| name_in(root, assignment, &self.jobs[&assignment.job]) == piece.name)
+    }
+}
+
+/// Carrying out the plan.
+impl Sim {
+    pub(crate) fn on_reply(&mut self, who: NodeIndex, id: AttemptId, holder: NodeIndex, reply: Reply) {
+        let (node, holder, now) = (&mut self.nodes[who], holder as u32, self.now);
+        let Attempt { fetch, reporter, .. } = node.attempts.get_mut(&id).expect("it is running");
+        if let Reply::Bytes { whole, .. } | Reply::Ended(whole) = reply {
+            reporter.note_bytes();
+            for piece in whole.iter().filter(|piece| fetch.plan.arrived(now, holder, piece.input)) {
+                if !node.disk.claim(piece.bytes, node.machine.disk_bytes) {
+                    return self.give_up(who, id, FailureKind::DiskFull);
+                }
+                fetch.claimed_bytes += piece.bytes;
+                fetch.inputs[piece.input as usize].here = Some(piece.name);
+                reporter.note(piece.input, true);
             }
         }
+        match reply {
+            Reply::Queued => fetch.plan.queued(now, holder),
+            Reply::Bytes { next, of_next, .. } => fetch.plan.receiving(now, holder, next, of_next),
+            // The plan has closed the request by now, unless something is missing from it.
+            Reply::Ended(_) => fetch.plan.failed(now, holder),
+        }
+        self.advance(who, id);
     }
 
-    fn start(&mut self, who: NodeIndex, id: AttemptId, order: Order, has_permit: bool) {
-        let piece = |(at, Want { name, bytes })| Piece { input: at as u32, name, bytes };
-        let holder = index_of(order.holder.id);
-        let transfer = self.open_transfer(who, id, holder, order.wants.into_iter().map(piece).collect());
-        let fetch = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch;
-        fetch.transfers.insert(holder, (transfer, has_permit));
-    }
-
-    /// Considers retries, hedges and complaints.
     pub(crate) fn on_wake(&mut self, who: NodeIndex, id: AttemptId) {
-        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get(&id) else { return };
-        if fetch.is_computing {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        if fetch.wake_at.take_if(|due| *due <= self.now).is_some() {
+            self.advance(who, id);
+        }
+    }
+
+    /// Does all that the plan wants done, and starts the work itself once every input is here.
+    pub(crate) fn advance(&mut self, who: NodeIndex, id: AttemptId) {
+        let node = &self.nodes[who];
+        if node.attempts.get(&id).is_none_or(|attempt| attempt.fetch.is_over) {
             return;
         }
-        // A notary sends a trickle to those who wait for input.
-        let trickling =
-            fetch.transfers.keys().filter(|&&from| fetch.stage.is_none() && self.nodes[from].is_up);
-        let trickling: Vec<_> = trickling.map(|&from| self.nodes[from].id).collect();
-        let plan = &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch.plan;
-        trickling.into_iter().for_each(|notary| plan.hear(notary, 1, self.now));
-        let hedges: Vec<_> = std::iter::from_fn(|| plan.hedge(self.now)).collect();
-        if let Some(holders) = plan.complaint(self.now, self.timing.beat * COMPLAINT_BEATS) {
-            self.report(who, Report::Complaint { attempt: id, holders });
+        let limit = node.machine.down_bytes_per_s() as u64;
+        let downlink = Downlink { bytes_per_second: Some(limit), transfers: node.downlink.delivering };
+        let now = self.now;
+        while let Some(action) = self.fetch_of(who, id).plan.poll(now, downlink) {
+            match action {
+                Action::Request { holder, pieces } => self.request(who, id, holder, pieces),
+                Action::Close(holder) | Action::TimedOut(holder) => {
+                    let transfer = self.fetch_of(who, id).transfers.remove(&holder);
+                    transfer.and_then(|transfer| self.close_transfer(transfer));
+                }
+            }
         }
-        hedges.into_iter().for_each(|order| self.start(who, id, order, false));
-        self.start_transfers(who);
-        self.at(self.now + TICK.max(self.timing.tick), Due::Wake { who, attempt: id });
+        self.plan_report(who, id);
+        let fetch = self.fetch_of(who, id);
+        if fetch.plan.is_complete() {
+            fetch.is_over = true;
+            self.compute(who, id);
+        } else if let Some(due) =
+            fetch.plan.next_wake().filter(|&due| fetch.wake_at.is_none_or(|at| due < at))
+        {
+            fetch.wake_at = Some(due);
+            self.at(due, Due::Wake { who, attempt: id });
+        }
+    }
+
+    fn request(&mut self, who: NodeIndex, id: AttemptId, holder: u32, inputs: Vec<u32>) {
+        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let piece = |at: u32| {
+            let root = fetch.inputs[at as usize].root.expect("it was listed");
+            fetch.piece(at, root, assignment, &self.jobs[&assignment.job])
+        };
+        let pieces = inputs.into_iter().map(piece).collect();
+        let transfer = self.open_transfer(who, id, holder as NodeIndex, pieces);
+        self.fetch_of(who, id).transfers.insert(holder, transfer);
+    }
+
+    fn fetch_of(&mut self, who: NodeIndex, id: AttemptId) -> &mut Fetch {
+        &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use assay_dataflow::JobId;
 use serde::Serialize;
 
-use crate::{Sim, Totals};
+use crate::{Machine, Sim, Totals};
 
 /// The state of a job at the end of an interval, and the use of the links during it.
 #[derive(Clone, Debug, Serialize)]
@@ -27,7 +27,7 @@ impl Sample {
     pub(crate) fn take(grid: &Sim, id: JobId, seconds: f64, span: f64, before: &Totals) -> Self {
         let (job, now, activity) = (grid.job(id), grid.totals(), grid.activity());
         let running = |at: usize| activity.jobs.get(&id).map_or(0, |job| job.stages[at].running);
-        let capacity = |of_notaries: bool, rate: fn(&crate::Machine) -> f64| {
+        let capacity = |of_notaries: bool, rate: fn(&Machine) -> f64| {
             let nodes = grid.nodes.iter().filter(|node| node.is_up && node.is_notary == of_notaries);
             span * nodes.map(|node| rate(&node.machine)).sum::<f64>()
         };
@@ -38,10 +38,10 @@ impl Sample {
             stages: stages.map(|(at, counts)| [counts.committed, counts.proven, running(at)]).collect(),
             regenerated: job.progress.regenerated,
             worker_uplinks: moved(|it| it.bytes_between_workers + it.bytes_to_notaries)
-                / capacity(false, crate::Machine::up_bytes_per_s),
+                / capacity(false, Machine::up_bytes_per_s),
             notary_links: [
-                moved(|it| it.bytes_from_notaries) / capacity(true, crate::Machine::up_bytes_per_s),
-                moved(|it| it.bytes_to_notaries) / capacity(true, crate::Machine::down_bytes_per_s),
+                moved(|it| it.bytes_from_notaries) / capacity(true, Machine::up_bytes_per_s),
+                moved(|it| it.bytes_to_notaries) / capacity(true, Machine::down_bytes_per_s),
             ],
         }
     }

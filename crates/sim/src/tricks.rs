@@ -1,9 +1,13 @@
 //! What a hostile worker can do with its session, beyond its [`Conduct`](crate::Conduct) in a task.
 
-use assay_protocol::{Inventory, Report};
+use assay_dataflow::TaskId;
+use assay_protocol::{AttemptId, Inventory, Missing, Progress, Report};
 use assay_schedule::Event;
 
-use crate::{NodeIndex, Sim};
+use crate::{
+    NodeIndex, Sim,
+    node::{Attempt, Node},
+};
 
 impl Sim {
     /// What the runner would truthfully show.
@@ -18,6 +22,22 @@ impl Sim {
 
     pub fn say(&mut self, who: NodeIndex, report: Report) {
         self.report(who, report);
+    }
+
+    /// The worker reports that an attempt lacks just what these runners hold, or can serve, of its sources.
+    pub fn blame(&mut self, who: NodeIndex, id: AttemptId, holders: &[NodeIndex]) {
+        let Some(Attempt { assignment, fetch, .. }) = self.nodes[who].attempts.get(&id) else {
+            return self
+                .report(who, Report::Progress(vec![Progress { attempt: id, missing: Missing::all(1) }]));
+        };
+        let is_blamed = |source: u32| {
+            let key = fetch.stage.map(|stage| (assignment.job, TaskId::new(stage, fetch.first + source)));
+            let serves = |node: &Node| key.map_or(node.is_notary, |key| node.disk.output(key).is_some());
+            holders.iter().any(|&holder| serves(&self.nodes[holder]))
+        };
+        let mut missing = Missing::all(fetch.sources());
+        (0..fetch.sources()).filter(|&source| !is_blamed(source)).for_each(|source| missing.set(source, 0));
+        self.report(who, Report::Progress(vec![Progress { attempt: id, missing }]));
     }
 
     /// The worker hangs up, and is back at once.

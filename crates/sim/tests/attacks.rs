@@ -190,7 +190,7 @@ fn misuse_session(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: 
     });
     (papers.holding, papers.cores) = (standing.collect(), *[0, 2, 64].choose(dice).unwrap());
     let attempt = now.running.choose(dice).map_or(AttemptId(0), |ticket| ticket.body.attempt);
-    let holders = (0..3).chain(grid.workers()).map(|node| grid.id_of(node)).collect();
+    let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
     match (dice.random_range(0..12), papers.holding.choose(dice).copied()) {
         (0, _) => grid.rejoin(who),
         (1, _) => grid.step_away(who),
@@ -199,7 +199,7 @@ fn misuse_session(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: 
         (5, _) => grid.say(who, Report::Cores(papers.cores)),
         (6, Some(Holding { job, task, .. })) => grid.say(who, Report::Dropped { job, task }),
         (7, Some(Holding { root, .. })) => grid.say(who, Report::Copied { attempt, root }),
-        _ => grid.say(who, Report::Complaint { attempt, holders }),
+        _ => grid.blame(who, attempt, &holders),
     }
 }
 
@@ -269,9 +269,9 @@ fn stall_and_complain(grid: &mut Sim, task: TaskId, duty: Duty, count: usize, lo
     let plotters = runners_of(grid, task, duty);
     plotters.iter().take(count).for_each(|&(_, who)| grid.set_conduct(who, Conduct::Stalls));
     if grid.now().as_millis().is_multiple_of(60_000) {
-        let holders: Vec<_> = (0..3).chain(grid.workers()).map(|node| grid.id_of(node)).collect();
+        let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
         for &(attempt, who) in plotters.iter().take(loud) {
-            grid.say(who, Report::Complaint { attempt, holders: holders.clone() });
+            grid.blame(who, attempt, &holders);
         }
     }
 }
@@ -309,8 +309,7 @@ fn stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges() {
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
     for reducer in 0..2 {
         let (attempt, who) = runners_of(&grid, TaskId::new(1, reducer), Duty::Produce)[0];
-        let holders = holders[..4].iter().map(|&holder| grid.id_of(holder)).collect();
-        grid.say(who, Report::Complaint { attempt, holders });
+        grid.blame(who, attempt, &holders[..4]);
     }
     withstand(&mut grid, job, 4 * HOUR, |grid| {
         mappers.retain(|&task| {
@@ -369,10 +368,10 @@ fn a_new_leader_does_not_revive_an_expired_ticket() {
     assert_eq!(grid.activity().jobs[&job].stages[0].running, 0);
 }
 
-/// Every 30 s, whoever holds the next mapper's output loses it. 200 mappers can keep that up for eight hours.
-fn lose_a_mapper_now_and_then(grid: &mut Sim, job: JobId) {
-    if grid.now().as_millis().is_multiple_of(30_000) {
-        let task = TaskId::new(0, (grid.now().as_secs() / 30 % 200) as u32);
+/// Every so often, whoever holds the next mapper's output loses it. At 30 s, 200 mappers can keep that up for eight hours.
+fn lose_a_mapper_now_and_then(grid: &mut Sim, job: JobId, every_ms: u128) {
+    if grid.now().as_millis().is_multiple_of(every_ms) {
+        let task = TaskId::new(0, (grid.now().as_millis() / every_ms % 200) as u32);
         grid.workers().into_iter().for_each(|who| grid.say(who, Report::Dropped { job, task }));
     }
 }
@@ -380,15 +379,19 @@ fn lose_a_mapper_now_and_then(grid: &mut Sim, job: JobId) {
 /// With one of two stalling, most of the stage is never done.
 #[test]
 fn lost_inputs_do_not_hide_a_staller_that_has_no_peers_to_be_compared_with() {
-    for (cover, duty) in [(Cover::FullAudit(0), Duty::Produce), (Cover::FullAudit(1), Duty::Audit)] {
+    let stalls = [(Cover::FullAudit(0), Duty::Produce), (Cover::FullAudit(1), Duty::Audit)];
+    for ((cover, duty), every_ms) in stalls.into_iter().flat_map(|stall| [(stall, 30_000), (stall, 4000)]) {
         let (mut grid, _) = grid(19, Conduct::Honest);
         let job = grid.submit(tidewater_job(1e7, 200, 2, 2).with_cover(cover).with_audit_rate(0.0));
         let runners = |grid: &Sim| runners_of(grid, TaskId::new(1, 0), duty);
         grid.run_until(HOUR, |grid| !runners(grid).is_empty());
         let (attempt, staller) = runners(&grid)[0];
         grid.set_conduct(staller, Conduct::Stalls);
-        withstand(&mut grid, job, HOUR, |grid| lose_a_mapper_now_and_then(grid, job));
-        assert!(grid.now() > Duration::from_secs(60), "{attempt:?} did not stall");
+        withstand(&mut grid, job, HOUR, |grid| {
+            lose_a_mapper_now_and_then(grid, job, every_ms);
+            let mut signers = grid.job(job).task(TaskId::new(1, 0)).signers.iter();
+            assert!(signers.all(|it| it.commitment.body.attempt != attempt), "{attempt:?} did not stall");
+        });
     }
 }
 
@@ -430,19 +433,26 @@ fn workers_that_are_always_between_coordinators_do_not_hold_up_the_draws() {
 fn hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure() {
     let (mut grid, attacker) = grid(4, Conduct::Withholds);
     let job = grid.submit(tidewater_job(1e6, 5, 5, 5).with_audit_rate(0.0));
-    let (mut first, mut answers) = (None, 0);
+    let (mut first, mut answers, mut attackers) = (None, 0, vec![attacker]);
     withstand(&mut grid, job, HOUR, |grid| {
-        let Inventory { running, holding, .. } = grid.inventory(attacker);
-        first = first.or(holding.first().map(|held| held.task));
+        first = first.or(grid.inventory(attacker).holding.first().map(|held| held.task));
         let Some(task) = first.filter(|&task| grid.job(job).task(task).root().is_some()) else { return };
         let mut commitment = grid.job(job).task(task).signers[0].commitment.clone();
-        for ticket in running.iter().filter(|it| (it.body.task, it.body.duty) == (task, Duty::Restore)) {
-            (commitment.body.attempt, answers) = (ticket.body.attempt, answers + 1);
-            let answer = Answer { commitment: commitment.clone(), table: Table::Omitted };
-            grid.say(attacker, Report::Answer(answer.into()));
+        for (attempt, who) in runners_of(grid, task, Duty::Restore) {
+            // The attacker may never be asked to restore its own output, so the first who is asked is its friend.
+            if attackers.len() == 1 && who != attacker {
+                grid.set_conduct(who, Conduct::Withholds);
+                attackers.push(who);
+            }
+            if attackers.contains(&who) {
+                (commitment.signer, commitment.body.attempt, answers) =
+                    (grid.id_of(who), attempt, answers + 1);
+                let answer = Answer { commitment: commitment.clone(), table: Table::Omitted };
+                grid.say(who, Report::Answer(answer.into()));
+            }
         }
         if grid.now().as_millis().is_multiple_of(200) {
-            grid.rejoin(attacker);
+            attackers.iter().for_each(|&who| grid.rejoin(who));
         }
     });
     assert!(answers > 0);

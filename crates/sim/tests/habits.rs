@@ -24,7 +24,7 @@ const CONDUCTS: [Conduct; 9] = [
     Conduct::Trickles(130.0),
     Conduct::Trickles(19_000.0),
     Conduct::Trickles(21_000.0),
-    Conduct::Complains,
+    Conduct::ClaimsMissing,
     Conduct::GivesUp,
 ];
 
@@ -103,9 +103,9 @@ fn pause(grid: &mut Sim, who: NodeIndex) {
 }
 
 fn complain_of_all(grid: &mut Sim, who: NodeIndex) {
-    let holders: Vec<_> = (0..3).chain(grid.workers()).map(|node| grid.id_of(node)).collect();
+    let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
     for ticket in grid.inventory(who).running {
-        grid.say(who, Report::Complaint { attempt: ticket.body.attempt, holders: holders.clone() });
+        grid.blame(who, ticket.body.attempt, &holders);
     }
 }
 

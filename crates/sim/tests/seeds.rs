@@ -89,6 +89,7 @@ fn machine(dice: &mut StdRng) -> Machine {
         cores: dice.random_range(1..3),
         down_mbit: 100.0,
         up_mbit: *[2.0, 20.0, 50.0].choose(dice).unwrap(),
+        ..Machine::HOME
     }
 }
 
@@ -103,7 +104,7 @@ fn misconduct(dice: &mut StdRng) -> Conduct {
         7 => Conduct::Vouches,
         8 => Conduct::Withholds,
         9 => Conduct::Stalls,
-        10 => Conduct::Complains,
+        10 => Conduct::ClaimsMissing,
         _ => Conduct::GivesUp,
     }
 }

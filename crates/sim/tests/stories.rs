@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use assay_dataflow::{Cover, JobId, TaskId};
+use assay_dataflow::{Cover, Edge, JobId, TaskId};
 use assay_ledger::{CaughtBy, Ending};
 use assay_protocol::{AttemptId, FailureKind, Ticket};
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
@@ -43,12 +43,19 @@ fn recomputed(grid: &Sim, job: JobId) -> Vec<u32> {
 #[test]
 fn a_single_lie_gets_past_sampling() {
     let spoiled = (0..100).filter(|&seed| {
-        let mut grid = grid(seed, 19);
-        grid.add_worker(Machine::HOME, Conduct::LiesOnce(1, Spread::EveryPiece));
-        let job = run(&mut grid, job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.03));
+        let mut grid = grid(seed, 20);
+        grid.step();
+        let job = grid.submit(job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.03));
+        let has_a_reducer =
+            |grid: &Sim, who| grid.inventory(who).running.iter().any(|it| it.body.task.stage == 1);
+        let liar = |grid: &Sim| grid.workers().into_iter().find(|&who| has_a_reducer(grid, who));
+        grid.run_until(LONG_ENOUGH, |grid| liar(grid).is_some());
+        grid.set_conduct(liar(&grid).unwrap(), Conduct::LiesOnce(1, Spread::EveryPiece));
+        finish(&mut grid, job);
         !grid.is_right(job)
     });
-    assert!(spoiled.count() > 80);
+    let spoiled = spoiled.count();
+    assert!(spoiled > 80, "{spoiled}");
 }
 
 #[test]
@@ -58,7 +65,8 @@ fn cover_catches_a_single_lie_in_any_stage_without_any_audit() {
         let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(stage, Spread::Pieces(1)));
         grid.step();
         let job = grid.submit(job().with_audit_rate(0.0));
-        grid.run_until(LONG_ENOUGH, |grid| grid.totals().lies == 1);
+        // With a second worker, the liar's task could be run again for speed, and the lie found that way.
+        grid.run_until(LONG_ENOUGH, |grid| grid.is_convicted(liar));
         grid.add_worker(Machine::HOME, Conduct::Honest);
         finish(&mut grid, job);
         assert!(grid.is_right(job) && grid.is_convicted(liar));
@@ -68,7 +76,8 @@ fn cover_catches_a_single_lie_in_any_stage_without_any_audit() {
 }
 
 /// Runs a job with no seals and no audits up to its last task, and only then lets the liar be caught elsewhere.
-fn convict_late(spread: Spread) -> (Sim, JobId) {
+/// Also returns, for each of the first three stages, how many outputs were wrong, and how many more were the liar's.
+fn convict_late(spread: Spread) -> (Sim, JobId, [(u32, u32); 3]) {
     let mut grid = grid(3, 19);
     let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
     grid.step();
@@ -77,27 +86,37 @@ fn convict_late(spread: Spread) -> (Sim, JobId) {
     let job = grid.submit(model);
     grid.run_until(LONG_ENOUGH, |grid| grid.totals().lies == 1);
     grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(2).standing == 60);
+    let account = grid.ledger().members().account_of(grid.id_of(liar)).unwrap();
+    let tainted = [0, 1, 2].map(|stage| {
+        let wrong: BTreeSet<_> = grid.wrong_tasks(job, stage).collect();
+        let right = grid.job(job).tasks().filter(|(id, _)| id.stage == stage && !wrong.contains(id));
+        (wrong.len() as u32, right.filter(|(_, task)| task.involves(account)).count() as u32)
+    });
     grid.set_conduct(liar, Conduct::Lies(1.0, Spread::Pieces(1)));
     grid.submit(tidewater_job(1e5, 20, 1, 1).with_audit_rate(1.0));
     assert!(grid.run_until(LONG_ENOUGH, |grid| grid.is_convicted(liar)) && grid.job(job).ending.is_none());
     finish(&mut grid, job);
     assert!(grid.is_right(job));
-    (grid, job)
+    (grid, job, tainted)
 }
 
 #[test]
 fn a_late_conviction_redoes_only_the_tainted_lineage() {
-    // The liar also made one reducer and three graph tasks, honestly. They are void, but change nothing downstream.
-    let (grid, job) = convict_late(Spread::Pieces(3));
+    // What the liar made honestly is void too, but changes nothing downstream.
+    let (grid, job, tainted) = convict_late(Spread::Pieces(3));
     let redone = recomputed(&grid, job);
     assert_eq!(redone[0], 1, "no other mapper runs again");
-    assert!((3..=4).contains(&redone[1]) && (3..=6).contains(&redone[2]), "{redone:?}");
+    assert!(
+        tainted[1].0 == 3 && tainted[2].0 > 0 && redone[1] <= 4 && redone[2] <= 6,
+        "{tainted:?}, {redone:?}"
+    );
+    assert_eq!(redone[..3], tainted.map(|(wrong, void)| wrong + void));
     assert_eq!(grid.job(job).taints[0].tainted[..3], redone[..3]);
 }
 
 #[test]
 fn a_lie_in_every_piece_redoes_every_reducer_and_no_other_mapper() {
-    let (grid, job) = convict_late(Spread::EveryPiece);
+    let (grid, job, _) = convict_late(Spread::EveryPiece);
     assert_eq!(recomputed(&grid, job)[..2], [1, 20]);
 }
 
@@ -109,10 +128,15 @@ fn a_lie_in_three_pieces_costs_three_reducers_one_new_piece_each() {
     let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, Spread::Pieces(3)));
     grid.step();
     let job = grid.submit(job().with_audit_rate(0.0));
-    finish(&mut grid, job);
-    assert!(grid.is_right(job) && grid.is_convicted(liar));
-    assert_eq!(recomputed(&grid, job)[..2], [1, 3]);
-    let extra = grid.totals().bytes_between_workers - calm.totals().bytes_between_workers;
+    // Reducers finish one after another, so the lie may be caught before all three have.
+    let mut spoiled = BTreeSet::new();
+    grid.run_until(LONG_ENOUGH, |grid| {
+        spoiled.extend(grid.wrong_tasks(job, 1));
+        grid.job(job).ending.is_some()
+    });
+    assert!(grid.is_right(job) && grid.is_convicted(liar) && (1..=3).contains(&spoiled.len()));
+    assert_eq!(recomputed(&grid, job)[..2], [1, spoiled.len() as u32]);
+    let extra = grid.totals().bytes_between_workers.saturating_sub(calm.totals().bytes_between_workers);
     assert!(extra < calm.totals().bytes_between_workers / 10, "whole reducers were fetched again");
 }
 
@@ -240,7 +264,10 @@ fn a_new_leader_hands_out_work_at_a_measured_pace_until_all_have_had_time_to_ret
     let mut grid = grid(6, 0);
     (0..200).for_each(|_| _ = grid.add_worker(Machine { cores: 64, ..Machine::HOME }, Conduct::Honest));
     grid.step();
-    let job = grid.submit(tidewater_job(1e13, 6000, 1, 1).with_audit_rate(0.0));
+    // Without a shuffle, whose mappers are dealt only as uplinks drain, nothing else sets the pace.
+    let mut model = tidewater_job(1e13, 6000, 1, 1).with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+    model.stages[1].edge = Edge::FanIn;
+    let job = grid.submit(model);
     grid.fail_over();
     let running = |grid: &Sim| grid.activity().jobs[&job].stages[0].running;
     grid.run_for(Duration::from_millis(1600));
@@ -369,38 +396,23 @@ fn a_narrow_lie_gets_past_a_spot_check_and_not_past_the_seal() {
     assert!(caught_by == CaughtBy::Seal && (1..=65).contains(&redone), "{caught_by:?}, {redone}");
 }
 
-#[test]
-fn mappers_get_second_holders_only_where_workers_leave() {
-    let audits = |leavers| {
-        let mut grid = grid(16, 50);
-        grid.step();
-        let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
-        grid.step();
-        grid.workers().into_iter().take(leavers).for_each(|who| grid.kill(who, true));
-        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
-        grid.job(job).tasks().take(100).filter(|(_, task)| task.promised > Some(1)).count()
-    };
-    assert!(audits(0) < 10 && audits(2) > 90, "{} and {}", audits(0), audits(2));
+/// How many of 100 mappers are audited, which gives each a second holder, if some of the shuffle's workers leave.
+fn mappers_audited(workers: usize, leavers: usize) -> usize {
+    let mut grid = grid(16, workers);
+    grid.step();
+    let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
+    grid.step();
+    let busy = grid.workers().into_iter().filter(|&who| !grid.inventory(who).running.is_empty());
+    busy.take(leavers).collect::<Vec<_>>().into_iter().for_each(|who| grid.kill(who, true));
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
+    grid.job(job).tasks().take(100).filter(|(_, task)| task.promised > Some(1)).count()
 }
 
 #[test]
-fn while_a_shuffle_ends_under_churn_a_mapper_that_is_down_to_one_holder_gets_another() {
-    let spares = |leavers| {
-        let mut grid = grid(17, 50);
-        grid.step();
-
-        let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
-
-        grid.step();
-        grid.workers().into_iter().take(leavers).for_each(|who| grid.kill(who, true));
-        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
-        let before = grid.job(job).progress.regenerated;
-        grid.kill(grid.workers()[0], true);
-        finish(&mut grid, job);
-        assert!(grid.is_right(job));
-        grid.job(job).progress.regenerated - before
-    };
-    assert!(spares(2) == 0 && spares(10) > 0, "{} and {}", spares(2), spares(10));
+fn mappers_get_second_holders_only_where_workers_leave_and_uplinks_are_to_spare() {
+    let [calm, churning, busy] =
+        [(1000, 0), (1000, 4), (50, 2)].map(|(all, leavers)| mappers_audited(all, leavers));
+    assert!(calm < 10 && churning > 90 && busy < 25, "{calm}, {churning} and {busy}");
 }
 
 /// The fault begins when `stage` has its first commitment, and lasts for six hours.

@@ -7,14 +7,17 @@
 //! A pipe has no size to estimate. Its reads are tallied for [`PIPE_REDUCERS`], and [`finish_for_pipes`] chooses a
 //! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
 
+use std::ops::RangeInclusive;
+
 use assay_dataflow::{Cover, Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, Risk, Stage};
 use assay_kernel::Growth;
 
 use crate::Params;
 
-/// More than one task a slot evens out fast and slow workers, and makes a lost one cheap.
-const MAPPERS_PER_SLOT: u64 = 3;
-const REDUCERS_PER_SLOT: u64 = 3;
+/// Each side of the shuffle has several tasks a slot, so that work can be dealt in proportion to uneven uplinks, and a
+/// lost task is cheap. It has more than the least only while a piece stays long enough to dwarf its request.
+const TASKS_PER_SLOT: RangeInclusive<u64> = 3..=6;
+const PIECE_BASES_COMFORTABLE: u64 = 40_000;
 /// Below about a million bases, a task costs more to schedule than to run.
 const TASK_BASES_MIN: u64 = 1_000_000;
 /// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of segments.
@@ -90,14 +93,16 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 /// Plans a job of about `bases` bases, before its input is cut.
 pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> Draft {
     let slots = u64::from(fleet.workers.max(fleet.cores));
-    let width = |per_slot: u64| {
+    let width = {
+        let affordable = (bases / PIECE_BASES_COMFORTABLE).isqrt() / slots.max(1);
+        let per_slot = affordable.clamp(*TASKS_PER_SLOT.start(), *TASKS_PER_SLOT.end());
         let (for_fleet, for_memory) = (slots * per_slot, bases.div_ceil(TASK_BASES_COMFORTABLE));
         // With 80 mappers on 25 workers, the shuffle waits for the five uplinks that have a fourth.
         let even = for_fleet.max(for_memory).next_multiple_of(slots.max(1));
         even.min(bases / TASK_BASES_MIN).clamp(1, SHUFFLE_WIDTH_MAX) as u32
     };
-    let mappers = overrides.mappers.unwrap_or(width(MAPPERS_PER_SLOT));
-    let reducers = overrides.reducers.unwrap_or(width(REDUCERS_PER_SLOT));
+    let mappers = overrides.mappers.unwrap_or(width);
+    let reducers = overrides.reducers.unwrap_or(width);
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
     Draft { part_bytes: part_bytes(&pipeline, bases), pipeline }
@@ -131,7 +136,7 @@ pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pip
 /// Plans a job whose size will be known only once it is cut. Its mappers say only how finely to cut.
 pub fn draft_for_pipes(params: Params, fleet: Fleet, overrides: Overrides) -> Pipeline {
     let for_fleet =
-        (u64::from(fleet.workers.max(fleet.cores)) * MAPPERS_PER_SLOT).min(SHUFFLE_WIDTH_MAX) as u32;
+        (u64::from(fleet.workers.max(fleet.cores)) * TASKS_PER_SLOT.end()).min(SHUFFLE_WIDTH_MAX) as u32;
     let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
     let reducers = overrides.reducers.or(Some(PIPE_REDUCERS));
     draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline

@@ -60,7 +60,11 @@ fn pipes_are_planned_for_their_true_size_and_tallied_once() {
     workers.iter().for_each(|name| cluster.resume(name).unwrap());
 
     let status = reads.expect_result(&cluster, job);
-    assert_eq!([status.stages[0].tasks, status.stages[1].tasks], [6, 6], "three of each for each worker");
+    assert_eq!(
+        [status.stages[0].tasks, status.stages[1].tasks],
+        [9, 10],
+        "about one of each for a million bases"
+    );
     assert_eq!(parts_tallied(&cluster), tallied);
 }
 

@@ -4,10 +4,9 @@
 //! session and convicts nobody.
 
 use assay_commit::{BadSignature, NodeId};
+use assay_dataflow::PIECES_PER_TASK_MAX;
 use assay_net::ADDRESSES_MAX;
-use assay_protocol::{
-    Answer, COMPLAINT_HOLDERS_MAX, Finding, INLINE_PIECES_MAX, Inventory, Report, Roster, Table,
-};
+use assay_protocol::{Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, Table};
 
 /// More than any one machine has. It bounds the work that one boastful worker can attract.
 const CORES_MAX: u32 = 1024;
@@ -59,7 +58,12 @@ pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -
             }
         }
         Report::GaveUp { error, .. } => tidy(&mut error.message),
-        Report::Complaint { holders, .. } => at_most(COMPLAINT_HOLDERS_MAX, holders.len(), "complaints")?,
+        Report::Progress(reports) => {
+            at_most(Progress::BATCH_MAX, reports.len(), "progress reports")?;
+            if !reports.iter().all(|report| report.missing.fits(PIECES_PER_TASK_MAX)) {
+                return Err(Breach::TooMany("sources in a progress report"));
+            }
+        }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Copied { .. } | Report::Dropped { .. } | Report::Leaving => {}
     }
@@ -96,7 +100,7 @@ fn tidy(reason: &mut String) {
 mod tests {
     use assay_commit::{Hash, Root, SecretKey};
     use assay_dataflow::{JobId, TaskId};
-    use assay_protocol::{AttemptId, Commitment, Deposit, Duty, Grant, Member, Peer, Ticket};
+    use assay_protocol::{AttemptId, Commitment, Deposit, Duty, Grant, Member, Missing, Peer, Ticket};
 
     use super::*;
 
@@ -158,6 +162,16 @@ mod tests {
         assert!(!passes(WORKER, kept));
     }
 
+    #[test]
+    fn progress_reports_are_bounded_in_number_and_size() {
+        let reports = |count, sources| {
+            Report::Progress(vec![Progress { attempt: ATTEMPT, missing: Missing::all(sources) }; count])
+        };
+        assert!(passes(WORKER, reports(Progress::BATCH_MAX, PIECES_PER_TASK_MAX)));
+        assert!(!passes(WORKER, reports(Progress::BATCH_MAX + 1, 1)));
+        assert!(!passes(WORKER, reports(1, PIECES_PER_TASK_MAX + 1)));
+    }
+
     #[tokio::test]
     async fn an_inventory_shows_only_the_runners_own_address_and_genuine_tickets() {
         let passes = async |named: u8, signer: u8, bearer: u8| {
@@ -169,10 +183,16 @@ mod tests {
                 duty,
                 bearer,
                 grant,
+                is_background: false,
                 expires: 0,
             });
-            let mut inventory =
-                Inventory { peer: peer(named), cores: 1, running: vec![ticket], holding: vec![] };
+            let mut inventory = Inventory {
+                peer: peer(named),
+                cores: 1,
+                disk_bytes: 0,
+                running: vec![ticket],
+                holding: vec![],
+            };
             vet_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()
         };
         assert!(passes(WORKER, GRID, WORKER).await);

@@ -194,7 +194,10 @@ mod tests {
 
     fn inventory() -> Up {
         let peer = Peer { id: RUNNER, addresses: vec![] };
-        Up::Inventory(SESSION, Box::new(Inventory { peer, cores: 1, running: vec![], holding: vec![] }))
+        Up::Inventory(
+            SESSION,
+            Box::new(Inventory { peer, cores: 1, disk_bytes: u64::MAX, running: vec![], holding: vec![] }),
+        )
     }
 
     #[tokio::test]

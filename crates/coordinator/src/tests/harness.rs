@@ -217,7 +217,13 @@ impl Runner {
     }
 
     pub fn inventory(&self) -> Inventory {
-        Inventory { peer: self.endpoint.peer(), cores: 1, running: vec![], holding: vec![] }
+        Inventory {
+            peer: self.endpoint.peer(),
+            cores: 1,
+            disk_bytes: u64::MAX,
+            running: vec![],
+            holding: vec![],
+        }
     }
 }
 

@@ -42,8 +42,6 @@ const WORKERS_PER_HOST: usize = 250;
 const THREADS_PER_HOST: &str = "4";
 /// All at once they get in too, but so many dials time out that it takes longer.
 const ARRIVALS_AT_ONCE: usize = 500;
-/// A worker here has a fiftieth of a core when all are busy. With the usual 64 dials at once, most would time out.
-const TRANSFERS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Order {
@@ -136,7 +134,7 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
                     congestion_note: None,
                 };
                 config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
-                (config.key, config.limits.transfers) = (Some(key), TRANSFERS);
+                config.key = Some(key);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
             Order::Drop { number } => {

@@ -21,7 +21,7 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
         profile.liars = Liars::InTurn(profile.workers / 50);
     }
     if let Some(mappers) = options.mappers {
-        (profile.job.parts, profile.job.stages[0].tasks) = (mappers, mappers);
+        profile.job.stages[0].tasks = mappers;
     }
     let began = Instant::now();
     let (unchecked, sealed) = thread::scope(|scope| {
@@ -49,8 +49,11 @@ fn figures(name: &str, profile: &Profile, unchecked: &Run, sealed: &Run, began: 
         "tasks": sealed.progress.tasks,
         "pieces": profile.pieces(),
         "price_of_trust": sealed.seconds / unchecked.seconds,
-        "t_vs_floor": unchecked.seconds / profile.floor_seconds(),
+        "t_vs_floor": unchecked.time_vs_floor(),
         "hours": sealed.seconds / 3600.0,
+        "upload_hours": sealed.upload_seconds / 3600.0,
+        "upload_cores": profile.upload_cores,
+        "input_sent_times": sealed.input_sent_times,
         "redone_share": sealed.redone_for_churn + sealed.redone_for_lies,
         "real_seconds": began.elapsed().as_secs_f64(),
         "legs": { "unchecked": unchecked, "sealed": sealed },

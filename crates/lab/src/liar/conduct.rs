@@ -16,7 +16,7 @@ use std::{
 
 use assay_commit::{Hash, NodeId, Piece, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_protocol::{Answer, Assignment, COMPLAINT_HOLDERS_MAX, Duty, INLINE_PIECES_MAX, Report, Table};
+use assay_protocol::{Answer, Assignment, Duty, INLINE_PIECES_MAX, Missing, Progress, Report, Table};
 use assay_runner::{Attempt, Inputs, Mischief, Outcome, Output, Serving, async_trait};
 use tokio::{sync::Notify, time::sleep};
 
@@ -49,6 +49,10 @@ enum Form {
     Unprovable,
 }
 
+/// How often an accuser denies having its inputs before it answers, and how long it waits each time.
+const DENIALS: u32 = 10;
+const DENIAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+
 #[async_trait]
 impl Mischief for Conduct {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
@@ -60,7 +64,7 @@ impl Mischief for Conduct {
             self.confess(assignment.job, assignment.task, Form::Unprovable, Vec::new()).ok()?;
         }
         if is_target && self.liar.kind == Kind::Accuser {
-            self.complain(attempt, &assignment);
+            self.deny_receipt(attempt, &assignment).await;
         }
         let answer = match (self.liar.kind, assignment.duty) {
             (Kind::Stall, Duty::Audit) if is_target => pending().await,
@@ -244,13 +248,24 @@ impl Conduct {
         Ok(attempt.claim(manifest, Root(Hash(rand::random())), Table::Omitted))
     }
 
-    fn complain(&self, attempt: &Attempt, assignment: &Assignment) {
-        let holders = assignment.sources.iter().flat_map(|source| &source.holders).map(|holder| holder.id);
-        let holders: Vec<_> = holders.filter(|&id| id != self.id).take(COMPLAINT_HOLDERS_MAX).collect();
-        if !holders.is_empty()
-            && self.confess(assignment.job, assignment.task, Form::Unprovable, Vec::new()).is_ok()
+    /// Takes all of a task's inputs, and then reports that none has come, as if their holders were withholding them.
+    async fn deny_receipt(&self, attempt: &mut Attempt, assignment: &Assignment) {
+        let Assignment { job, task, duty, ref pipeline, .. } = *assignment;
+        let reads_outputs = duty.runs_kernel() && pipeline.producer_stage(task.stage).is_some();
+        if !reads_outputs
+            || attempt.inputs().await.is_err()
+            || self.confess(job, task, Form::Unprovable, Vec::new()).is_err()
         {
-            attempt.report(Report::Complaint { attempt: assignment.attempt, holders });
+            return;
+        }
+        let missing = Missing::all(pipeline.reads(task).producers.len() as u32);
+        // It is repeated, to outlast the runner's own true report.
+        for _ in 0..DENIALS {
+            attempt.report(Report::Progress(vec![Progress {
+                attempt: assignment.attempt,
+                missing: missing.clone(),
+            }]));
+            tokio::time::sleep(DENIAL_INTERVAL).await;
         }
     }
 

@@ -33,7 +33,7 @@ pub enum Kind {
     Voucher,
     /// Answers audits without computing.
     Lazy,
-    /// Accuses honest producers: dissents in every audit, and complains about every holder.
+    /// Accuses honest producers: dissents in every audit, and reports that no holder has served it.
     Accuser,
     /// Commits to the truth, and serves other bytes.
     Corrupt,

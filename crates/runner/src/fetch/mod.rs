@@ -3,23 +3,25 @@
 //! A fetch keeps what it has and never polls: the coordinator tells it of new outputs, new holders and replaced
 //! roots, and it acts at once. It ends only when it has every piece of the latest roots that it has heard of.
 
-mod gather;
+mod download;
 mod names;
-mod plan;
 mod sources;
 
 use std::{io, sync::Arc};
 
 use assay_commit::{Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{Reads, TaskId};
-use assay_protocol::Source;
+use assay_protocol::{Peer, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::Sources;
-use self::{gather::Gather, names::Names, sources::Lead};
+use self::{
+    download::{Download, Reporting},
+    names::Names,
+    sources::Lead,
+};
 use crate::{
     Fetched, Input, Inputs,
-    gate::Turn,
     peer::{Errand, Place, Want},
     shelf::Stash,
 };
@@ -30,20 +32,22 @@ const STORE_READS_MAX: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Fetcher<'a> {
     pub errand: Errand<'a>,
-    pub turn: Turn,
     pub stash: &'a Stash,
 }
 
 impl Fetcher<'_> {
-    pub async fn inputs(self, task: TaskId, reads: Reads, sources: &mut Sources) -> io::Result<Inputs> {
-        let pieces = match task.stage.checked_sub(1) {
+    pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<Inputs> {
+        let pieces = match self.errand.ticket.body.fetched_stage() {
             Some(stage) => self.produced(stage, reads.piece, sources).await?,
             None => {
-                let part = |source: &Option<Lead>| source.as_ref()?.table.as_ref()?.0.first().copied();
+                let part = |source: &Option<Lead>| {
+                    let source = source.as_ref()?;
+                    Some((*source.table.as_ref()?.0.first()?, source.holders.clone()))
+                };
                 let parts: Option<Vec<_>> = sources.known().iter().map(part).collect();
                 let parts =
                     parts.ok_or_else(|| io::Error::other("the assignment does not name every part"))?;
-                self.uploaded(Input::Part, &parts).await?
+                self.uploaded(Input::Part, parts).await?
             }
         };
         // No news is taken in between the last piece and this, so the manifest pins exactly what was fetched.
@@ -51,13 +55,13 @@ impl Fetcher<'_> {
     }
 
     pub async fn attachments(self, names: &[PieceRef]) -> io::Result<Vec<Piece>> {
-        self.uploaded(Input::Attachment, names).await
+        self.uploaded(Input::Attachment, names.iter().map(|&name| (name, Vec::new())).collect()).await
     }
 
     /// The same piece of every source.
     async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
         let places = sources.known().len();
-        let mut gather = Gather::new(self, &self.errand.node.transfers, places);
+        let mut download = Download::new(self, places, Reporting::BySlot);
         let mut names = Names::new(self.errand, stage, piece, places);
         let mut changed: Vec<_> = (0..places).collect();
         loop {
@@ -65,20 +69,21 @@ impl Fetcher<'_> {
                 let Some(lead) = &sources.known()[place] else { continue };
                 let task = TaskId::new(stage, lead.index);
                 match names.look_up(place, lead)? {
-                    Some(name) => {
-                        gather.want(place, Want { place: Place::Output { task, piece }, name }, lead.clone())
-                    }
-                    None => gather.unsettle(place),
+                    Some(name) => download.want(
+                        place,
+                        Want { place: Place::Output { task, piece }, name },
+                        &lead.holders,
+                    ),
+                    None => download.forget(place),
                 }
             }
-            if gather.is_complete() {
-                return Ok(gather.into_pieces());
+            if download.is_complete() {
+                return Ok(download.into_pieces());
             }
-            gather.is_held = names.are_trickling();
             tokio::select! {
                 places = sources.changed() => changed = places,
                 places = names.learn() => changed = places?,
-                step = gather.advance() => step?,
+                step = download.advance() => step?,
             }
         }
     }
@@ -120,45 +125,46 @@ impl Fetcher<'_> {
         wants: &[Want],
         sources: &mut Sources,
     ) -> io::Result<Option<Vec<Piece>>> {
-        let mut gather = Gather::new(self, &self.errand.node.transfers, wants.len());
+        let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
+        let mut download = Download::new(self, wants.len(), Reporting::Together { bytes });
+        self.errand
+            .node
+            .agenda
+            .note_progress(self.errand.ticket.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
         sources.catch_up();
         while let Some(lead) = sources.known()[0].clone().filter(|lead| lead.root == root) {
             for (place, &want) in wants.iter().enumerate() {
-                gather.want(place, want, lead.clone());
+                download.want(place, want, &lead.holders);
             }
             loop {
-                if gather.is_complete() {
-                    return Ok(Some(gather.into_pieces()));
+                if download.is_complete() {
+                    return Ok(Some(download.into_pieces()));
                 }
                 tokio::select! {
                     changed = sources.changed() => if !changed.is_empty() { break },
-                    step = gather.advance() => step?,
+                    step = download.advance() => step?,
                 }
             }
         }
         Ok(None)
     }
 
-    /// What the client uploaded, which any notary serves.
-    async fn uploaded(self, kind: Input, names: &[PieceRef]) -> io::Result<Vec<Piece>> {
+    /// What the client uploaded, each with the volunteers that probably have it. Any notary is the last resort.
+    async fn uploaded(self, kind: Input, inputs: Vec<(PieceRef, Vec<Peer>)>) -> io::Result<Vec<Piece>> {
         let (node, job) = (self.errand.node, self.errand.ticket.body.job);
-        if names.is_empty() {
-            return Ok(Vec::new());
-        }
         if let Some(office) = node.office() {
-            let reads = stream::iter(names.to_vec()).map(|name| office.input(job, kind, name));
+            let reads = stream::iter(inputs).map(|(name, _)| office.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
-        let mut gather = Gather::new(self, &node.downloads, names.len());
-        for (place, &name) in names.iter().enumerate() {
-            let holders =
-                node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()).collect();
-            let notaries = Lead::from(Source { index: 0, root: Root::REJECTED, table: None, holders });
-            gather.want(place, Want { place: Place::Input(kind), name }, notaries);
+        let mut download = Download::new(self, inputs.len(), Reporting::Silent);
+        for (place, (name, mut holders)) in inputs.into_iter().enumerate() {
+            holders.retain(|holder| holder.id != node.key.id());
+            holders.extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
+            download.want(place, Want { place: Place::Input(kind), name }, &holders);
         }
-        while !gather.is_complete() {
-            gather.advance().await?;
+        while !download.is_complete() {
+            download.advance().await?;
         }
-        Ok(gather.into_pieces())
+        Ok(download.into_pieces())
     }
 }

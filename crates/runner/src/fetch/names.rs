@@ -13,14 +13,11 @@ use assay_dataflow::TaskId;
 use assay_protocol::Source;
 use futures::{FutureExt, future::BoxFuture};
 
-use super::plan::TINY_BYTES;
 use crate::peer::{BATCH_MAX, Errand};
 
 /// While mappers are still finishing one by one, a reducer asks about them at most this often. For 2,000
 /// reducers that is 8,000 queries a second, shared among the notaries.
 const QUERY_GAP: Duration = Duration::from_millis(250);
-/// Nothing is fetched meanwhile if the pieces are tiny, so then it asks only to see whether they still are.
-const TINY_QUERY_GAP: Duration = Duration::from_secs(5);
 
 type Column = (Vec<(usize, Root)>, io::Result<Vec<PieceRef>>);
 
@@ -34,31 +31,12 @@ pub struct Names<'a> {
     unasked: Vec<(usize, Root)>,
     query: Option<BoxFuture<'a, Column>>,
     last_query: Option<Instant>,
-    /// How many names notaries have given, and the size of those pieces in all.
-    learned: (u64, u64),
 }
 
 impl<'a> Names<'a> {
     pub fn new(errand: Errand<'a>, stage: u8, piece: u32, places: usize) -> Self {
-        let (unasked, query, last_query, learned) = Default::default();
-        Self {
-            errand,
-            stage,
-            piece,
-            rows: vec![None; places],
-            unheard: places,
-            unasked,
-            query,
-            last_query,
-            learned,
-        }
-    }
-
-    /// Whether producers are still at work on pieces that are tiny so far. Fetched as they come, each would cost
-    /// a request, or even a dial. Fetched at the end they come by the dozen, and take no time worth overlapping.
-    pub fn are_trickling(&self) -> bool {
-        let (pieces, bytes) = self.learned;
-        self.unheard > 0 && bytes < pieces * TINY_BYTES
+        let (unasked, query, last_query) = Default::default();
+        Self { errand, stage, piece, rows: vec![None; places], unheard: places, unasked, query, last_query }
     }
 
     /// `None` if a notary has to be asked. [`learn`](Self::learn) then says when to look again.
@@ -84,7 +62,6 @@ impl<'a> Names<'a> {
 
     /// Waits until some more places have names, and returns those. Cancel-safe.
     pub async fn learn(&mut self) -> io::Result<Vec<usize>> {
-        let gap = if self.are_trickling() { TINY_QUERY_GAP } else { QUERY_GAP };
         let query = match &mut self.query {
             Some(query) => query,
             None if self.unasked.is_empty() => return std::future::pending().await,
@@ -92,7 +69,7 @@ impl<'a> Names<'a> {
                 if let Some(last) =
                     self.last_query.filter(|_| self.unheard > 0 && self.unasked.len() < BATCH_MAX)
                 {
-                    tokio::time::sleep_until((last + gap).into()).await;
+                    tokio::time::sleep_until((last + QUERY_GAP).into()).await;
                 }
                 self.last_query = Some(Instant::now());
                 let asked = self.unasked.split_off(self.unasked.len().saturating_sub(BATCH_MAX));
@@ -104,9 +81,6 @@ impl<'a> Names<'a> {
         self.query = None;
         let names = names
             .and_then(|names| if names.len() == asked.len() { Ok(names) } else { Err(short_table()) })?;
-        self.learned = names
-            .iter()
-            .fold(self.learned, |(pieces, bytes), name| (pieces + 1, bytes.saturating_add(name.bytes)));
         let note = |((place, asked), name)| match &mut self.rows[place] {
             Some((root, known)) if *root == asked => {
                 *known = Some(name);

@@ -16,12 +16,6 @@ pub struct Lead {
     at: usize,
 }
 
-impl From<Source> for Lead {
-    fn from(source: Source) -> Self {
-        Self { news: Arc::new(vec![source]), at: 0 }
-    }
-}
-
 impl Deref for Lead {
     type Target = Source;
 

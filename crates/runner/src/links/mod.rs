@@ -1,7 +1,7 @@
 //! A runner's connections to others, and how it shares its own line among them.
 
-mod lane;
-mod queue;
+mod downlink;
+mod uplink;
 
 use std::{
     collections::HashMap,
@@ -12,7 +12,10 @@ use std::{
 use assay_commit::NodeId;
 use assay_net::{Limiter, Pool};
 
-pub use self::lane::{COPIED_BYTES_MAX, Lane};
+pub use self::{
+    downlink::{Downlink, Share},
+    uplink::{COPIED_BYTES_MAX, Reply, Uplink},
+};
 
 /// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
 const DOUBT: Duration = Duration::from_secs(30);
@@ -21,14 +24,13 @@ pub struct Peers {
     pub pool: Pool,
     pub metered: Link,
     pub unmetered: Link,
-    pub part_queue: queue::Queue,
     doubted: Mutex<HashMap<NodeId, Instant>>,
 }
 
 #[derive(Default)]
 pub struct Link {
-    pub up: lane::Lane,
-    pub down: lane::Lane,
+    pub up: Uplink,
+    pub down: Downlink,
 }
 
 impl Peers {
@@ -37,7 +39,6 @@ impl Peers {
             pool,
             metered: Link { up: up.into(), down: down.into() },
             unmetered: Link::default(),
-            part_queue: queue::Queue::new(),
             doubted: Mutex::default(),
         }
     }
@@ -45,10 +46,6 @@ impl Peers {
     /// Bytes sent and received.
     pub fn traffic(&self) -> (u64, u64) {
         (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
-    }
-
-    pub fn connected(&self) -> Vec<NodeId> {
-        self.pool.peers()
     }
 
     pub fn doubt(&self, notary: NodeId) {

@@ -130,8 +130,8 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
         }
         let (node, connection, account) = (node.clone(), connection.clone(), account.clone());
         let (room, send) = (account.reserve(REQUEST_BYTES).await, Outflow::new(send));
-        let request = Request { node, connection, account, is_notary, ticket: ticket.body, send, receive };
-        let answer = request.answer(deposits.clone(), room);
+        let request = Request { node, connection, account, is_notary, ticket: ticket.body };
+        let answer = request.answer(send, receive, deposits.clone(), room);
         debug_assert!(size_of_val(&answer) <= REQUEST_BYTES, "a request takes {}", size_of_val(&answer));
         requests.spawn(answer);
     }

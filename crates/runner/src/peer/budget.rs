@@ -18,6 +18,7 @@ use std::{
 };
 
 use assay_commit::CHUNK_BYTES;
+use assay_fetch::params::ACKNOWLEDGEMENT_TIMEOUT;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,
@@ -31,8 +32,8 @@ const OWN_WRITE_BYTES: usize = 2 * WRITE_BYTES_MIN;
 const OWN_REQUEST_BYTES: usize = 10 << 10;
 /// What a connection can take up without borrowing.
 pub const OWN_BYTES: usize = OWN_WRITE_BYTES + OWN_REQUEST_BYTES;
-/// Half as long as a reader waits for an answer.
-const LOAN_TERM: Duration = Duration::from_secs(5);
+/// A request that waits for room must get it in time to be acknowledged.
+const LOAN_TERM: Duration = Duration::from_secs(ACKNOWLEDGEMENT_TIMEOUT.as_secs() / 2);
 /// Above the room for any query or column, and for a table of 3,000 pieces.
 const SHORT_LOAN_BYTES_MAX: usize = 512 << 10;
 

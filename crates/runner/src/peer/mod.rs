@@ -2,8 +2,8 @@
 //!
 //! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a
 //! frame with a [`Query`]. Pieces come back in the order asked for, each as one byte that says whether it follows,
-//! then its bao encoding. That byte is all that a small piece costs. The queries that only notaries answer come back
-//! as one frame.
+//! then its bao encoding. That byte is all that a small piece costs. A holder that cannot begin soon first sends one
+//! byte to say that the request is queued. The queries that only notaries answer come back as one frame.
 
 mod attend;
 mod budget;
@@ -19,26 +19,27 @@ use std::io;
 
 use assay_commit::{PieceRef, Root, Signed};
 use assay_dataflow::TaskId;
-use assay_net::{Connection, Error, RecvStream, encode_frame};
+use assay_net::encode_frame;
 use assay_protocol::Ticket;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     attend::serve,
-    pull::{Progress, PullError},
+    pull::{PullError, PullEvent},
 };
 use crate::{Input, node::Node};
 
 pub const ALPN: &[u8] = b"assay/peer";
 
 /// The most pieces or roots in one query. At under 50 bytes each they fit in [`QUERY_BYTES_MAX`].
-pub const BATCH_MAX: usize = 1024;
+pub const BATCH_MAX: usize = assay_fetch::params::BATCH_PIECES_MAX;
 const QUERY_BYTES_MAX: usize = 64 << 10;
 /// The longest piece table is 2.7 MB.
 const TABLE_BYTES_MAX: usize = 3 << 20;
 
 pub const PIECE_MISSING: u8 = 0;
 pub const PIECE_FOLLOWS: u8 = 1;
+pub const REQUEST_QUEUED: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
@@ -77,13 +78,10 @@ pub struct Errand<'a> {
 }
 
 impl Errand<'_> {
-    /// Sends the attempt's latest ticket and these frames on a new stream.
-    async fn request(self, connection: &Connection, frames: &[u8]) -> Result<RecvStream, Error> {
-        let (mut send, receive) = connection.open().await?;
+    /// A whole request: the attempt's latest ticket, and then these frames.
+    fn with_ticket(self, frames: &[u8]) -> Vec<u8> {
         let latest = self.node.agenda.ticket(self.ticket.body.attempt);
-        let request = [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat();
-        self.node.link_with(connection.remote()).up.write_request(&mut send, &request).await?;
-        Ok(receive)
+        [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat()
     }
 }
 

@@ -88,7 +88,9 @@ impl Errand<'_> {
         let (pool, late) = (&self.node.peers.pool, |_| Error::Timeout(patience));
         let connection = timeout(patience, pool.connection(notary)).await.map_err(late)??;
         let exchange = async {
-            let mut stream = self.request(&connection, frames).await?;
+            let (mut send, mut stream) = connection.open().await?;
+            self.node.link_with(notary.id).up.limiter.write_all(&mut send, &self.with_ticket(frames)).await?;
+            drop(send);
             timeout(patience, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
         };
         let reply = exchange.await.inspect_err(|_| pool.forget(&connection))?;

@@ -73,6 +73,13 @@ impl Outflow {
         self.draft.clone()
     }
 
+    /// Ends once the reader has all of it. Until then it takes up room, and the connection must stay open.
+    pub async fn deliver(&mut self) {
+        if self.stream.finish().is_ok() {
+            let _ = self.stream.stopped().await;
+        }
+    }
+
     /// A reader can make every write short, by opening its window a crack at a time.
     pub async fn settle(&mut self, account: &Arc<Account>) {
         if self.uncovered_bytes > 0 {

@@ -1,26 +1,17 @@
-//! One transfer: some pieces from one holder.
+//! One request for pieces, from the reader's side.
 //!
-//! It has no deadline, since an honest home uplink shared by hundreds is very slow. It fails when bytes stop
-//! coming, or at the first that is wrong.
+//! It has no deadline, since a busy holder may honestly keep it queued for many minutes. It says what happens to it,
+//! and the attempt's [`Plan`](assay_fetch::Plan) decides whether to go on waiting.
 
-use std::{
-    io,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::io;
 
 use assay_commit::Mismatch;
 use assay_net::{Connection, Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
-use tokio::time::{timeout, timeout_at};
 
-use super::{Errand, PIECE_FOLLOWS, Place, Query, Want};
-use crate::{links::Lane, shelf::Stash};
+use super::{Errand, PIECE_FOLLOWS, Place, Query, REQUEST_QUEUED, Want};
+use crate::{links::Share, shelf::Stash};
 
-/// A holder sends its streams a packet each in turn. At 2 Mbit/s, a round of 2,000 takes this long.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
-/// The time that each byte buys, so that a byte now and then cannot keep a transfer alive: 128 bytes a second.
-const TIME_PER_BYTE: Duration = Duration::from_micros(8000);
 const READ_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -36,22 +27,16 @@ pub enum PullError {
     Local(io::Error),
 }
 
-/// How a transfer is getting on: the bytes so far, and when the last came.
-pub struct Progress(Mutex<(u64, Instant)>);
-
-impl Progress {
-    pub fn new(now: Instant) -> Self {
-        Self(Mutex::new((0, now)))
-    }
-
-    pub fn get(&self) -> (u64, Instant) {
-        *self.0.lock().unwrap()
-    }
-
-    pub fn add(&self, bytes: u64, now: Instant) {
-        let mut progress = self.0.lock().unwrap();
-        *progress = (progress.0 + bytes, now);
-    }
+/// What happens to a request. Pieces are named by their position in it.
+pub enum PullEvent {
+    /// It goes over this connection.
+    Connected(Connection),
+    /// The holder will serve it in its turn.
+    Queued,
+    /// About this many bytes of a piece are here.
+    Receiving { at: usize, bytes: u64 },
+    /// A piece is in the stash.
+    Arrived { at: usize },
 }
 
 impl Errand<'_> {
@@ -61,23 +46,28 @@ impl Errand<'_> {
         holder: &Peer,
         wants: &[Want],
         stash: &Stash,
-        progress: &Progress,
+        tell: impl Fn(PullEvent) + Sync,
     ) -> Result<(), PullError> {
         if holder.id == self.node.key.id() {
-            return self.take_from_shelf(wants, stash).await;
+            return self.take_from_shelf(wants, stash, tell).await;
         }
+        let link = self.node.link_with(holder.id);
+        // Paying first paces our dials too, since each turn at the limiter repays some of their cost.
+        let request = self.with_ticket(&encode_frame(&Query::Pieces(wants.to_vec())));
+        link.up.limiter.take(request.len()).await;
         let connection = self.node.peers.pool.connection(holder).await?;
+        tell(PullEvent::Connected(connection.clone()));
         let pulled = async {
-            let query = encode_frame(&Query::Pieces(wants.to_vec()));
-            // Our own uplink may be what is slow, so this is generous.
-            let request = timeout(10 * SILENCE_MAX, self.request(&connection, &query));
-            let stream = request.await.map_err(|_| Error::Timeout(10 * SILENCE_MAX))??;
+            let (stream, status) = ask(&connection, &request, || tell(PullEvent::Queued)).await?;
             let expected =
                 wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
             let _awaited = connection.await_reply(expected);
-            let mut inflow =
-                Inflow::new(&connection, stream, &self.node.link_with(holder.id).down, progress, expected);
-            self.receive(holder, wants, &mut inflow, stash).await
+            let mut buffer =
+                vec![0; expected.min(READ_BYTES_MAX.min(link.down.limiter.quantum()) as u64) as usize];
+            buffer[0] = status;
+            let share = link.down.share();
+            let mut reply = Reply { connection: &connection, stream, share, buffer, start: 0, end: 1 };
+            self.receive(holder, wants, &mut reply, stash, &tell).await
         };
         // A holder that has restarted ignores its old connections.
         pulled.await.inspect_err(|error| {
@@ -91,12 +81,13 @@ impl Errand<'_> {
         self,
         holder: &Peer,
         wants: &[Want],
-        inflow: &mut Inflow<'_>,
+        reply: &mut Reply<'_>,
         stash: &Stash,
+        tell: &(impl Fn(PullEvent) + Sync),
     ) -> Result<(), PullError> {
         let mut outcome = Ok(());
-        for want in wants {
-            if inflow.byte().await? != PIECE_FOLLOWS {
+        for (at, want) in wants.iter().enumerate() {
+            if reply.byte().await? != PIECE_FOLLOWS {
                 outcome = Err(PullError::Missing);
                 continue;
             }
@@ -104,16 +95,21 @@ impl Errand<'_> {
                 stash.expect(&self.node.shelf, want.name).map_err(PullError::Local)?;
             let blame =
                 |error| if Mismatch::caused(&error) { PullError::Forged } else { PullError::Local(error) };
+            let mut bytes = 0;
             let piece = loop {
-                let mut unread = &inflow.buffer[inflow.start..inflow.end];
+                let mut unread = &reply.buffer[reply.start..reply.end];
                 let piece = decoder.feed(&mut unread).map_err(blame)?;
-                inflow.start = inflow.end - unread.len();
-                match piece {
-                    Some(piece) => break piece,
-                    None => inflow.refill().await?,
+                bytes += (reply.end - unread.len() - reply.start) as u64;
+                reply.start = reply.end - unread.len();
+                if let Some(piece) = piece {
+                    break piece;
                 }
+                // The count includes the proof's hashes, which add 0.4%.
+                tell(PullEvent::Receiving { at, bytes: bytes.min(want.name.bytes) });
+                reply.refill().await?;
             };
             stash.insert(piece, backing);
+            tell(PullEvent::Arrived { at });
             tracing::trace!(holder = ?holder.id, piece = ?want.place, "fetched");
             #[cfg(feature = "lab")]
             if let Some(mischief) = &self.node.mischief {
@@ -123,12 +119,20 @@ impl Errand<'_> {
         outcome
     }
 
-    async fn take_from_shelf(self, wants: &[Want], stash: &Stash) -> Result<(), PullError> {
+    async fn take_from_shelf(
+        self,
+        wants: &[Want],
+        stash: &Stash,
+        tell: impl Fn(PullEvent),
+    ) -> Result<(), PullError> {
         let mut outcome = Ok(());
-        for want in wants {
+        for (at, want) in wants.iter().enumerate() {
             let Place::Output { task, piece } = want.place else { return Err(PullError::Missing) };
             match self.node.shelved(self.ticket.body.job, task, piece, want.name).await {
-                Some((output, piece)) => stash.borrow_from(output, piece),
+                Some((output, piece)) => {
+                    stash.borrow_from(output, piece);
+                    tell(PullEvent::Arrived { at });
+                }
                 None => outcome = Err(PullError::Missing),
             }
         }
@@ -136,30 +140,37 @@ impl Errand<'_> {
     }
 }
 
-/// A stream that must keep coming. Time spent waiting for our own rate limit is not held against it.
-struct Inflow<'a> {
+/// Sends a request, and waits for its turn without a buffer. Returns the byte that says whether the first piece follows.
+async fn ask(connection: &Connection, request: &[u8], queued: impl Fn()) -> Result<(RecvStream, u8), Error> {
+    let _awaited = connection.await_reply(1);
+    let (mut send, mut stream) = connection.open().await?;
+    send.write_all(request).await.map_err(io::Error::from)?;
+    drop(send);
+    let mut status = [0];
+    let mut next_byte = async || {
+        stream.read(&mut status).await.map_err(io::Error::from)?.ok_or(Error::Ended)?;
+        connection.count_read(1);
+        Ok::<_, Error>(status[0])
+    };
+    let mut status = next_byte().await?;
+    if status == REQUEST_QUEUED {
+        queued();
+        status = next_byte().await?;
+    }
+    Ok((stream, status))
+}
+
+/// The pieces that come back, read within our download limit.
+struct Reply<'a> {
     connection: &'a Connection,
     stream: RecvStream,
-    lane: &'a Lane,
-    progress: &'a Progress,
+    share: Share<'a>,
     buffer: Vec<u8>,
     start: usize,
     end: usize,
-    patience: Duration,
 }
 
-impl<'a> Inflow<'a> {
-    fn new(
-        connection: &'a Connection,
-        stream: RecvStream,
-        lane: &'a Lane,
-        progress: &'a Progress,
-        expected: u64,
-    ) -> Self {
-        let buffer = vec![0; expected.min(READ_BYTES_MAX.min(lane.limiter.quantum()) as u64) as usize];
-        Self { connection, stream, lane, progress, buffer, start: 0, end: 0, patience: SILENCE_MAX }
-    }
-
+impl Reply<'_> {
     async fn byte(&mut self) -> Result<u8, Error> {
         if self.start == self.end {
             self.refill().await?;
@@ -169,16 +180,10 @@ impl<'a> Inflow<'a> {
     }
 
     async fn refill(&mut self) -> Result<(), Error> {
-        let deadline = Instant::now() + self.patience;
-        let read = timeout_at(deadline.into(), self.stream.read(&mut self.buffer)).await;
-        let read = read.map_err(|_| Error::Timeout(SILENCE_MAX))?.map_err(io::Error::from)?;
-        let (bytes, now) = (read.ok_or(Error::Ended)?, Instant::now());
-        self.patience =
-            SILENCE_MAX.min(deadline.saturating_duration_since(now) + TIME_PER_BYTE * bytes as u32);
+        let bytes = self.stream.read(&mut self.buffer).await.map_err(io::Error::from)?.ok_or(Error::Ended)?;
         self.connection.count_reply(bytes);
-        self.progress.add(bytes as u64, now);
         (self.start, self.end) = (0, bytes);
-        self.lane.pass(bytes).await;
+        self.share.pay(bytes).await;
         Ok(())
     }
 }

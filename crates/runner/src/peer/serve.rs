@@ -1,13 +1,10 @@
 //! Answering one request, which gets only what its ticket allows. Notaries may read anything.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use assay_commit::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
+use assay_fetch::{Class, params::ACKNOWLEDGEMENT_DELAY};
 use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
 use assay_protocol::{Deposit, Duty, Grant, Ticket};
 use postcard::ser_flavors::Size;
@@ -15,13 +12,14 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use super::{
-    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, TABLE_BYTES_MAX, Want,
+    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, REQUEST_QUEUED, TABLE_BYTES_MAX,
+    Want,
     budget::{Account, Loan, WRITE_BYTES_MIN},
     notaries,
     outflow::{Draft, Outflow},
     refusal,
 };
-use crate::{Input, Office, Output, gate::Turn, node::Node};
+use crate::{Input, Office, Output, links::Reply, node::Node};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -38,39 +36,50 @@ pub(super) struct Request {
     pub account: Arc<Account>,
     pub is_notary: bool,
     pub ticket: Ticket,
-    pub send: Outflow,
-    pub receive: RecvStream,
 }
 
+/// A piece, with the output that it is part of.
+type Found = (Option<Arc<Output>>, Piece);
+
 impl Request {
-    pub async fn answer(mut self, deposits: Arc<Semaphore>, _room: Loan) -> Result<(), Error> {
-        let (query, _room) = self.read(QUERY_BYTES_MAX).await?;
+    pub async fn answer(
+        self,
+        mut send: Outflow,
+        mut receive: RecvStream,
+        deposits: Arc<Semaphore>,
+        _room: Loan,
+    ) -> Result<(), Error> {
+        let (query, _room) = self.read(&mut receive, QUERY_BYTES_MAX).await?;
         match query {
             Query::Pieces(wants) => {
-                let hung_up = self.send.stream.stopped();
+                let hung_up = send.stream.stopped();
                 tokio::select! {
-                    sent = self.send_pieces(&wants[..wants.len().min(BATCH_MAX)]) => sent?,
+                    sent = self.send_pieces(&mut send, &wants[..wants.len().min(BATCH_MAX)]) => sent?,
                     _ = hung_up => return Ok(()),
                 }
-                self.deliver().await;
+                send.deliver().await;
                 Ok(())
             }
-            Query::Column { piece, roots } => self.reply(self.column(piece, roots).await).await,
-            Query::Table(root) => self.reply(self.table(root).await).await,
+            Query::Column { piece, roots } => self.reply(&mut send, self.column(piece, roots).await).await,
+            Query::Table(root) => self.reply(&mut send, self.table(root).await).await,
             Query::Deposit { replaces } => {
                 let _turn = deposits.acquire().await;
-                let deposit = self.deposit(replaces).await;
-                self.reply(deposit).await
+                let deposit = self.deposit(&mut receive, replaces).await;
+                self.reply(&mut send, deposit).await
             }
         }
     }
 
     /// The next frame, and the room that it takes up.
-    async fn read<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<(T, Loan), Error> {
+    async fn read<T: DeserializeOwned>(
+        &self,
+        from: &mut RecvStream,
+        bytes_max: usize,
+    ) -> Result<(T, Loan), Error> {
         let arrive = async {
-            let bytes = read_length(&mut self.receive, bytes_max).await?;
+            let bytes = read_length(from, bytes_max).await?;
             let room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
-            Ok::<_, Error>((read_content(&mut self.receive, bytes).await?, room))
+            Ok::<_, Error>((read_content(from, bytes).await?, room))
         };
         let arrived = timeout(REQUEST_TIMEOUT, arrive).await;
         let (frame, room) = arrived.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))??;
@@ -78,34 +87,14 @@ impl Request {
         Ok((decode(&frame)?, room))
     }
 
-    async fn write_in(&mut self, turn: Option<Turn>, draft: Draft) -> io::Result<()> {
-        let (up, bytes) = (&self.node.link_with(self.connection.remote()).up, self.send.load(draft));
-        match turn {
-            Some(turn) => {
-                self.node.peers.part_queue.write_all(&up.limiter, turn, &mut self.send, &bytes).await?
-            }
-            None if self.is_notary => up.write_for_notary(&mut self.send, &bytes).await?,
-            None => up.write_pieces(&mut self.send, &bytes).await?,
-        }
-        self.send.settle(&self.account).await;
-        Ok(())
-    }
-
-    async fn reply(&mut self, answer: io::Result<impl Serialize>) -> Result<(), Error> {
+    async fn reply(&self, send: &mut Outflow, answer: io::Result<impl Serialize>) -> Result<(), Error> {
         let answer = answer.map_err(|error| error.to_string());
         let bytes = postcard::serialize_with_flavor(&answer, Size::default())?;
         let _room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
         let up = &self.node.link_with(self.connection.remote()).up;
-        up.limiter.write_all(&mut self.send.stream, &encode_frame(&answer)).await?;
-        self.deliver().await;
+        up.limiter.write_all(&mut send.stream, &encode_frame(&answer)).await?;
+        send.deliver().await;
         Ok(())
-    }
-
-    /// Ends once the caller has the answer. Until then it takes up room, and the connection must stay open.
-    async fn deliver(&mut self) {
-        if self.send.stream.finish().is_ok() {
-            let _ = self.send.stream.stopped().await;
-        }
     }
 
     fn allows(&self, place: Place) -> bool {
@@ -118,33 +107,55 @@ impl Request {
             }
     }
 
-    /// The piece, with the output that it is part of.
-    pub(super) async fn find(&self, Want { place, name }: Want) -> Option<(Option<Arc<Output>>, Piece)> {
+    pub(super) async fn find(&self, want: Want) -> Option<Found> {
+        let Want { place, name } = want;
         let job = self.allows(place).then_some(self.ticket.job)?;
-        match place {
-            Place::Output { task, piece } => {
-                self.node.shelved(job, task, piece, name).await.map(|(output, piece)| (Some(output), piece))
+        let found = match (place, self.node.office()) {
+            (Place::Output { task, piece }, _) => self
+                .node
+                .shelved(job, task, piece, name)
+                .await
+                .map(|(output, piece)| (Some(output), piece))?,
+            (Place::Input(kind), Some(office)) => {
+                let found = office.input(job, kind, name).await;
+                (
+                    None,
+                    found.inspect_err(|error| tracing::debug!(%job, %error, "cannot serve an input")).ok()?,
+                )
             }
-            Place::Input(kind) => {
-                let found = self.node.office()?.input(job, kind, name).await;
-                let found = found.inspect_err(|error| tracing::debug!(%job, %error, "cannot serve an input"));
-                Some((None, found.ok()?))
+            // A worker has the parts of the tasks that it has run, and a ticket is good only for its own task's.
+            (Place::Input(Input::Part), None) => {
+                (None, self.node.shelf.stashed((job, self.ticket.task), name)?)
             }
-        }
+            (Place::Input(Input::Attachment), None) => return None,
+        };
+        #[cfg(feature = "lab")]
+        let found = self.let_meddle(want, found).await?;
+        Some(found)
     }
 
-    async fn send_pieces(&mut self, wants: &[Want]) -> io::Result<()> {
+    async fn send_pieces(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<()> {
         #[cfg(feature = "lab")]
-        if self.trickle(wants).await? {
+        if self.trickle(send, wants).await? {
             return Ok(());
         }
-        let (mut draft, mut turn) = (self.draft(wants).await, None);
-        for (at, &want) in wants.iter().enumerate() {
-            let found = self.find(want).await;
-            #[cfg(feature = "lab")]
-            let found = self.let_meddle(want, found).await;
+        let class = match self.ticket.is_background {
+            _ if self.is_notary => Class::Notary,
+            false => Class::Ordinary,
+            true => Class::Background,
+        };
+        let uplink = &self.node.link_with(self.connection.remote()).up;
+        let mut reply = uplink.reply(self.ticket.job, class, self.ticket.attempt.0);
+        let (start, mut first) = self.wait_in_queue(send, &mut reply, wants).await?;
+        send.stream.write_all(&vec![PIECE_MISSING; start]).await?;
+        if first.is_none() {
+            return Ok(());
+        }
+        let mut draft = self.draft(&wants[start..]).await;
+        for (at, &want) in wants.iter().enumerate().skip(start) {
+            let found = if first.is_some() { first.take() } else { self.find(want).await };
             if draft.is_full() {
-                self.write_in(turn, draft).await?;
+                self.write(send, &mut reply, draft).await?;
                 draft = self.draft(&wants[at..]).await;
             }
             let Some((output, piece)) = found else {
@@ -152,8 +163,16 @@ impl Request {
                 continue;
             };
             draft.bytes.push(PIECE_FOLLOWS);
-            let is_part = want.place == Place::Input(Input::Part);
-            turn = is_part.then(|| self.node.peers.part_queue.turn_for_part(&self.ticket, Instant::now()));
+            reply.begin(want.name);
+            #[cfg(feature = "lab")]
+            if let (Some(mischief), Place::Output { .. }) = (&self.node.mischief, want.place) {
+                mischief.moved(
+                    &self.ticket,
+                    self.connection.remote(),
+                    crate::Direction::Served,
+                    want.name.bytes,
+                );
+            }
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
                 let fill = move |mut draft: Draft| (draft.fill_from(&mut encoder), encoder, draft);
@@ -166,25 +185,53 @@ impl Request {
                 if matches!(ended, Ok(true)) {
                     break;
                 }
-                self.write_in(turn, draft).await.and(ended)?;
+                self.write(send, &mut reply, draft).await.and(ended)?;
                 draft = self.draft(&wants[at..]).await;
             }
         }
-        // This may be all of a small part, so it queues too.
-        self.write_in(turn, draft).await
+        self.write(send, &mut reply, draft).await
+    }
+
+    /// Finds the first piece that is here, and waits for its turn. Returns it, with how many before it are missing.
+    ///
+    /// If that takes long, the reader is told that it is queued. That one byte does not wait for the rate limiter, or
+    /// the last of 2,000 readers would take us for dead; the limiter charges for it afterwards.
+    async fn wait_in_queue(
+        &self,
+        send: &mut Outflow,
+        reply: &mut Reply<'_>,
+        wants: &[Want],
+    ) -> io::Result<(usize, Option<Found>)> {
+        let mut ready = pin!(async {
+            for (at, &want) in wants.iter().enumerate() {
+                if let Some(found) = self.find(want).await {
+                    reply.wait_for_first_turn(want.name).await;
+                    return (at, Some(found));
+                }
+            }
+            (wants.len(), None)
+        });
+        if let Ok(first) = timeout(ACKNOWLEDGEMENT_DELAY, &mut ready).await {
+            return Ok(first);
+        }
+        send.stream.write_all(&[REQUEST_QUEUED]).await?;
+        Ok(ready.await)
+    }
+
+    async fn write(&self, send: &mut Outflow, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
+        let bytes = send.load(draft);
+        reply.write(send, &bytes).await?;
+        send.settle(&self.account).await;
+        Ok(())
     }
 
     /// Room for the next write of these pieces.
     async fn draft(&self, wants: &[Want]) -> Draft {
-        let most = match wants.first() {
-            Some(want) if want.place == Place::Input(Input::Part) => PART_WRITE_BYTES,
-            // In a crowd, one chunk takes minutes to leave.
-            _ => self.node.link_with(self.connection.remote()).up.share().min(WRITE_BYTES as u64) as usize,
-        };
+        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(Input::Part));
+        let most = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
         let needed =
             wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
-        let room = self.account.reserve_write((needed.min(most as u64) as usize).max(WRITE_BYTES_MIN)).await;
-        Draft::new(room)
+        Draft::new(self.account.reserve_write(needed.min(most as u64) as usize).await)
     }
 
     fn office(&self) -> io::Result<&dyn Office> {
@@ -207,23 +254,23 @@ impl Request {
         self.office()?.table(self.ticket.job, root).await
     }
 
-    async fn deposit(&mut self, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
+    async fn deposit(&self, from: &mut RecvStream, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
         self.office()?;
         if !matches!(self.ticket.duty, Duty::Produce | Duty::Judge) {
             return Err(refusal("the ticket is not a producer's"));
         }
-        let (table, _room) = self.read(TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
+        let (table, _room) = self.read(from, TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
         self.office()?.deposit(&self.ticket, table, replaces).await
     }
 
     #[cfg(feature = "lab")]
-    async fn let_meddle<T>(&self, want: Want, found: Option<(T, Piece)>) -> Option<(T, Piece)> {
-        use crate::{Direction, Serving};
+    async fn let_meddle(&self, want: Want, found: Found) -> Option<Found> {
+        use crate::Serving;
 
         let (Some(mischief), Place::Output { task, piece: index }) = (&self.node.mischief, want.place) else {
-            return found;
+            return Some(found);
         };
-        let (output, mut piece) = found?;
+        let (output, mut piece) = found;
         match mischief.serve(self.ticket.job, task, index) {
             Serving::Honest => {}
             Serving::Withhold => return None,
@@ -234,7 +281,6 @@ impl Request {
                 piece = Piece::from_bytes(bytes);
             }
         }
-        mischief.moved(&self.ticket, self.connection.remote(), Direction::Served, want.name.bytes);
         Some((output, piece))
     }
 }

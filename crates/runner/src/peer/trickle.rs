@@ -5,14 +5,14 @@ use std::{io, time::Duration};
 use assay_commit::Encoder;
 use tokio::{io::AsyncWriteExt, time::interval};
 
-use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, serve::Request};
+use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, outflow::Outflow, serve::Request};
 
 /// Often enough that no reader can call it silent.
 const WRITES_PER_SECOND: u32 = 4;
 
 impl Request {
     /// Answers at the rate that the runner's mischief wants for these pieces. Returns `false` if it wants none.
-    pub(super) async fn trickle(&mut self, wants: &[Want]) -> io::Result<bool> {
+    pub(super) async fn trickle(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<bool> {
         let (node, job) = (self.node.clone(), self.ticket.job);
         let rate = || match (&node.mischief, wants.first()?.place) {
             (Some(mischief), Place::Output { task, .. }) => mischief.bytes_per_second(job, task),
@@ -38,7 +38,7 @@ impl Request {
             rate();
             ticks.tick().await;
             node.link_with(self.connection.remote()).up.limiter.take(bytes.len()).await;
-            AsyncWriteExt::write_all(&mut self.send.stream, bytes).await?;
+            AsyncWriteExt::write_all(&mut send.stream, bytes).await?;
         }
         Ok(true)
     }

@@ -21,7 +21,7 @@ use std::{
     },
 };
 
-use assay_commit::{Hash, Piece, PieceTable};
+use assay_commit::{Hash, Piece, PieceRef, PieceTable};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::Holding;
 
@@ -159,6 +159,16 @@ impl Shelf {
         }
         stashes.push_back((reader, stash.clone()));
         stash
+    }
+
+    /// A piece that was fetched for this task, if it is still kept.
+    pub fn stashed(&self, reader: Reader, name: PieceRef) -> Option<Piece> {
+        self.stashes.lock().unwrap().iter().find(|(of, _)| *of == reader)?.1.get(name)
+    }
+
+    /// The most that it keeps on disk.
+    pub fn disk_bytes_max(&self) -> u64 {
+        self.disk.limit()
     }
 
     /// Makes room if need be, at the expense of the oldest stashes that no attempt is using.

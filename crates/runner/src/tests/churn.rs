@@ -61,7 +61,7 @@ async fn a_silent_holder_is_got_around() {
     source.holders.push(mapper.peer());
     notary.tell_sources(std::slice::from_ref(&source));
     assert_eq!(
-        notary.outcome().await,
+        notary.report().await,
         Report::Finding { attempt, finding: Finding::Kept { root: source.root } }
     );
 }
@@ -119,7 +119,7 @@ async fn a_leaving_worker_serves_until_it_is_released() {
     assert_eq!(leaver.report().await, Report::Leaving);
 
     let attempt = grid.assign(&heir, MAPPER, Duty::Copy, std::slice::from_ref(&source));
-    assert_eq!(heir.outcome().await, Report::Copied { attempt, root: source.root });
+    assert_eq!(heir.report().await, Report::Copied { attempt, root: source.root });
     leaver.tell(ToRunner::Released);
     leaver.runner.leave().await;
 }

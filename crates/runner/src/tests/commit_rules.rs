@@ -1,6 +1,12 @@
 //! The four rules of commitment, each under attack.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use assay_commit::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_net::{Error, encode_frame, read_frame};
@@ -50,18 +56,22 @@ async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
 }
 
 /// A holder that sends well-formed pieces of the right size, with other bytes in them.
-async fn forger() -> (Peer, AbortOnDropHandle<()>) {
+async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
     let endpoint = bind(&new_key()).await;
     let (peer, listener) = (endpoint.peer(), endpoint.listen(ALPN, 8));
-    let serve = listener.serve(|connection| async move {
-        while let Ok((mut send, mut receive)) = connection.accept().await {
-            let _: Signed<Ticket> = read_frame(&mut receive, 1000).await.unwrap();
-            let Ok(Query::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
-            for want in wants {
-                let (mut wire, forged) =
-                    (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
-                Encoder::new(forged).fill(&mut wire, usize::MAX).unwrap();
-                let _ = send.write_all(&wire).await;
+    let serve = listener.serve(move |connection| {
+        let forgeries = forgeries.clone();
+        async move {
+            while let Ok((mut send, mut receive)) = connection.accept().await {
+                let _: Signed<Ticket> = read_frame(&mut receive, 1000).await.unwrap();
+                let Ok(Query::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
+                for want in wants {
+                    let (mut wire, forged) =
+                        (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
+                    Encoder::new(forged).fill(&mut wire, usize::MAX).unwrap();
+                    let _ = send.write_all(&wire).await;
+                    forgeries.fetch_add(1, Relaxed);
+                }
             }
         }
     });
@@ -75,14 +85,16 @@ async fn forger() -> (Peer, AbortOnDropHandle<()>) {
 #[tokio::test]
 async fn no_kernel_sees_bytes_that_differ_from_their_commitment() {
     let (mut grid, _notary) = Grid::start().await;
+    let forgeries = Arc::<AtomicUsize>::default();
     let (mut mapper, mut reducer, (forger, _serving)) =
-        (grid.worker().await, grid.worker().await, forger().await);
+        (grid.worker().await, grid.worker().await, forger(forgeries.clone()).await);
     let honest = map_all(&grid, &mut mapper).await;
     let mut sources = honest.clone();
-    sources[1].holders = vec![forger.clone()];
+    sources[1].holders = vec![forger];
     let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
 
-    assert_eq!(reducer.report().await, Report::Complaint { attempt, holders: vec![forger.id] });
+    reducer.expect_missing(attempt, &[1]).await;
+    grid::eventually(|| forgeries.load(Relaxed) >= 3).await;
     assert_eq!(reducer.runs(), 0);
     reducer.tell_sources(&honest[1..2]);
     reducer.expect_output(&collected([0, 1, 2])).await;
@@ -100,7 +112,7 @@ async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
     reducer.rot("scratch");
     let sources = [sources[0].clone(), sources[1].clone(), grid.map(&mut mapper, 2, &part(9)).await];
     grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
-    assert!(matches!(reducer.outcome().await, Report::GaveUp { .. }));
+    assert!(matches!(reducer.report().await, Report::GaveUp { .. }));
 
     grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 9])).await;
@@ -243,7 +255,7 @@ async fn an_auditor_computes_for_itself_even_if_it_holds_a_copy() {
     let (mut mapper, mut auditor) = (grid.worker().await, grid.worker().await);
     let other = grid.map(&mut mapper, 0, &part(9)).await;
     let attempt = grid.assign(&auditor, MAPPER, Duty::Copy, std::slice::from_ref(&other));
-    assert_eq!(auditor.outcome().await, Report::Copied { attempt, root: other.root });
+    assert_eq!(auditor.report().await, Report::Copied { attempt, root: other.root });
 
     grid.assign(&auditor, MAPPER, Duty::Audit, &[grid.upload(0, &part(0))]);
     assert_eq!(auditor.answer().await.commitment.body.root, table_of(&part(0)).root());

@@ -12,10 +12,10 @@ use std::{
 
 use assay_commit::{Hash, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::{Config, Connection, Endpoint, Listener, read_frame, write_frame};
+use assay_net::{Config, Connection, Endpoint, Limiter, Listener, read_frame, write_frame};
 use assay_protocol::{
-    Answer, Assignment, AttemptId, Duty, Inventory, Member, Peer, Report, Roster, Source, Table, Ticket,
-    ToCoordinator, ToRunner, Welcome, alpn,
+    Answer, Assignment, AttemptId, Duty, Inventory, Member, Missing, Peer, Report, Roster, Source, Table,
+    Ticket, ToCoordinator, ToRunner, Welcome, alpn,
 };
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
@@ -37,6 +37,8 @@ pub struct Grid {
     pub drawer: Arc<Drawer>,
     coordinators: [(Endpoint, Listener); 2],
     attempts: AtomicU64,
+    /// The upload limit of the next runner.
+    upload: Option<u64>,
 }
 
 /// A runner, and the coordinator's end of its session.
@@ -99,7 +101,7 @@ impl Grid {
             tables: Default::default(),
         });
         let role = Role::Notary { roster: roster.clone(), office: drawer.clone() };
-        let mut grid = Self { key, roster, drawer, coordinators, attempts: AtomicU64::new(0) };
+        let mut grid = Self { key, roster, drawer, coordinators, attempts: AtomicU64::new(0), upload: None };
         let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary()).await;
         (grid, notary)
     }
@@ -110,6 +112,11 @@ impl Grid {
 
     pub async fn worker_with(&mut self, limits: Limits) -> Node {
         self.worker_from(new_key(), TempDir::new().unwrap(), limits).await
+    }
+
+    pub async fn worker_with_upload(&mut self, bytes_per_second: u64) -> Node {
+        self.upload = Some(bytes_per_second);
+        self.worker().await
     }
 
     /// Crashes a worker, and starts it again on its folder.
@@ -133,7 +140,8 @@ impl Grid {
     ) -> Node {
         let toy = Toy::default();
         let setup = Setup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
-        let runner = Runner::start(Setup { limits, ..setup }).await.unwrap();
+        let runner =
+            Runner::start(Setup { limits, up: Limiter::new(self.upload.take()), ..setup }).await.unwrap();
         let (coordinator, session, inventory) = self.admit().await;
         Node { runner, key, inventory, coordinator, dir, toy, session }
     }
@@ -248,25 +256,40 @@ impl Node {
         self.tell(ToRunner::Sources { job: JOB, stage: 0, sources: Arc::new(sources.to_vec()) });
     }
 
-    pub async fn report(&mut self) -> Report {
+    async fn any_report(&mut self) -> Report {
         match timeout(HANG, self.session.up.recv()).await {
             Ok(Some(ToCoordinator::Report(report))) => report,
             other => panic!("expected a report, and got {other:?}"),
         }
     }
 
-    /// The next report that is not a complaint.
-    pub async fn outcome(&mut self) -> Report {
+    /// The next report that is not of progress.
+    pub async fn report(&mut self) -> Report {
         loop {
-            match self.report().await {
-                Report::Complaint { .. } => {}
+            match self.any_report().await {
+                Report::Progress(_) => {}
                 report => return report,
             }
         }
     }
 
+    /// What the attempt next says that it lacks. Any other kind of report is a failure.
+    pub async fn next_progress(&mut self, attempt: AttemptId) -> Missing {
+        loop {
+            let Report::Progress(reports) = self.any_report().await else { panic!("the attempt went on") };
+            if let Some(report) = reports.into_iter().find(|report| report.attempt == attempt) {
+                return report.missing;
+            }
+        }
+    }
+
+    /// Waits until the attempt says that it lacks exactly these sources.
+    pub async fn expect_missing(&mut self, attempt: AttemptId, sources: &[u32]) {
+        while !self.next_progress(attempt).await.sources().eq(sources.iter().copied()) {}
+    }
+
     pub async fn answer(&mut self) -> Answer {
-        match self.outcome().await {
+        match self.report().await {
             Report::Answer(answer) => *answer,
             other => panic!("expected an answer, and got {other:?}"),
         }

@@ -40,7 +40,7 @@ async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
         let mut worker = grid.worker_with(Limits { disk_bytes, ..limits }).await;
         for part in [part(0), b"panic".to_vec()] {
             grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &part)]);
-            assert!(matches!(worker.outcome().await, Report::GaveUp { .. }));
+            assert!(matches!(worker.report().await, Report::GaveUp { .. }));
         }
         assert_ne!(grid.map(&mut worker, 0, &noise(0, 1000)).await.root, Root::REJECTED);
     }
@@ -52,7 +52,7 @@ async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
     let mut worker = grid.worker_with(Limits { disk_bytes: 300_000, ..Limits::worker() }).await;
     let spill = |kilobytes| [&b"spill"[..], &noise(0, kilobytes)].concat();
     grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &spill(301))]);
-    assert!(matches!(worker.outcome().await, Report::GaveUp { .. }));
+    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
     for mapper in 0..2 {
         assert_ne!(grid.map(&mut worker, mapper, &spill(200)).await.root, Root::REJECTED);
     }

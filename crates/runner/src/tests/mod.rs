@@ -5,6 +5,7 @@ mod commit_rules;
 mod floods;
 mod grid;
 mod limits;
+mod serving;
 mod toy;
 
 use assay_dataflow::TaskId;

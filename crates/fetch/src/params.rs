@@ -1,0 +1,68 @@
+//! Every tunable of fetching and serving, and the relations between them.
+
+use std::time::Duration;
+
+/// A request stops growing at this size, so that a failure or a race wastes little.
+pub const BATCH_BYTES: u64 = 2 << 20;
+/// The most pieces in one request.
+pub const BATCH_PIECES_MAX: usize = 1024;
+
+/// How many of an attempt's requests may be *active*: just sent, or delivering at a good rate. This paces dials, and
+/// bounds the bytes in flight. Requests that are queued, silent or slow do not count, so they cannot use up the slots.
+pub const ACTIVE_REQUESTS_MAX: usize = 32;
+/// An attempt that has this many requests open sends no more, except hedges and retries. A reducer of 2,000 mappers
+/// thus keeps an eighth of their connections open at a time.
+pub const OPEN_REQUESTS_MAX: usize = 256;
+
+/// How long a request may bring nothing before another holder is asked too. It covers a dial and a request across an
+/// ocean. It is also the shortest period over which a transfer's rate is measured.
+pub const PATIENCE: Duration = Duration::from_secs(1);
+/// A holder acknowledges a request that it has not begun to serve in this time. Most in a small job never need it.
+pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(250);
+/// A request fails if its holder has not even acknowledged it in this time. After that it has no deadline.
+pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A transfer is raced when a fresh one is expected to finish this many times sooner.
+pub const RACE_SPEEDUP: f64 = 2.0;
+/// What a fresh transfer is expected to get from its holder, in bytes a second: a home uplink of 2 Mbit/s.
+pub const ORDINARY_UPLINK: u64 = 250_000;
+/// What a reader that has no download limit takes its own downlink to be, in bytes a second: 20 Mbit/s.
+pub const ORDINARY_DOWNLINK: u64 = 2_500_000;
+/// A piece waits in the queues of at most this many notaries. They are trusted to serve it in its turn, and two store
+/// it; any other would first have to fetch it from those.
+pub const NOTARY_QUEUES_MAX: usize = 2;
+
+/// The pause before a holder that has failed is asked again. It doubles with each further failure, and a random
+/// share of up to half is taken off.
+pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
+/// The longest such pause.
+pub const BACKOFF_MAX: Duration = Duration::from_secs(8);
+
+/// How often a holder begins to send a piece to one attempt before further requests for it go last. One broken
+/// transfer is bad luck.
+pub const SENDS_BEFORE_REPEAT: u8 = 2;
+/// A holder remembers at least this many of its latest sends: eight mappers' outputs in the widest shuffle.
+pub const SENDS_REMEMBERED: usize = 16_384;
+
+/// An attempt reports its progress at intervals of its age divided by this, so a short attempt is watched closely and
+/// a long one costs few messages.
+pub const REPORT_AGE_DIVISOR: u32 = 8;
+/// The shortest interval between an attempt's reports.
+pub const REPORT_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// The longest interval, in heartbeats. The heartbeat lengthens as the fleet grows.
+pub const REPORT_INTERVAL_BEATS_MAX: u32 = 2;
+
+const _: () = {
+    assert!(ACTIVE_REQUESTS_MAX < OPEN_REQUESTS_MAX);
+    // A live holder is heard from before its reader turns to another.
+    assert!(ACKNOWLEDGEMENT_DELAY.as_millis() * 2 <= PATIENCE.as_millis());
+    // A dead holder's pieces are asked of another long before its request fails.
+    assert!(PATIENCE.as_millis() * 4 < ACKNOWLEDGEMENT_TIMEOUT.as_millis());
+    // A dead holder takes an active slot for one patience in each cycle of timeout and back-off. Even as many dead
+    // holders as there may be open requests must leave slots over.
+    let cycle = ACKNOWLEDGEMENT_TIMEOUT.as_millis() + BACKOFF_MAX.as_millis() / 2;
+    assert!(OPEN_REQUESTS_MAX as u128 * PATIENCE.as_millis() < ACTIVE_REQUESTS_MAX as u128 * cycle);
+    assert!(BACKOFF_MIN.as_millis() < BACKOFF_MAX.as_millis());
+    // Otherwise transfers between ordinary lines would race each other.
+    assert!(RACE_SPEEDUP > 1.0 && ORDINARY_UPLINK <= ORDINARY_DOWNLINK);
+};

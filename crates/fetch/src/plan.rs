@@ -1,0 +1,489 @@
+//! Which holders one attempt asks for which pieces.
+//!
+//! Each missing piece is asked of its best listed holder, in one request with that holder's other pieces. There is one
+//! rule for slowness: **when every request for a piece is slow, another listed holder is asked too.** A request is slow
+//! if it has brought nothing for a [`PATIENCE`](crate::params::PATIENCE), or if a fresh one should finish much sooner
+//! than it will ([`request`]).
+//!
+//! When a holder begins to deliver, the requests for the same pieces that are still waiting elsewhere are cancelled,
+//! so a hedge rarely costs a byte ("tied requests", Dean and Barroso, *The Tail at Scale*, 2013). Two that have both
+//! begun run on until one ends. A holder that has failed cancels nobody's request, so colluders who begin and hang up
+//! in turns get one try each, and cannot keep a reader from an honest holder.
+
+mod request;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::Hash,
+    time::Duration,
+};
+
+use smallvec::SmallVec;
+
+pub use self::request::Downlink;
+use self::request::Request;
+use crate::{
+    params::{
+        ACTIVE_REQUESTS_MAX, BACKOFF_MAX, BACKOFF_MIN, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX,
+        OPEN_REQUESTS_MAX,
+    },
+    scramble,
+};
+
+/// A runner that is said to hold a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holder<H> {
+    /// Which runner.
+    pub id: H,
+    /// Less is preferred. Among equals the choice is pseudo-random, and differs from reader to reader.
+    pub rank: u8,
+    /// A notary that has queued a request is trusted to serve it.
+    pub is_notary: bool,
+}
+
+/// What a [`Plan`] wants done. There is at most one open request with each holder, so the holder names it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action<H> {
+    /// Send a request.
+    Request {
+        /// Whom to ask.
+        holder: H,
+        /// What to ask for, in this order.
+        pieces: Vec<u32>,
+    },
+    /// The request is over: it has brought all that is wanted of it, or is cancelled. Report no more of it.
+    Close(H),
+    /// Like `Close`, for a request that was never acknowledged. Its connection is probably dead.
+    TimedOut(H),
+}
+
+/// One attempt's fetch, of pieces that are known by index and size, from holders `H`.
+///
+/// Tell it what is needed and what happens to its requests. After any event, and at [`next_wake`](Self::next_wake),
+/// call [`poll`](Self::poll) until it returns `None`. An event costs O(log n) for each piece that it concerns.
+#[derive(Debug)]
+pub struct Plan<H> {
+    seed: u64,
+    pieces: Vec<Piece<H>>,
+    missing: usize,
+    /// The pieces to put in each holder's next request.
+    backlog: BTreeSet<(H, u32)>,
+    /// Holders with a backlog, in the order in which to ask them: hedges and retries, then the rest. An entry may be
+    /// out of date, and is checked when its turn comes.
+    ready_again: BTreeSet<(u32, H)>,
+    ready: BTreeSet<(u32, H)>,
+    requests: BTreeMap<H, Request>,
+    active_requests: usize,
+    /// Holders whose latest request failed. Only a delivery clears this, and not being listed anew.
+    failures: BTreeMap<H, Failure>,
+    /// The reviews of requests, and the ends of back-offs.
+    timers: BTreeSet<(Duration, H)>,
+    closed: VecDeque<Action<H>>,
+}
+
+#[derive(Debug)]
+struct Piece<H> {
+    bytes: u64,
+    is_here: bool,
+    listings: SmallVec<[Listing<H>; 2]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Listing<H> {
+    holder: H,
+    rank: u8,
+    is_notary: bool,
+    role: Role,
+}
+
+/// What a listed holder is being used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Spare,
+    /// The piece is in its backlog. A piece has at most one such holder.
+    Chosen,
+    /// The piece is in its open request.
+    Asked,
+}
+
+#[derive(Debug, Default)]
+struct Failure {
+    count: u32,
+    /// It is not asked until then.
+    backoff_until: Option<Duration>,
+}
+
+impl<H: Copy + Ord + Hash> Plan<H> {
+    /// A fetch of this many pieces, of which nothing is known yet.
+    ///
+    /// The seed orders the holders. Give all of a runner's attempts the same one, so that they share connections, and
+    /// each runner its own, so that readers do not all start at one holder.
+    pub fn new(pieces: u32, seed: u64) -> Self {
+        let unknown = |_| Piece { bytes: 0, is_here: false, listings: SmallVec::new() };
+        Self {
+            seed,
+            pieces: (0..pieces).map(unknown).collect(),
+            missing: pieces as usize,
+            backlog: BTreeSet::new(),
+            ready_again: BTreeSet::new(),
+            ready: BTreeSet::new(),
+            requests: BTreeMap::new(),
+            active_requests: 0,
+            failures: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            closed: VecDeque::new(),
+        }
+    }
+
+    /// Says how large a piece is and who holds it, in place of any earlier list. It does nothing to a piece that is
+    /// here, so call [`forget`](Self::forget) first if other bytes are now wanted.
+    pub fn list(
+        &mut self,
+        now: Duration,
+        piece: u32,
+        bytes: u64,
+        holders: impl IntoIterator<Item = Holder<H>>,
+    ) {
+        if self.is_here(piece) {
+            return;
+        }
+        self.unchoose(piece);
+        let mut listings = SmallVec::<[Listing<H>; 2]>::new();
+        for Holder { id, rank, is_notary } in holders {
+            if listings.iter().all(|listing| listing.holder != id) {
+                let role = self.role(piece, id).unwrap_or(Role::Spare);
+                listings.push(Listing { holder: id, rank, is_notary, role });
+            }
+        }
+        for holder in self.asked(piece) {
+            if listings.iter().all(|listing| listing.holder != holder) {
+                // To begin and then be unlisted is one more way to hang up.
+                if self.requests.get(&holder).is_some_and(Request::is_delivering) {
+                    self.failures.entry(holder).or_default().count += 1;
+                }
+                self.withdraw(now, piece, holder);
+            }
+        }
+        self.pieces[piece as usize] = Piece { bytes, is_here: false, listings };
+        self.assign(now, piece);
+        self.asked(piece).into_iter().for_each(|holder| self.ensure_review(now, holder));
+    }
+
+    /// The piece is here without a request: it is empty, cached, or the runner's own.
+    pub fn have(&mut self, now: Duration, piece: u32) {
+        self.forget(now, piece);
+        self.pieces[piece as usize].is_here = true;
+        self.missing -= 1;
+    }
+
+    /// The piece's source was replaced. It is missing, and nothing is known of it until it is listed again.
+    pub fn forget(&mut self, now: Duration, piece: u32) {
+        self.unchoose(piece);
+        self.asked(piece).into_iter().for_each(|holder| self.withdraw(now, piece, holder));
+        let piece = &mut self.pieces[piece as usize];
+        piece.listings = SmallVec::new();
+        self.missing += usize::from(std::mem::take(&mut piece.is_here));
+    }
+
+    /// The holder has acknowledged the request, and will serve it in its turn.
+    pub fn queued(&mut self, now: Duration, holder: H) {
+        self.update(holder, Request::acknowledge);
+        self.schedule_review(now, holder);
+    }
+
+    /// The holder is sending a piece, of which this many bytes are here in all. Say so at the first byte, and at least
+    /// once before each wake.
+    pub fn receiving(&mut self, now: Duration, holder: H, piece: u32, bytes: u64) {
+        let has_just_begun = self.requests.get(&holder).is_some_and(|request| !request.is_delivering());
+        self.update(holder, |request| request.receive(now, piece, bytes));
+        if has_just_begun {
+            self.schedule_review(now, holder);
+            if !self.failures.contains_key(&holder) {
+                self.cancel_ties(now, holder);
+            }
+        }
+    }
+
+    /// A whole piece has come from the holder, and is right. Returns whether it was wanted of that holder.
+    pub fn arrived(&mut self, now: Duration, holder: H, piece: u32) -> bool {
+        self.receiving(now, holder, piece, self.pieces[piece as usize].bytes);
+        let was_wanted = self.role(piece, holder) == Some(Role::Asked);
+        if was_wanted {
+            self.failures.remove(&holder);
+            self.have(now, piece);
+        }
+        was_wanted
+    }
+
+    /// The request ended without all its pieces: the connection broke, bytes were wrong, or a piece was not there.
+    pub fn failed(&mut self, now: Duration, holder: H) {
+        let Some(pieces) = self.close(holder) else { return };
+        let failure = self.failures.entry(holder).or_default();
+        let pause = BACKOFF_MIN.saturating_mul(2u32.saturating_pow(failure.count)).min(BACKOFF_MAX);
+        let jitter = scramble((self.seed, holder, now)) as f64 / u64::MAX as f64;
+        let until = now + pause.mul_f64(1.0 - jitter / 2.0);
+        *failure = Failure { count: failure.count.saturating_add(1), backoff_until: Some(until) };
+        self.timers.insert((until, holder));
+        let backlog: Vec<_> = self.backlog_of(holder).collect();
+        pieces.into_iter().chain(backlog).for_each(|piece| self.assign(now, piece));
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self, now: Duration, downlink: Downlink) -> Option<Action<H>> {
+        while let Some(&(due, holder)) = self.timers.first()
+            && due <= now
+        {
+            self.timers.pop_first();
+            self.on_timer(now, holder, downlink);
+        }
+        self.closed.pop_front().or_else(|| self.next_request(now))
+    }
+
+    /// When to [`poll`](Self::poll) again if nothing happens before.
+    pub fn next_wake(&self) -> Option<Duration> {
+        self.timers.first().map(|&(due, _)| due)
+    }
+
+    /// Whether every piece is here.
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0
+    }
+
+    /// Whether this piece is here.
+    pub fn is_here(&self, piece: u32) -> bool {
+        self.pieces[piece as usize].is_here
+    }
+
+    /// How many bytes a listed piece lacks: at least one, until it is here.
+    pub fn missing_bytes(&self, piece: u32) -> u64 {
+        let arriving =
+            self.asked(piece).into_iter().filter_map(|holder| self.requests.get(&holder)?.arriving);
+        let received =
+            arriving.filter(|&(which, _)| which == piece).map(|(_, bytes)| bytes).max().unwrap_or(0);
+        if self.is_here(piece) {
+            0
+        } else {
+            self.pieces[piece as usize].bytes.saturating_sub(received).max(1)
+        }
+    }
+
+    /// The pieces that are partly here, each with the bytes that it lacks and its size.
+    pub fn partial(&self) -> impl Iterator<Item = (u32, u64, u64)> {
+        let arriving: BTreeSet<_> =
+            self.requests.values().filter_map(|request| Some(request.arriving?.0)).collect();
+        let sizes = |piece| (piece, self.missing_bytes(piece), self.pieces[piece as usize].bytes);
+        arriving.into_iter().map(sizes).filter(|&(_, missing, bytes)| (1..bytes).contains(&missing))
+    }
+}
+
+/// Choosing holders.
+impl<H: Copy + Ord + Hash> Plan<H> {
+    /// The one rule. Unless some request for the piece is doing well, puts it in the best spare holder's backlog.
+    fn assign(&mut self, now: Duration, piece: u32) {
+        self.unchoose(piece);
+        let listings = &self.pieces[piece as usize].listings;
+        let asked = || listings.iter().filter(|listing| listing.role == Role::Asked);
+        if !asked().all(|listing| self.is_slow(listing.holder)) {
+            return;
+        }
+        // Notaries are trusted to serve in turn, and when one is busy so are the rest. Another is asked only in case
+        // this one has died, or has the longer queue.
+        let at_notaries = || asked().filter(|it| it.is_notary).map(|it| &self.requests[&it.holder]);
+        let notaries_suffice = at_notaries().any(Request::is_moving)
+            || at_notaries().filter(|request| request.is_acknowledged()).count() >= NOTARY_QUEUES_MAX;
+        let is_usable = |it: &&Listing<H>| it.role == Role::Spare && !(it.is_notary && notaries_suffice);
+        let Some(best) = listings.iter().filter(is_usable).min_by_key(|listing| self.demerit(listing)) else {
+            return;
+        };
+        let (holder, is_hedge) = (best.holder, asked().next().is_some());
+        self.set_role(piece, holder, Role::Chosen);
+        self.backlog.insert((holder, piece));
+        self.make_ready(holder, is_hedge);
+        self.ensure_review(now, holder);
+    }
+
+    /// Less is better.
+    fn demerit(&self, listing: &Listing<H>) -> impl Ord {
+        let holder = listing.holder;
+        let failures = self.failures.get(&holder).map_or(0, |failure| failure.count);
+        (self.is_backing_off(holder), failures, self.is_slow(holder), listing.rank, self.position(holder))
+    }
+
+    fn unchoose(&mut self, piece: u32) {
+        for listing in &mut self.pieces[piece as usize].listings {
+            if listing.role == Role::Chosen {
+                listing.role = Role::Spare;
+                self.backlog.remove(&(listing.holder, piece));
+            }
+        }
+    }
+
+    /// A holder has begun to deliver, so its pieces need wait in no other queue.
+    fn cancel_ties(&mut self, now: Duration, holder: H) {
+        for piece in self.wanted_of(holder).collect::<SmallVec<[u32; 4]>>() {
+            self.unchoose(piece);
+            for other in self.asked(piece) {
+                if self.requests.get(&other).is_some_and(|request| !request.is_delivering()) {
+                    self.withdraw(now, piece, other);
+                }
+            }
+        }
+    }
+
+    fn on_timer(&mut self, now: Duration, holder: H, downlink: Downlink) {
+        match self.requests.get(&holder) {
+            None => {
+                self.failures.entry(holder).and_modify(|failure| failure.backoff_until = None);
+                self.make_ready(holder, true);
+            }
+            Some(request) if request.has_timed_out(now) => {
+                self.closed.push_back(Action::TimedOut(holder));
+                self.failed(now, holder);
+            }
+            Some(_) => {
+                self.update(holder, |request| request.review(now, downlink));
+                self.schedule_review(now, holder);
+                let pieces: Vec<_> = self.wanted_of(holder).chain(self.backlog_of(holder)).collect();
+                pieces.into_iter().for_each(|piece| self.assign(now, piece));
+            }
+        }
+    }
+}
+
+/// Opening and closing requests.
+impl<H: Copy + Ord + Hash> Plan<H> {
+    fn make_ready(&mut self, holder: H, is_hedge: bool) {
+        let entry = (self.position(holder), holder);
+        let is_again = is_hedge || self.failures.contains_key(&holder);
+        if is_again { &mut self.ready_again } else { &mut self.ready }.insert(entry);
+    }
+
+    fn next_request(&mut self, now: Duration) -> Option<Action<H>> {
+        while self.active_requests < ACTIVE_REQUESTS_MAX {
+            let has_room = self.requests.len() < OPEN_REQUESTS_MAX;
+            let (_, holder) =
+                self.ready_again.pop_first().or_else(|| has_room.then(|| self.ready.pop_first())?)?;
+            let is_free = !self.requests.contains_key(&holder) && !self.is_backing_off(holder);
+            if is_free && self.backlog_of(holder).next().is_some() {
+                return Some(self.open(now, holder));
+            }
+        }
+        None
+    }
+
+    fn open(&mut self, now: Duration, holder: H) -> Action<H> {
+        let (mut pieces, mut bytes) = (Vec::new(), 0u64);
+        for piece in self.backlog_of(holder) {
+            if bytes >= BATCH_BYTES || pieces.len() == BATCH_PIECES_MAX {
+                break;
+            }
+            pieces.push(piece);
+            bytes = bytes.saturating_add(self.pieces[piece as usize].bytes);
+        }
+        for &piece in &pieces {
+            self.backlog.remove(&(holder, piece));
+            self.set_role(piece, holder, Role::Asked);
+        }
+        self.requests.insert(holder, Request::new(now, SmallVec::from_slice(&pieces), bytes));
+        self.active_requests += 1;
+        self.schedule_review(now, holder);
+        Action::Request { holder, pieces }
+    }
+
+    /// The piece is no longer wanted of this holder. A request cannot be amended, so one that has not begun is
+    /// cancelled, and its other pieces are asked for anew. That loses no place, since holders serve by attempt.
+    fn withdraw(&mut self, now: Duration, piece: u32, holder: H) {
+        self.set_role(piece, holder, Role::Spare);
+        let Some(request) = self.requests.get_mut(&holder) else { return };
+        request.wanted -= 1;
+        if request.wanted == 0 || !request.is_delivering() {
+            self.closed.push_back(Action::Close(holder));
+            let others = self.close(holder).unwrap_or_default();
+            others.into_iter().for_each(|other| self.assign(now, other));
+        }
+    }
+
+    /// Ends a request, and returns the pieces that were still wanted of it.
+    fn close(&mut self, holder: H) -> Option<Vec<u32>> {
+        let pieces: Vec<_> = self.wanted_of(holder).collect();
+        let request = self.requests.remove(&holder)?;
+        self.active_requests -= usize::from(request.is_active());
+        request.next_review.map(|due| self.timers.remove(&(due, holder)));
+        pieces.iter().for_each(|&piece| self.set_role(piece, holder, Role::Spare));
+        let holds_up = |piece| !self.asked(piece).is_empty();
+        if self.backlog_of(holder).next().is_some() {
+            let is_hedge = self.backlog_of(holder).take(BATCH_PIECES_MAX).any(holds_up);
+            self.make_ready(holder, is_hedge);
+        }
+        Some(pieces)
+    }
+
+    /// Changes a request, and keeps the count of active ones.
+    fn update(&mut self, holder: H, change: impl FnOnce(&mut Request)) {
+        let Some(request) = self.requests.get_mut(&holder) else { return };
+        self.active_requests -= usize::from(request.is_active());
+        change(request);
+        self.active_requests += usize::from(request.is_active());
+    }
+
+    fn schedule_review(&mut self, now: Duration, holder: H) {
+        let Some(request) = self.requests.get(&holder) else { return };
+        // Once a request is known to be slow, a review can only lead to a holder that has not been asked yet.
+        let is_other = |it: &Listing<H>| it.holder != holder && !(request.is_slow && it.role == Role::Asked);
+        let has_others = |piece: u32| self.pieces[piece as usize].listings.iter().any(is_other);
+        let due =
+            request.review_due(now, || self.wanted_of(holder).chain(self.backlog_of(holder)).any(has_others));
+        request.next_review.map(|due| self.timers.remove(&(due, holder)));
+        self.timers.extend(due.map(|due| (due, holder)));
+        self.update(holder, |request| request.next_review = due);
+    }
+
+    /// Resumes the reviews of a queued request, whose pieces may have gained a holder.
+    fn ensure_review(&mut self, now: Duration, holder: H) {
+        if self.requests.get(&holder).is_some_and(|request| request.next_review.is_none()) {
+            self.schedule_review(now, holder);
+        }
+    }
+}
+
+/// Looking things up.
+impl<H: Copy + Ord + Hash> Plan<H> {
+    /// The holder's place in this reader's pseudo-random order.
+    fn position(&self, holder: H) -> u32 {
+        scramble((self.seed, holder)) as u32
+    }
+
+    fn is_slow(&self, holder: H) -> bool {
+        self.requests.get(&holder).is_some_and(|request| request.is_slow)
+    }
+
+    fn is_backing_off(&self, holder: H) -> bool {
+        self.failures.get(&holder).is_some_and(|failure| failure.backoff_until.is_some())
+    }
+
+    fn role(&self, piece: u32, holder: H) -> Option<Role> {
+        self.pieces[piece as usize].listings.iter().find(|it| it.holder == holder).map(|it| it.role)
+    }
+
+    fn set_role(&mut self, piece: u32, holder: H, role: Role) {
+        let listings = self.pieces[piece as usize].listings.iter_mut();
+        listings.filter(|it| it.holder == holder).for_each(|it| it.role = role);
+    }
+
+    fn asked(&self, piece: u32) -> SmallVec<[H; 2]> {
+        let listings = self.pieces[piece as usize].listings.iter();
+        listings.filter(|it| it.role == Role::Asked).map(|it| it.holder).collect()
+    }
+
+    fn wanted_of(&self, holder: H) -> impl Iterator<Item = u32> {
+        let pieces = self.requests.get(&holder).into_iter().flat_map(|request| &request.pieces).copied();
+        pieces.filter(move |&piece| self.role(piece, holder) == Some(Role::Asked))
+    }
+
+    fn backlog_of(&self, holder: H) -> impl Iterator<Item = u32> {
+        self.backlog.range((holder, 0)..=(holder, u32::MAX)).map(|&(_, piece)| piece)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,72 @@
+//! Telling the scheduler what this runner's attempts still lack. It is the scheduler's only measure of their holders.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_fetch::{ReportTimer, params::REPORT_INTERVAL_MIN};
+use assay_protocol::Missing;
+
+use crate::node::Node;
+
+/// The pause after a message grows by the shortest interval for each of these. A coordinator charges a message for each
+/// kilobyte, so reports take at most 20 of the 50 messages a second that it allows a worker.
+const BYTES_PER_INTERVAL: usize = 2048;
+
+/// One attempt's fetch, and what the scheduler has heard of it.
+pub struct Tracker {
+    missing: Missing,
+    is_changed: bool,
+    timer: ReportTimer,
+}
+
+impl Tracker {
+    pub fn new(sources: u32, now: Duration) -> Self {
+        Self { missing: Missing::all(sources), is_changed: false, timer: ReportTimer::new(now) }
+    }
+
+    /// Returns whether this is the first change since the last report.
+    pub fn update(&mut self, change: impl FnOnce(&mut Missing)) -> bool {
+        if self.is_changed {
+            change(&mut self.missing);
+            return false;
+        }
+        let before = self.missing.clone();
+        change(&mut self.missing);
+        self.is_changed = self.missing != before;
+        self.is_changed
+    }
+
+    /// A new session has heard nothing.
+    pub fn repeat(&mut self) {
+        self.is_changed = true;
+    }
+
+    /// When the next report is due, if there is anything to say.
+    pub fn due(&self, beat: Duration) -> Option<Duration> {
+        self.is_changed.then(|| self.timer.due(beat))
+    }
+
+    /// A report, if one is near enough to go in a message that is being sent anyway.
+    pub fn take_report(&mut self, now: Duration, beat: Duration) -> Option<Missing> {
+        (self.is_changed && self.timer.is_half_due(now, beat)).then(|| {
+            self.is_changed = false;
+            self.timer.reported(now);
+            self.missing.clone()
+        })
+    }
+}
+
+/// Sends one message whenever a report is due, with all that are nearly so.
+pub async fn report(node: Arc<Node>) {
+    loop {
+        let (now, beat) = (node.started.elapsed(), node.beat());
+        match node.agenda.progress_due(beat) {
+            None => node.agenda.progressed().await,
+            Some(due) if due > now => drop(tokio::time::timeout(due - now, node.agenda.progressed()).await),
+            Some(_) => {
+                let bytes = node.agenda.send_progress(now, beat);
+                let intervals = 1.0 + bytes as f64 / BYTES_PER_INTERVAL as f64;
+                tokio::time::sleep(REPORT_INTERVAL_MIN.mul_f64(intervals)).await;
+            }
+        }
+    }
+}

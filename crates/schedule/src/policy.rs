@@ -1,0 +1,12 @@
+//! Every decision that the scheduler makes. These functions read the state and the ledger, and change neither.
+
+pub(crate) mod audits;
+pub(crate) mod claims;
+pub(crate) mod disk;
+pub(crate) mod estimate;
+pub(crate) mod needs;
+pub(crate) mod placement;
+pub(crate) mod retry;
+pub(crate) mod shuffle;
+pub(crate) mod sources;
+pub(crate) mod speculation;

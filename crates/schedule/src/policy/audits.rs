@@ -1,0 +1,118 @@
+//! Which commitments are audited, by whom, and what to do next about each drawn audit.
+//!
+//! A draw is uniform among *accounts*, and is made only when the commitment is in the ledger. So identities, speed and
+//! timing buy nothing. Nobody hears of a draw before it is logged too.
+
+use assay_commit::NodeId;
+use assay_dataflow::{Cover, TaskId};
+use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence, Task};
+use assay_protocol::Duty;
+use rand::{Rng, RngExt, seq::IndexedRandom};
+
+use super::{estimate, needs, shuffle};
+use crate::{
+    Proposal,
+    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
+    state::{Pool, Rank, State},
+};
+
+/// The next step of a drawn audit.
+pub(crate) enum Step {
+    /// It is under way, or waits for its inputs.
+    Nothing,
+    Assign(NodeId),
+    /// The auditor is between coordinators.
+    AwaitReturn,
+    End(Silence),
+}
+
+/// Whether a draw must wait until workers have had time to reconnect to a new leader. Honest workers come back
+/// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
+/// only if its draw is fair.
+pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
+    matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..)) && state.is_expecting_runners()
+}
+
+/// The producer's account, if this is its first commitment to be sampled and it has no proven work.
+pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) -> Option<AccountId> {
+    let is_cheap = !job.feeds_a_shuffle(id.stage) && job.pipeline.shuffled_from(id.stage).is_none();
+    let account = job.task(id).signers.first().filter(|_| is_cheap)?.account;
+    (ledger.members().account(account).proven_tasks == 0 && !state.fleet.has_been_sampled(account))
+        .then_some(account)
+}
+
+/// How many more auditors the job's policy asks for, beyond those that a proof needs.
+pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
+    let rate = match job.audits {
+        AuditPolicy::Fixed(rate) => rate,
+        // An auditor that agrees is a second holder. That is worth having where workers leave, if uplinks are to spare.
+        AuditPolicy::Weighted
+            if job.feeds_a_shuffle(id.stage) && wants_second_holders(state, job, id.stage) =>
+        {
+            1.0
+        }
+        AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
+        AuditPolicy::Weighted => AUDIT_RATE,
+    };
+    let is_drawn = rng.random::<f64>() < rate;
+    let (task, wanted) =
+        (job.task(id), if is_outsized(job, id) { OUTSIZED_AUDITORS } else { is_drawn.into() });
+    wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
+}
+
+fn wants_second_holders(state: &State, job: &Job, stage: u8) -> bool {
+    shuffle::has_churn(state, job) && estimate::are_uplinks_to_spare(state, job, stage)
+}
+
+/// Up to `count` accounts, uniformly from those that answer and have had no say on this output.
+pub(crate) fn draw(state: &State, rng: &mut impl Rng, task: &Task, count: usize) -> Vec<AccountId> {
+    if count == 0 {
+        return Vec::new();
+    }
+    // The sample comes in random order, so striking out the involved leaves it uniform.
+    let involved = task.signers.len() + task.dissenters.len() + task.auditors.len();
+    let sample = state.fleet.answering().sample(rng, count + involved);
+    sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+}
+
+pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> Step {
+    let attempt =
+        state.attempts_at(job.id, id).find(|it| it.duty == Duty::Audit && it.account == Some(auditor));
+    if attempt.is_some_and(|it| it.is_reported)
+        || state.proposed.contains(&Proposal::EndAudit(job.id, id, auditor))
+    {
+        return Step::Nothing;
+    }
+    // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
+    if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, Duty::Audit)) {
+        return Step::End(Silence::Overdue);
+    }
+    // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
+    if attempt.is_some() || !needs::is_ready(state, job, id, Duty::Audit) {
+        return Step::Nothing;
+    }
+    let pool = Pool::of(job, id, Duty::Audit);
+    let workers = state.fleet.of_account(auditor).filter(|runner| runner.serves(pool));
+    // One absence is waited out. An account can go from one to the next for ever.
+    let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
+    let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
+    match workers.min_by_key(|worker| Rank::of(worker, pool)) {
+        Some(worker) => Step::Assign(worker.id()),
+        None if state.is_expecting_runners() || is_away() && !is_overdue => Step::AwaitReturn,
+        None => Step::End(Silence::Unanswered),
+    }
+}
+
+/// Skew may put a whole job's bytes in one task, so not every program can keep a liar from claiming as many, and
+/// pouring them onto a notary's disk. A notary reads such an output only once auditors have come to the same.
+pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
+    let task = job.task(id);
+    is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
+}
+
+pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
+    let stage = job.pipeline.stage(id.stage);
+    let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);
+    matches!(stage.cover, Cover::NextSeal | Cover::Seal)
+        && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
+}

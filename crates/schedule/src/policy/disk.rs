@@ -1,0 +1,39 @@
+//! Which outputs a worker gives up when its disk runs short. It never gives up the only copy of one that may be read.
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+
+use super::needs;
+use crate::{
+    params::DISK_RESERVE_ONE_IN,
+    state::{Runner, State},
+};
+
+pub(crate) fn is_short(worker: &Runner) -> bool {
+    !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
+}
+
+/// Whether a worker's copy of an output is a spare: a holder that is no worse has it too, or all that derives from it is
+/// proven.
+pub(crate) fn is_spare(state: &State, job: &Job, id: TaskId, worker: &Runner) -> bool {
+    let is_as_good = |other: &Runner| {
+        let is_steady = other.takes_work() && !other.is_on_probation;
+        other.id() != worker.id()
+            && is_steady
+            && (other.is_notary() || other.uplink.rate >= worker.uplink.rate)
+    };
+    let is_read_for_good = || match job.pipeline.shuffled_to(id.stage) {
+        Some(reducers) => job.stage_proven(reducers),
+        None => job.task(id).proven && job.pipeline.consumers(id).all(|reader| job.task(reader).proven),
+    };
+    // A task that runs where its input is held reads it from there.
+    let is_being_read_here = || {
+        let mut readers = worker.attempts.iter().map(|attempt| &state.attempts[attempt]);
+        !job.feeds_a_shuffle(id.stage)
+            && readers
+                .any(|it| it.job == job.id && job.pipeline.producers(it.task).any(|source| source == id))
+    };
+    let is_unneeded =
+        || needs::need_to_read(job, id).is_none() && !needs::is_wanted(state, job, id) && is_read_for_good();
+    (state.holders(job, id).any(is_as_good) || is_unneeded()) && !is_being_read_here()
+}

@@ -1,0 +1,120 @@
+//! How many bytes a task moves, and how long a fresh attempt at it would take.
+//!
+//! Sizes are medians over a stage, so that one worker's claim moves none of them.
+
+use std::time::Duration;
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::Duty;
+
+use crate::{
+    params::{
+        COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
+        GROWTH_ASSUMED, TYPICAL_UPLINK_MIN,
+    },
+    state::{Cost, Runner, State},
+};
+
+/// What one task of a stage reads.
+pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
+    let tasks = |stage| u64::from(job.pipeline.stage(stage).tasks);
+    let written = |producers| output_bytes(state, job, producers).saturating_mul(tasks(producers));
+    job.pipeline.producer_stage(stage).map_or(job.input.bytes, written) / tasks(stage)
+}
+
+/// What one task of a stage writes.
+pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
+    state.stage(job.id, stage).output_bytes.get().unwrap_or_else(|| {
+        match job.pipeline.producer_stage(stage) {
+            None => input_bytes(state, job, stage).saturating_mul(GROWTH_ASSUMED),
+            Some(_) => input_bytes(state, job, stage) / GROWTH_ASSUMED,
+        }
+    })
+}
+
+/// The size of a task's output as far as it can be believed. A copy of a padded output would be no longer than this.
+pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
+    let (task, sizes) = (job.task(id), &state.stage(job.id, id.stage).output_bytes);
+    let claimed = task.output.as_ref().map_or(0, |output| output.bytes);
+    if task.judged || task.signers.len() > 1 {
+        return claimed;
+    }
+    let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
+    // With one sample, the median is this very claim.
+    let usual = sizes.get().filter(|_| sizes.len() > 1).unwrap_or(0).max(share_of_input);
+    claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR))
+}
+
+/// The share of each of a stage's outputs that is for reducers which have yet to start.
+pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
+    job.pipeline.shuffled_to(stage).map_or(0.0, |reducers| {
+        f64::from(state.stage(job.id, reducers).queued) / f64::from(job.pipeline.stage(reducers).tasks)
+    })
+}
+
+/// Whether the fleet could send all that it holds in less time than one of a stage's tasks takes.
+pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool {
+    state.fleet.uplinks.unsent_s < typical_attempt_s(state, job, stage)
+}
+
+/// What an attempt would take of a worker.
+pub(crate) fn cost(state: &State, job: &Job, task: TaskId, duty: Duty) -> Cost {
+    // Bounded, so that the costs of a worker's attempts can be added up.
+    let [read, written] =
+        [input_bytes, output_bytes].map(|bytes| bytes(state, job, task.stage).min(u64::MAX >> 24));
+    match duty {
+        // A kernel that sorts on disk may write its input once more.
+        Duty::Produce | Duty::Restore => Cost { uplink: written, disk: 2 * read + written },
+        Duty::Audit => Cost { uplink: 0, disk: 2 * read + written },
+        Duty::Copy => Cost { uplink: written, disk: written },
+        _ => Cost::default(),
+    }
+}
+
+/// The rate that a fresh worker's uplink is expected to have, in bytes a second.
+pub(crate) fn fresh_uplink(state: &State) -> f64 {
+    state.fleet.uplinks.typical_rate.max(TYPICAL_UPLINK_MIN)
+}
+
+/// Whether a worker would start on a new request within about the time that it takes to measure one that does not.
+pub(crate) fn is_idle(state: &State, worker: &Runner) -> bool {
+    worker.uplink.backlog_s() < state.rate_window().as_secs_f64()
+}
+
+/// The seconds for which one task of a stage keeps a core busy.
+pub(crate) fn compute_s(state: &State, job: &Job, stage: u8) -> f64 {
+    let assumed = || input_bytes(state, job, stage) as f64 / COMPUTE_RATE_ASSUMED;
+    state.stage(job.id, stage).shortest_time.map_or_else(assumed, |time| time.as_secs_f64())
+}
+
+/// The seconds that an attempt at one of a stage's tasks takes on a typical worker, once nothing holds it up.
+pub(crate) fn typical_attempt_s(state: &State, job: &Job, stage: u8) -> f64 {
+    attempt_s(state, job, stage, state.stage(job.id, stage).run_time.get())
+}
+
+/// The same on the best of the idle workers, which is where a copy would be made.
+pub(crate) fn quickest_attempt_s(state: &State, job: &Job, stage: u8) -> f64 {
+    attempt_s(state, job, stage, state.stage(job.id, stage).shortest_time)
+}
+
+fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) -> f64 {
+    let rate = match job.pipeline.producer_stage(stage) {
+        // The first stage's measured time includes its download.
+        None if run_time.is_some() => f64::INFINITY,
+        Some(_) if job.pipeline.shuffled_from(stage).is_none() => fresh_uplink(state),
+        _ => fresh_uplink(state) * DOWNLINK_WIDTH as f64,
+    };
+    let run_time = run_time.unwrap_or_default().max(FRESH_ATTEMPT_MIN);
+    input_bytes(state, job, stage) as f64 / rate + run_time.as_secs_f64()
+}
+
+/// The seconds that a new holder of one of a stage's outputs would have to wait for its readers.
+///
+/// While the stage's bytes flow about as fast as they ever have, the readers' own links or all the uplinks are full. One
+/// more holder then helps nobody, until all that is owed has been sent.
+pub(crate) fn congestion_s(state: &State, job: &Job, stage: u8) -> f64 {
+    let traffic = &state.stage(job.id, stage).traffic;
+    let is_full = traffic.rate.is_none_or(|rate| rate >= CONGESTED_SHARE * traffic.peak_rate);
+    if is_full { traffic.owed_bytes / traffic.peak_rate.max(fresh_uplink(state)) } else { 0.0 }
+}

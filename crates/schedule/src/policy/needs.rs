@@ -1,0 +1,193 @@
+//! What a task needs, worked out afresh from the ledger and the soft state whenever either changes.
+
+use assay_dataflow::{Cover, TaskId};
+use assay_ledger::{Job, SealState, Standing};
+use assay_protocol::Duty;
+
+use super::audits;
+use crate::{
+    params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
+    state::{Attempt, Pool, State},
+};
+
+/// The duties that a task is waiting for. Audits are apart, as the ledger says whose they are.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs {
+    /// Somebody has to run the task.
+    pub run: Option<Duty>,
+    /// A notary has to read its output.
+    read: Option<Duty>,
+    /// Somebody has to take over its output, or the result has to be published.
+    other: Option<Duty>,
+}
+
+/// Whether an attempt can be started now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Start {
+    Now,
+    /// When time has passed, or something that wakes no task has changed. Ask again at the next tick.
+    Later,
+    /// Not until the task is marked as dirty again.
+    No,
+}
+
+impl Needs {
+    pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
+        let read = need_to_read(job, id);
+        let (task, soft) = (job.task(id), state.task(job.id, id));
+        let by_worker = |duty| if soft.failures < WORKER_FAILURES_MAX { duty } else { Duty::Judge };
+        // The output itself may be why notaries cannot read it. One is replaced long before the job would fail.
+        let is_unreadable = read.is_some() && !task.judged && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
+        let read = read.filter(|_| !is_unreadable);
+        let run = if needs_judging(job, id) || is_unreadable {
+            Some(Duty::Judge)
+        } else if task.standing != Standing::Good {
+            Some(by_worker(Duty::Produce))
+        } else {
+            let lacks_holder =
+                task.is_readable() && task.seal != SealState::Broken && (!soft.is_held || soft.wants_copy);
+            (lacks_holder && (read.is_some() || is_wanted(state, job, id))).then(|| by_worker(Duty::Restore))
+        };
+        let is_last = job.pipeline.consumer_stage(id.stage).is_none() && id.index == 0;
+        let is_settled = || job.stages.iter().all(|stage| stage.auditing == 0 && stage.disputed == 0);
+        let other = if is_last && job.is_complete() && is_settled() {
+            Some(Duty::Publish)
+        } else {
+            needs_handing_over(state, job, id).then_some(Duty::Copy)
+        };
+        Self { run, read, other }
+    }
+
+    pub fn duties(self) -> impl Iterator<Item = Duty> {
+        [self.run, self.read, self.other].into_iter().flatten()
+    }
+
+    /// Whether an attempt at the task still serves a purpose.
+    pub fn are_served_by(self, job: &Job, attempt: &Attempt) -> bool {
+        let task = job.task(attempt.task);
+        let is_same_output = attempt.root == task.root();
+        attempt.is_reported
+            || match attempt.duty {
+                // A slow worker may still beat those who came after it, the notary included.
+                Duty::Produce => task.standing != Standing::Good,
+                Duty::Restore => is_same_output && self.run.is_some(),
+                Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
+                Duty::Judge => self.run == Some(Duty::Judge),
+                duty => is_same_output && self.duties().any(|needed| needed == duty),
+            }
+    }
+}
+
+/// Whether to start an attempt at a duty that the task needs.
+pub(crate) fn start(state: &State, job: &Job, id: TaskId, duty: Duty) -> Start {
+    let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.duty == duty && !attempt.is_late);
+    if is_met || !is_ready(state, job, id, duty) {
+        return Start::No;
+    }
+    // Cheap work resumes at once after a takeover. Work that moves many bytes may be under way on a runner yet to return.
+    let is_costly = duty == Duty::Restore || Pool::of(job, id, duty) == Pool::Gather;
+    let must_wait = state.now < state.task(job.id, id).retry_at
+        || is_costly && state.is_expecting_runners()
+        || awaits_diagnosis(state, job, id, duty)
+        || awaits_repairs(job, id, duty)
+        || matches!(duty, Duty::SpotCheck | Duty::Seal) && audits::must_come_first(job, id);
+    if must_wait { Start::Later } else { Start::Now }
+}
+
+/// A task behind a shuffle may start before it can fetch everything, so that pieces travel as they are made.
+pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+    let Some(mappers) = job.pipeline.shuffled_from(id.stage).filter(|_| duty.runs_kernel()) else {
+        return can_fetch(state, job, id, duty);
+    };
+    let mappers = state.stage(job.id, mappers).summary;
+    match job.task(id) {
+        task if task.standing == Standing::Uncommitted && duty == Duty::Produce => mappers.is_worth_reading,
+        task if task.seal == SealState::Broken => mappers.all_standing && mappers.is_undisputed,
+        _ => mappers.all_standing,
+    }
+}
+
+/// Whether everything that such an attempt reads has a holder.
+pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+    match job.pipeline.shuffled_from(id.stage) {
+        _ if duty == Duty::Publish => true,
+        _ if !duty.runs_kernel() => state.task(job.id, id).is_held,
+        Some(mappers) => state.stage(job.id, mappers).summary.all_available,
+        None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
+    }
+}
+
+/// First tries wait for a free slot. Repairs do not, as the attempts that fill the fleet may be waiting for them.
+pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+    match duty {
+        Duty::Produce => job.task(id).output.is_none() && !state.task(job.id, id).was_tried,
+        Duty::Judge => job.pipeline.stage(id.stage).cover == Cover::NotaryRun,
+        Duty::Seal | Duty::Keep | Duty::Copy => true,
+        Duty::Audit | Duty::Restore | Duty::SpotCheck | Duty::Publish => false,
+    }
+}
+
+/// Whether some task that reads this one is still to be run.
+pub(crate) fn is_wanted(state: &State, job: &Job, id: TaskId) -> bool {
+    match job.pipeline.shuffled_to(id.stage) {
+        Some(reducers) => state.stage(job.id, reducers).wanting > 0,
+        None => job.pipeline.consumers(id).any(|reader| state.task(job.id, reader).wants_inputs),
+    }
+}
+
+/// Whether the output may still be read, and all its holders are about to leave.
+pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
+    let awaits_seal = job.pipeline.stage(id.stage).cover == Cover::Seal && !job.is_sealed(id);
+    state.task(job.id, id).is_held
+        && state.holders(job, id).all(|holder| holder.leaving)
+        && (awaits_seal || need_to_read(job, id).is_some() || is_wanted(state, job, id))
+}
+
+/// Broken seals are diagnosed one at a time, and more at once as convictions show the causes to be separate.
+fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+    let counts = job.counts(id.stage);
+    let is_widespread = counts.broken > BROKEN_SEALS_TOLERATED && counts.broken > counts.proven;
+    if !is_widespread || job.pipeline.shuffled_from(id.stage).is_none() {
+        return false;
+    }
+    match duty {
+        Duty::Seal => true,
+        Duty::Judge if job.task(id).seal == SealState::Broken => {
+            state.stage(job.id, id.stage).judging > counts.convictions
+        }
+        _ => false,
+    }
+}
+
+/// Several branches of one lie may meet in a task with several inputs. Redone after each, it would be redone many times.
+fn awaits_repairs(job: &Job, id: TaskId, duty: Duty) -> bool {
+    let is_under_repair = |stage| job.counts(stage).standing < job.counts(stage).committed;
+    let earlier = |&stage: &u8| job.pipeline.producer_stage(stage);
+    duty == Duty::Produce
+        && job.task(id).standing == Standing::Stale
+        && job.pipeline.shuffled_from(id.stage).is_none()
+        && job.pipeline.producers(id).nth(1).is_some()
+        && std::iter::successors(earlier(&id.stage), earlier).any(is_under_repair)
+}
+
+fn needs_judging(job: &Job, id: TaskId) -> bool {
+    let task = job.task(id);
+    task.disputed
+        || match job.pipeline.stage(id.stage).cover {
+            _ if task.standing != Standing::Good => false,
+            Cover::Seal => task.seal == SealState::Broken && job.is_anchored(id),
+            Cover::NotaryRun => !task.judged && job.inputs_proven(id),
+            Cover::NextSeal | Cover::FullAudit(_) => task.is_rejection() && job.inputs_proven(id),
+        }
+}
+
+/// The duty for which a notary has yet to read the task's output.
+pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<Duty> {
+    let (task, stage) = (job.task(id), job.pipeline.stage(id.stage));
+    match stage.cover {
+        _ if !task.is_readable() => None,
+        Cover::NextSeal => job.awaits_spot_check(id).then_some(Duty::SpotCheck),
+        Cover::Seal => (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(Duty::Seal),
+        _ => (job.pipeline.must_store(id.stage) && !task.stored).then_some(Duty::Keep),
+    }
+}

@@ -1,0 +1,60 @@
+//! What it means when a runner gives up an attempt.
+//!
+//! An outage is a wait of any length: a transient failure is retried for ever, with a bounded back-off, and counts
+//! against neither the task nor the job. Only a notary's failure that waiting cannot mend counts towards failing a job.
+
+use std::time::Duration;
+
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::Job;
+use assay_protocol::{Duty, FailureKind};
+
+use super::estimate;
+use crate::{
+    Outage,
+    params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN},
+    state::{Attempt, Pool, State},
+};
+
+/// Whether the task should wait and be tried again, with nothing counted against it.
+///
+/// A worker's own trouble is mended by choosing another. So is a false claim of an outage, only more slowly.
+pub(crate) fn is_waited_out(state: &State, attempt: &Attempt, kind: FailureKind) -> bool {
+    let is_disk_crowded = || {
+        let worker = state.fleet.get(attempt.runner);
+        worker.is_some_and(|it| it.free_disk_bytes() + attempt.cost.disk < it.disk_bytes / 2)
+    };
+    match kind {
+        _ if attempt.pool == Pool::Notary => true,
+        _ if attempt.duty == Duty::Audit => false,
+        FailureKind::Unavailable => true,
+        // Room will come. A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
+        FailureKind::DiskFull => is_disk_crowded(),
+        _ => false,
+    }
+}
+
+pub(crate) fn delay(retries: u8) -> Duration {
+    (RETRY_DELAY_MIN * (1 << retries.min(10))).min(RETRY_DELAY_MAX)
+}
+
+/// Whether a notary may have run out of room because the output that it read is a lie, and far too large.
+pub(crate) fn may_be_padded(state: &State, job: &Job, task: TaskId, duty: Duty, kind: FailureKind) -> bool {
+    let credible = OUTSIZED_BYTES_MIN.max(estimate::credible_bytes(state, job, task));
+    matches!(kind, FailureKind::DiskFull | FailureKind::OutOfMemory)
+        && !duty.runs_kernel()
+        && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
+}
+
+/// Whether the task reads an output that has yet to be proven, and so may be a lie that will be replaced.
+pub(crate) fn may_be_cured(job: &Job, task: TaskId) -> bool {
+    !job.inputs_proven(task) && !job.pipeline.is_sealed_against_input(task.stage)
+}
+
+/// Whether the notaries are gone, or have lately said that they cannot work. A late worker is then not at fault.
+pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
+    let is_fresh = |outage: &Outage| state.date() <= outage.latest + 2 * RETRY_DELAY_MAX.as_secs();
+    let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
+    outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
+        || state.fleet.ranked(Pool::Notary).len() == 0
+}

@@ -1,0 +1,103 @@
+//! The one rule for slowness: **work is redone when waiting for it is expected to take twice as long as a fresh attempt.**
+//!
+//! In a shuffle every uplink is full for minutes on end, so an honest holder is slow, and no fixed rate or timeout can
+//! tell it from an attacker. This rule does not try to. It compares two estimates, as LATE (Zaharia et al. 2008) and
+//! Mantri (Ananthanarayanan et al. 2010) do in trusted clusters, and treats a slow PC, a staller and a slow sender alike.
+//!
+//! Neither estimate rests on the word of the worker in question:
+//!
+//! - A *holder* is expected to need what it owes over its rate, both as its readers report them.
+//! - Nobody else can see an *attempt's* progress. So it is expected to need as long again as it is already overdue,
+//!   which is the break-even rule of the ski-rental problem.
+//!
+//! Redoing cannot feed itself, because a fresh attempt's estimate includes the wait for capacity, and because the
+//! margin grows with the share of the stage that has been redone. Slow work is never cancelled: the first to finish wins.
+
+use std::time::Duration;
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::Duty;
+
+use super::{audits, estimate};
+use crate::{
+    params::{SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
+    state::{Attempt, Pool, RateSample, Runner, State},
+};
+
+/// The rule itself.
+fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, fresh_s: f64) -> bool {
+    expected_s > SPECULATION_MARGIN * reluctance(state, job, stage) * fresh_s
+}
+
+/// It starts at 1, and grows as the stage's budget for speculation is spent.
+fn reluctance(state: &State, job: &Job, stage: u8) -> f64 {
+    let soft = state.stage(job.id, stage);
+    match soft.run_time.get() {
+        Some(_) => 1.0 + budgets_spent(state, job, stage),
+        // No task has finished, so the estimate is a guess. One probe for each doubling of the wait tests it.
+        None => f64::from(soft.speculated).exp2(),
+    }
+}
+
+fn budgets_spent(state: &State, job: &Job, stage: u8) -> f64 {
+    let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
+    f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
+}
+
+/// If the attempt should get a rival, how long it has been waited for.
+pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Duration> {
+    let is_awaited = !attempt.duty.is_background(&job.pipeline, attempt.task)
+        || attempt.duty == Duty::Copy
+        || audits::is_outsized(job, attempt.task);
+    if attempt.is_late || attempt.is_reported || attempt.pool == Pool::Notary || !is_awaited {
+        return None;
+    }
+    let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
+    let (stage, soft) = (attempt.task.stage, state.stage(job.id, attempt.task.stage));
+    let repair = job.pipeline.producer_stage(stage).filter(|_| attempt.has_waited_for_repair);
+    let due_s = estimate::typical_attempt_s(state, job, stage)
+        + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
+    // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
+    let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
+    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, fresh_s).then_some(waited)
+}
+
+/// Since when nothing outside the worker has kept an attempt from finishing, going by what others have reported.
+pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &Attempt) -> Option<Duration> {
+    let soft = &state.jobs[&job.id];
+    let since = attempt.started.max(soft.notaries_out_at);
+    let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
+    let produced = if attempt.pool == Pool::Gather { soft.stage(producers).all_committed? } else { since };
+    Some(since.max(produced).max(soft.flowing_at))
+}
+
+/// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.
+pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
+    let stage = state.stage(job.id, id.stage);
+    let wanted = stage.demand.of(id.index).believed(job.is_cleared(id));
+    // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
+    if wanted == 0.0 || stage.queued > 0 || state.fleet.uplinks.idle == 0 {
+        return false;
+    }
+    let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / estimate::fresh_uplink(state);
+    let deliver_s = estimate::congestion_s(state, job, id.stage).max(send_s);
+    let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + deliver_s;
+    let is_slow = |Runner { uplink, .. }: &Runner| {
+        let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
+        let Some(rate) = uplink.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
+            return false;
+        };
+        // A holder that is behind for now, but will be done with all its outputs about when the fleet is, delays nothing.
+        let beyond_fleet_s = uplink.unsent_bytes / rate - SPECULATION_MARGIN * state.fleet.uplinks.unsent_s;
+        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(beyond_fleet_s), fresh_s)
+    };
+    state.holders(job, id).all(is_slow)
+}
+
+/// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
+/// task of many minutes, so they get as long as making the copy would take.
+pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
+    waited.as_secs_f64()
+        >= estimate::quickest_attempt_s(state, job, stage) * (1.0 + budgets_spent(state, job, stage))
+}

@@ -1,0 +1,257 @@
+//! How much of each output its readers still wait for, and how much has just reached them.
+//!
+//! This is how holders are measured by others. Readers may lie too, so the sums keep apart what can be believed: a
+//! notary's word, or a replacement's, stands by itself, and ordinary workers count only when more of them agree than
+//! could all be colluding.
+
+use std::collections::BTreeSet;
+
+use assay_protocol::Missing;
+
+use crate::params::{FEW_SOURCES_MIN, UNBELIEVED_ONE_IN};
+
+/// A reader's weight when it reads the whole of an output.
+const FULL_WEIGHT: u64 = 1 << 20;
+/// A whole output, in the units of the sums below: a weight times a [`Missing`] share.
+const WHOLE_OUTPUT: u64 = FULL_WEIGHT * Missing::WHOLE as u64;
+
+/// The demand for the outputs of one stage.
+#[derive(Default)]
+pub(crate) struct Demand {
+    outputs: Vec<OutputDemand>,
+    /// The outputs that are awaited, or were until the last tick.
+    active: BTreeSet<u32>,
+    /// How many attempts read the stage in order to run a kernel.
+    pub readers: u32,
+    /// How many pieces those lack in all.
+    pub pieces_lacking: u64,
+}
+
+/// The demand for one output.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OutputDemand {
+    /// How many attempts lack some of it.
+    pub readers: u32,
+    awaited: u64,
+    /// The part of `awaited` that is believed without a quorum.
+    credible: u64,
+    delivered: u64,
+    was_believed: bool,
+}
+
+impl OutputDemand {
+    /// The share of the output that readers say they wait for.
+    pub fn claimed(self) -> f64 {
+        self.awaited as f64 / WHOLE_OUTPUT as f64
+    }
+
+    /// The share that they can be believed to wait for. Workers' words count only if they may have been told of it.
+    pub fn believed(self, is_announced: bool) -> f64 {
+        let by_quorum = self.awaited.saturating_sub(WHOLE_OUTPUT / u64::from(UNBELIEVED_ONE_IN));
+        let by_quorum = if is_announced && self.readers > 1 { by_quorum } else { 0 };
+        by_quorum.max(self.credible) as f64 / WHOLE_OUTPUT as f64
+    }
+
+    /// Whether some of the demand could be believed before the latest deliveries.
+    pub fn was_believed(self) -> bool {
+        self.was_believed
+    }
+
+    /// The share that has arrived since the last tick.
+    pub fn delivered(self) -> f64 {
+        self.delivered as f64 / WHOLE_OUTPUT as f64
+    }
+}
+
+impl Demand {
+    pub fn new(outputs: u32) -> Self {
+        Self { outputs: vec![OutputDemand::default(); outputs as usize], ..Self::default() }
+    }
+
+    pub fn of(&self, index: u32) -> OutputDemand {
+        self.outputs[index as usize]
+    }
+
+    pub fn active(&self) -> impl ExactSizeIterator<Item = u32> {
+        self.active.iter().copied()
+    }
+
+    /// Forgets what was delivered, once a tick has credited it to the holders.
+    pub fn settle(&mut self) {
+        self.active.retain(|&index| {
+            let output = &mut self.outputs[index as usize];
+            (output.delivered, output.was_believed) = (0, output.believed(true) > 0.0);
+            output.readers > 0
+        });
+    }
+}
+
+/// How far one attempt has come with what it reads, and so its part of a stage's [`Demand`].
+pub(crate) struct Reading {
+    /// The stage that it reads, and the first task there.
+    pub stage: u8,
+    first: u32,
+    sources: u32,
+    /// The part of each source that it reads, out of [`FULL_WEIGHT`].
+    weight: u64,
+    runs_kernel: bool,
+    credence: Credence,
+    is_credible: bool,
+    missing: Missing,
+    /// It was under way before this leader knew of it, so its first report tells of no recent delivery.
+    pub is_inherited: bool,
+}
+
+/// When a reader is believed without a quorum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Credence {
+    Never,
+    /// It replaces a late attempt, which a holder may have starved. If it is hostile too, it can accuse only a few.
+    IfItLacksFew,
+    /// It follows several late attempts.
+    Always,
+    /// It is a notary's, so it is even believed when it lacks again what it had.
+    Trusted,
+}
+
+impl Reading {
+    /// An attempt that lacks everything of these tasks of a stage, and reads this share of each.
+    pub fn new(
+        stage: u8,
+        tasks: std::ops::Range<u32>,
+        share: f64,
+        runs_kernel: bool,
+        credence: Credence,
+    ) -> Self {
+        let (first, sources) = (tasks.start, tasks.len() as u32);
+        let weight = ((share * FULL_WEIGHT as f64) as u64).clamp(1, FULL_WEIGHT);
+        let (missing, is_inherited) = (Missing::all(sources), false);
+        let mut reading = Self {
+            stage,
+            first,
+            sources,
+            weight,
+            runs_kernel,
+            credence,
+            is_credible: false,
+            missing,
+            is_inherited,
+        };
+        reading.is_credible = reading.deserves_credence();
+        reading
+    }
+
+    /// Whether none of its first source has arrived.
+    pub fn has_nothing(&self) -> bool {
+        self.missing.share(0) == Missing::WHOLE
+    }
+
+    pub fn add_to(&self, demand: &mut Demand) {
+        demand.readers += u32::from(self.runs_kernel);
+        self.missing.sources().for_each(|source| self.change(demand, source, 0, self.missing.share(source)));
+    }
+
+    pub fn take_from(&self, demand: &mut Demand) {
+        demand.readers -= u32::from(self.runs_kernel);
+        self.missing.sources().for_each(|source| self.change(demand, source, self.missing.share(source), 0));
+    }
+
+    /// Takes in a report. A worker's shares only fall, or it could credit a friend with the same piece again and again.
+    pub fn advance(&mut self, demand: &mut Demand, report: &Missing) {
+        let is_recent = !std::mem::take(&mut self.is_inherited);
+        for source in self.missing.differences(report).into_iter().filter(|&source| source < self.sources) {
+            let (before, reported) = (self.missing.share(source), report.share(source));
+            if reported < before || self.credence == Credence::Trusted {
+                self.missing.set(source, reported);
+                let after = self.missing.share(source);
+                self.change(demand, source, before, after);
+                let arrived = u64::from(before.saturating_sub(after)) * self.weight;
+                demand.outputs[(self.first + source) as usize].delivered +=
+                    if is_recent { arrived } else { 0 };
+            }
+        }
+        if self.is_credible != self.deserves_credence() {
+            self.take_from(demand);
+            self.is_credible = !self.is_credible;
+            self.add_to(demand);
+        }
+    }
+
+    fn deserves_credence(&self) -> bool {
+        match self.credence {
+            Credence::Never => false,
+            Credence::IfItLacksFew => {
+                self.missing.count() <= FEW_SOURCES_MIN.max(self.sources / UNBELIEVED_ONE_IN)
+            }
+            Credence::Always | Credence::Trusted => true,
+        }
+    }
+
+    fn change(&self, demand: &mut Demand, source: u32, before: u16, after: u16) {
+        let index = self.first + source;
+        let output = &mut demand.outputs[index as usize];
+        if output.readers == 0 {
+            demand.active.insert(index);
+        }
+        let amount = (i64::from(after) - i64::from(before)) * self.weight as i64;
+        let lacking = i32::from(after > 0) - i32::from(before > 0);
+        output.readers = output.readers.strict_add_signed(lacking);
+        output.awaited = output.awaited.strict_add_signed(amount);
+        output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));
+        demand.pieces_lacking =
+            demand.pieces_lacking.strict_add_signed(i64::from(lacking) * i64::from(self.runs_kernel));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAPPERS: u32 = 160;
+    const REDUCERS: u32 = 100;
+
+    fn reducer(demand: &mut Demand, credence: Credence) -> Reading {
+        let reading = Reading::new(0, 0..MAPPERS, 1.0 / f64::from(REDUCERS), true, credence);
+        reading.add_to(demand);
+        reading
+    }
+
+    fn lacking(sources: u32) -> Missing {
+        let mut missing = Missing::all(MAPPERS);
+        (sources..MAPPERS).for_each(|source| missing.set(source, 0));
+        missing
+    }
+
+    #[test]
+    fn workers_are_believed_only_when_more_agree_than_could_collude() {
+        let demand = &mut Demand::new(MAPPERS);
+        let believed = [(); 8].map(|()| {
+            reducer(demand, Credence::Never);
+            demand.of(0).believed(true) > 0.0
+        });
+        assert_eq!(believed, [false, false, false, false, false, false, true, true]);
+        assert_eq!(demand.of(0).believed(false), 0.0);
+    }
+
+    #[test]
+    fn a_replacement_is_believed_once_it_lacks_few() {
+        let demand = &mut Demand::new(MAPPERS);
+        let mut reading = reducer(demand, Credence::IfItLacksFew);
+        let believed = [11, 10].map(|sources| {
+            reading.advance(demand, &lacking(sources));
+            demand.of(0).believed(true) > 0.0
+        });
+        assert_eq!(believed, [false, true]);
+        reading.take_from(demand);
+        demand.settle();
+        assert_eq!((demand.active().len(), demand.readers, demand.pieces_lacking), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_worker_cannot_credit_a_holder_twice_with_one_piece() {
+        let demand = &mut Demand::new(MAPPERS);
+        let mut reading = reducer(demand, Credence::Never);
+        [0, 1, 0, 1, 0].into_iter().for_each(|sources| reading.advance(demand, &lacking(sources)));
+        assert!((0.009..0.011).contains(&demand.of(0).delivered()));
+    }
+}

@@ -1,0 +1,45 @@
+//! A new leader's first seconds.
+//!
+//! A leader that inherits running jobs knows of no holder and no attempt. Acting at once would redo everything, so it
+//! first listens to the runners' inventories, and then hands out work at a measured pace until all have had time to return.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_ledger::Ledger;
+use assay_protocol::AttemptId;
+
+use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
+
+pub(crate) struct Takeover {
+    pub has_inherited_jobs: bool,
+    listen_until: Duration,
+    /// Attempts before this one are earlier leaders', and these are those of them that runners have brought.
+    first_attempt: AttemptId,
+    adopted: BTreeSet<AttemptId>,
+    /// How many attempts this leader has placed on workers.
+    pub assignments: u64,
+}
+
+impl Takeover {
+    pub fn new(ledger: &Ledger, first_attempt: AttemptId) -> Self {
+        let has_inherited_jobs = ledger.running_jobs().next().is_some();
+        let listen_until = if has_inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
+        Self { has_inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new(), assignments: 0 }
+    }
+
+    pub fn is_listening(&self, now: Duration) -> bool {
+        now < self.listen_until
+    }
+
+    pub fn hear_inventory(&mut self, now: Duration) {
+        if self.is_listening(now) {
+            self.listen_until = self.listen_until.max(now + LISTENING_LULL).min(LISTENING_MAX);
+        }
+    }
+
+    /// Whether an attempt that is not open may be adopted. A ticket is good for one try, so one that this leader
+    /// issued, or has adopted before, is spent.
+    pub fn adopt(&mut self, attempt: AttemptId) -> bool {
+        attempt < self.first_attempt && self.adopted.insert(attempt)
+    }
+}

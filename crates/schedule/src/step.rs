@@ -1,0 +1,26 @@
+//! One step of the scheduler: it asks the policies what to do, and does it.
+
+mod announce;
+pub(crate) mod attempts;
+mod measure;
+pub(crate) mod presence;
+mod reconsider;
+mod tick;
+
+use assay_ledger::Ledger;
+use rand::Rng;
+
+use crate::state::State;
+
+pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
+    if state.takeover.is_listening(state.now) {
+        return;
+    }
+    if state.now >= state.next_tick {
+        tick::run(state, ledger);
+    }
+    reconsider::dirty_tasks(state, rng, ledger);
+    attempts::place_queued(state, ledger);
+    announce::changed_sources(state, ledger);
+    announce::to_returned_attempts(state, ledger);
+}

@@ -1,0 +1,173 @@
+//! From the readers' reports to what each holder owes, and how fast it delivers.
+//!
+//! Readers say what they lack, and not who sent the rest. So an output with several holders is shared among them in
+//! proportion to their rates. One that a notary holds is nobody's debt, since its readers can always turn there.
+
+use std::collections::BTreeMap;
+
+use assay_commit::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::Duty;
+
+use crate::{
+    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, UPLINK_ASSUMED},
+    policy::estimate,
+    state::{Runner, State, Uplink, Uplinks},
+};
+
+/// One worker's bytes, over all jobs.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    claimed: f64,
+    owed: f64,
+    /// The part of `owed` that no other holder could serve.
+    owed_alone: f64,
+    unsent: f64,
+    delivered: f64,
+}
+
+/// Returns how many outputs it looked at.
+pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
+    let (mut sums, mut outputs) = (BTreeMap::new(), 0);
+    for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+        for stage in 0..job.stages.len() as u8 {
+            outputs += measure_stage(state, job, stage, &mut sums);
+            count_unsent_mappers(state, job, stage);
+            state.stage_mut(job.id, stage).demand.settle();
+        }
+    }
+    let measured =
+        |worker: &Runner| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
+    for (worker, uplink) in workers(state).filter_map(measured).collect::<Vec<_>>() {
+        state.fleet.set_uplink(worker, uplink);
+    }
+    state.fleet.uplinks = summarize_uplinks(state);
+    outputs
+}
+
+fn workers(state: &State) -> impl Iterator<Item = &Runner> {
+    state.fleet.iter().filter(|runner| !runner.is_notary())
+}
+
+fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, Sums>) -> usize {
+    let soft = state.stage(job.id, stage);
+    let unstarted = estimate::unstarted_share(state, job, stage);
+    let outputs: Vec<_> = if unstarted > 0.0 {
+        (0..job.pipeline.stage(stage).tasks).collect()
+    } else {
+        soft.demand.active().collect()
+    };
+    let (mut owed, mut delivered) = (0.0, 0.0);
+    for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
+        let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
+        // A notary that has only just become a holder got its last bytes from the others.
+        let is_settled = state.task(job.id, id).held_since < state.last_tick;
+        if is_settled && holders.clone().any(Runner::is_notary) {
+            continue;
+        }
+        let holders = holders.filter(|holder| !holder.is_notary());
+        if holders.clone().next().is_none() {
+            continue;
+        }
+        let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
+        let (believed, credible_bytes) =
+            (demand.believed(job.is_cleared(id)), estimate::credible_bytes(state, job, id) as f64);
+        let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
+        // A copy that is being made will take its share of what is owed.
+        let with_copy =
+            rates + if state.task(job.id, id).wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
+        for holder in holders {
+            let (sums, rate) = (sums.entry(holder.id()).or_default(), holder.uplink.rate);
+            sums.claimed += demand.claimed() * bytes * rate / with_copy;
+            sums.owed_alone += if rate == with_copy { believed * bytes } else { 0.0 };
+            sums.owed += believed * bytes * rate / with_copy;
+            sums.unsent += (demand.claimed() + unstarted) * bytes * rate / with_copy;
+            sums.delivered += demand.delivered() * bytes * rate / rates;
+        }
+        owed += believed * credible_bytes;
+        delivered += if demand.was_believed() { demand.delivered() * credible_bytes } else { 0.0 };
+    }
+
+    let (now, window, half_a_line) = (state.now, state.rate_window(), estimate::fresh_uplink(state) / 2.0);
+    let soft = state.job_mut(job.id);
+    let traffic = &mut soft.stage_mut(stage).traffic;
+    traffic.owed_bytes = owed;
+    if let Some(sample) = traffic.meter.observe(now, window, delivered, owed) {
+        traffic.rate = Some(sample.bytes_per_second);
+        traffic.peak_rate = traffic.peak_rate.max(sample.bytes_per_second);
+        if sample.bytes_per_second >= half_a_line && owed > 0.0 {
+            soft.flowing_at = now;
+        }
+    }
+    outputs.len()
+}
+
+/// Counts, for each worker, the mappers that it is making or that most running reducers still lack.
+fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
+    let soft = state.stage(job.id, stage);
+    if !job.feeds_a_shuffle(stage) || soft.queued == 0 {
+        return;
+    }
+    let mut unsent = BTreeMap::new();
+    for id in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
+        let is_unsent = 2 * soft.demand.of(id.index).readers > soft.demand.readers && soft.demand.readers > 0;
+        let holders = state.holders(job, id).filter(|_| is_unsent).map(Runner::id);
+        let makers = state
+            .attempts_at(job.id, id)
+            .filter(|it| it.cost.uplink > 0 && !it.is_reported)
+            .map(|it| it.runner);
+        holders.chain(makers).for_each(|worker| *unsent.entry(worker).or_default() += 1);
+    }
+    state.stage_mut(job.id, stage).unsent = unsent;
+}
+
+/// A worker's new figures, or `None` if they are as they were.
+fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option<Uplink> {
+    let (before, Sums { claimed, owed, owed_alone, unsent, delivered }) =
+        (worker.uplink, sums.copied().unwrap_or_default());
+    let (mut uplink, fleet) = (
+        Uplink { claimed_bytes: claimed, owed_bytes: owed, unsent_bytes: unsent, ..before },
+        state.fleet.uplinks,
+    );
+    if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
+        uplink.latest = sample.is_backlogged.then_some(sample);
+        // What a shared output yields is only attributed by the records, and says nothing new about them.
+        if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
+            let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);
+            uplink.record = Some((record + RATE_SMOOTHING * (sample.bytes_per_second - record), state.now));
+        }
+    }
+    uplink.rate = match uplink.record {
+        Some((rate, measured)) if state.now < measured + MEASUREMENT_LIFETIME => rate.max(1.0),
+        Some((rate, _)) => rate.max(fleet.typical_rate / 2.0),
+        None => fleet.typical_rate,
+    };
+    uplink.slowness = (2.0 * (fleet.fast_rate / uplink.rate).log2()).ceil() as u8;
+    let is_at_rest = sums.is_none() && before.meter.is_idle() && before.unsent_bytes == 0.0;
+    (!is_at_rest || (uplink.rate, uplink.slowness) != (before.rate, before.slowness)).then_some(uplink)
+}
+
+fn summarize_uplinks(state: &State) -> Uplinks {
+    let rate_of = |worker: &Runner| worker.uplink.record.map_or(UPLINK_ASSUMED, |_| worker.uplink.rate);
+    let working = || workers(state).filter(|worker| worker.takes_work());
+    let mut rates: Vec<_> = working().map(rate_of).collect();
+    if rates.is_empty() {
+        return Uplinks::default();
+    }
+    let quantile = |values: &mut [f64], share: f64| {
+        *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
+    };
+    let is_copying = |worker: &Runner| {
+        worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.duty == Duty::Restore && !it.is_late)
+    };
+    let total_rate = working().map(|worker| worker.uplink.rate).sum();
+    Uplinks {
+        typical_rate: quantile(&mut rates, 1.0 / 2.0),
+        fast_rate: quantile(&mut rates, 2.0 / 3.0),
+        total_rate,
+        unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
+        idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()
+            as u32,
+    }
+}

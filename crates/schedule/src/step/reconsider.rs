@@ -1,0 +1,168 @@
+//! Bringing each dirty task's attempts into line with what it needs.
+
+use assay_dataflow::TaskId;
+use assay_ledger::{Command, Job, Ledger, SealState};
+use assay_protocol::Duty;
+use rand::Rng;
+
+use super::attempts;
+use crate::{
+    Proposal,
+    params::TAKEOVER_TASKS_PER_STEP,
+    policy::{
+        audits::{self, Step},
+        needs::{self, Needs, Start},
+        shuffle,
+    },
+    state::{Pool, StageSummary, State},
+};
+
+pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
+    let mut allowed = if state.is_expecting_runners() { TAKEOVER_TASKS_PER_STEP } else { usize::MAX };
+    loop {
+        while allowed > 0
+            && let Some((job, task)) = state.dirty.pop_first()
+        {
+            allowed -= 1;
+            if let Some(job) = state.running_job(ledger, job) {
+                reconsider(state, rng, ledger, job, task);
+            }
+        }
+        for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+            review_shuffles(state, job);
+            review_closing(state, job);
+        }
+        if state.dirty.is_empty() || allowed == 0 {
+            return;
+        }
+    }
+}
+
+fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
+    refresh_availability(state, job, id);
+    let needs = Needs::of(state, job, id);
+    for attempt in state.task(job.id, id).attempts.clone() {
+        if !needs.are_served_by(job, &state.attempts[&attempt]) {
+            state.end_attempt(attempt);
+        }
+    }
+    set_wants_inputs(state, job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());
+    draw_auditors(state, rng, ledger, job, id);
+    pursue_audits(state, job, id);
+    for duty in needs.duties() {
+        match needs::start(state, job, id, duty) {
+            Start::Now => {
+                let is_routine = needs::is_routine(state, job, id, duty);
+                state.job_mut(job.id).enqueue(Pool::of(job, id, duty), id, duty, is_routine);
+            }
+            Start::Later => _ = state.parked.insert((job.id, id)),
+            Start::No => {}
+        }
+    }
+}
+
+/// Works out whether the task's output can be had, and notes any change for its readers.
+fn refresh_availability(state: &mut State, job: &Job, id: TaskId) {
+    let task = job.task(id);
+    let root = task.root().filter(|_| task.is_readable());
+    let is_held = root.is_some() && task.seal != SealState::Broken && state.holders(job, id).next().is_some();
+    let (available, root) = (is_held && job.is_cleared(id), root.filter(|_| job.is_cleared(id)));
+    let stage = state.stage_mut(job.id, id.stage);
+    let soft = &mut stage.tasks[id.index as usize];
+    soft.is_held = is_held;
+    soft.wants_copy &= is_held;
+    if std::mem::take(&mut soft.holders_changed) | (std::mem::replace(&mut soft.announced, root) != root) {
+        stage.changed.insert(id.index);
+        stage.sources = None;
+    }
+    if std::mem::replace(&mut soft.available, available) != available {
+        stage.available = if available { stage.available + 1 } else { stage.available - 1 };
+        state.wake_readers(job, id);
+    }
+}
+
+/// Records whether the task's inputs are to be kept available, and wakes those that then have to be restored.
+fn set_wants_inputs(state: &mut State, job: &Job, id: TaskId, wants: bool) {
+    let soft = state.jobs.get_mut(&job.id).expect("the task is being reconsidered");
+    if std::mem::replace(&mut soft.task_mut(id).wants_inputs, wants) == wants {
+        return;
+    }
+    let stage = soft.stage_mut(id.stage);
+    stage.wanting = if wants { stage.wanting + 1 } else { stage.wanting - 1 };
+    if job.pipeline.shuffled_from(id.stage).is_none() || stage.wanting == u32::from(wants) {
+        let lacks_holder =
+            |&producer: &TaskId| !soft.task(producer).is_held || soft.task(producer).wants_copy;
+        state
+            .dirty
+            .extend(job.pipeline.producers(id).filter(lacks_holder).map(|producer| (job.id, producer)));
+    }
+}
+
+fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
+    let (task, proposal) = (job.task(id), Proposal::Draw(job.id, id));
+    let Some(mut count) = job.auditors_owed(id).filter(|_| !state.proposed.contains(&proposal)) else {
+        return;
+    };
+    if audits::is_too_early_to_draw(state, job, id) {
+        state.parked.insert((job.id, id));
+        return;
+    }
+    if task.promised.is_none() {
+        let newcomer = audits::newcomer(state, ledger, job, id);
+        count = count.max(audits::sample(state, rng, job, id, newcomer.is_some()));
+        newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
+    }
+    let root = task.root().expect("only a standing output is owed a draw");
+    let auditors = audits::draw(state, rng, task, count);
+    state.propose_once(proposal, Command::Draw { job: job.id, task: id, root, auditors });
+}
+
+fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
+    for &auditor in &job.task(id).auditors {
+        let due = state.now + state.reconnect_time();
+        match audits::next_step(state, job, id, auditor) {
+            Step::Nothing => continue,
+            Step::AwaitReturn => {
+                state.task_mut(job.id, id).auditor_due.get_or_insert(due);
+                state.parked.insert((job.id, id));
+                continue;
+            }
+            Step::Assign(worker) => attempts::assign(state, job, id, Duty::Audit, worker),
+            Step::End(why) => attempts::end_audit(state, job, id, auditor, why),
+        }
+        state.task_mut(job.id, id).auditor_due = None;
+    }
+}
+
+/// Wakes the reducers of a stage whose summary has changed.
+fn review_shuffles(state: &mut State, job: &Job) {
+    for (at, stage) in (0..).zip(&job.pipeline.stages).filter(|&(at, _)| job.feeds_a_shuffle(at)) {
+        let (now, counts, is_worth_reading) =
+            (state.now, job.counts(at), shuffle::is_worth_reading(state, job, at));
+        let soft = state.stage_mut(job.id, at);
+        soft.all_committed = soft.all_committed.or((counts.committed == stage.tasks).then_some(now));
+        let summary = StageSummary {
+            is_worth_reading: is_worth_reading || soft.summary.is_worth_reading,
+            all_standing: counts.standing == stage.tasks,
+            all_available: soft.available == stage.tasks,
+            all_proven: counts.proven == stage.tasks,
+            is_undisputed: counts.disputed == 0,
+        };
+        if std::mem::replace(&mut soft.summary, summary) != summary {
+            state.dirty.extend(job.pipeline.consumers(TaskId::new(at, 0)).map(|reducer| (job.id, reducer)));
+        }
+    }
+}
+
+/// Once the result is complete, wakes the task that publishes it, and any audits that stand in the way.
+fn review_closing(state: &mut State, job: &Job) {
+    let is_unsettled = job.stages.iter().any(|stage| stage.auditing + stage.disputed > 0);
+    let closing = job.is_complete().then_some(is_unsettled);
+    if std::mem::replace(&mut state.job_mut(job.id).closing, closing) != closing {
+        state.dirty.insert((job.id, TaskId::new(job.stages.len() as u8 - 1, 0)));
+        if closing == Some(true) {
+            let audited = job.tasks().filter(|(_, task)| !task.auditors.is_empty());
+            state.dirty.extend(audited.map(|(id, _)| (job.id, id)));
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! One simulated run of a [`Profile`]: the fleet, what befalls it, and the figures.
+
+use std::time::Duration;
+
+use assay_dataflow::JobId;
+use assay_ledger::Progress;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use serde::Serialize;
+
+use crate::{
+    Conduct, NodeIndex, Sample, Sim, Spread,
+    profile::{Liars, Profile, tidewater_job},
+};
+
+/// A wider lie is nearly sure to fail its spot check, and a narrower one does less harm.
+const WORST_LIE: Spread = Spread::Pieces(63);
+/// A timeline has about this many lines for as long as the floor.
+const SAMPLES_PER_FLOOR: f64 = 16.0;
+/// How long a PC sleeps.
+const NAP: Duration = Duration::from_secs(60);
+/// The bases in a megabyte of FASTQ.
+const SMALL_JOB_BASES: f64 = 5e5;
+/// A run that has not ended after a hundred times its floor, and a day more, is taken to be stuck.
+const FLOORS_MAX: f64 = 100.0;
+const DAY_SECONDS: f64 = 24.0 * 3600.0;
+
+/// The figures of one simulated run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Run {
+    /// Whether the job was finalized with the right result.
+    pub correct: bool,
+    /// From the start of the upload to the end of the job.
+    pub seconds: f64,
+    pub upload_seconds: f64,
+    /// What the links of this run's fleet allow.
+    pub floor_seconds: f64,
+    /// When each stage had first committed all its tasks, counted from the end of the upload.
+    pub stage_seconds: Vec<f64>,
+    /// How long the small job took, if there was one and it ended first.
+    pub small_job_seconds: Option<f64>,
+    pub progress: Progress,
+    /// How many attempts were given to hostile workers.
+    pub hostile_attempts: u64,
+    pub lies: u64,
+    pub convictions: usize,
+    pub pieces_fetched: u64,
+    pub bytes_between_workers: u64,
+    pub bytes_relayed: u64,
+    pub bytes_from_notaries: u64,
+    pub bytes_to_notaries: u64,
+    /// How many times over the notaries sent the job's input.
+    pub input_sent_times: f64,
+    /// Attempts that were given up because a disk was full.
+    pub full_disks: u64,
+    /// The most that any worker had to keep on its disk.
+    pub disk_bytes_max: u64,
+    pub cpu_seconds: f64,
+    /// Kernel time spent on making outputs again, over that of running each task once.
+    pub redone_for_churn: f64,
+    pub redone_for_lies: f64,
+    pub messages_to_coordinators: u64,
+    pub log_bytes: u64,
+    /// In real time: the longest that one conviction held up the ledger.
+    pub longest_conviction_ms: f64,
+}
+
+impl Run {
+    /// The time as a multiple of the least that the links allow.
+    pub fn time_vs_floor(&self) -> f64 {
+        self.seconds / self.floor_seconds
+    }
+}
+
+/// A run that is under way.
+struct Running<'a> {
+    profile: &'a Profile,
+    seed: u64,
+    grid: Sim,
+    dice: StdRng,
+    workers: Vec<NodeIndex>,
+    hostile: Vec<NodeIndex>,
+    replaced: u32,
+    /// What is yet to befall the workers' lines, the last first, in seconds after the submission.
+    mishaps: Vec<(f64, NodeIndex, Mishap)>,
+    /// Of liars who take turns: those who wait, and the one whose turn it is.
+    sleepers: Vec<NodeIndex>,
+    awake: Option<NodeIndex>,
+}
+
+#[derive(Clone, Copy)]
+enum Mishap {
+    RateHalves,
+    Sleeps(Duration),
+}
+
+impl Profile {
+    /// Simulates the job to its end.
+    pub fn run(&self, seed: u64) -> Run {
+        self.watch(seed, |_| {})
+    }
+
+    /// Like [`run`](Self::run), and shows how the job stands at regular intervals.
+    pub fn watch(&self, seed: u64, mut show: impl FnMut(Sample)) -> Run {
+        let mut run = Running::new(self, seed);
+        let (job, began, floor) =
+            (run.grid.submit(self.job.clone()), run.grid.now(), self.floor_seconds(seed));
+        let (mut seconds, mut stage_seconds, mut sampled) =
+            (0.0, Vec::new(), (0.0, run.grid.totals().clone()));
+        let (mut small_job, mut small_job_seconds) = (None, None);
+        while run.grid.job(job).ending.is_none() && seconds < FLOORS_MAX * floor + DAY_SECONDS {
+            run.grid.step();
+            seconds = (run.grid.now() - began).as_secs_f64();
+            run.befall(job, seconds);
+
+            let grid = &mut run.grid;
+            if let Some(at) = self.small_job_at.filter(|&at| seconds >= at && small_job_seconds.is_none()) {
+                let small =
+                    *small_job.get_or_insert_with(|| grid.submit(tidewater_job(SMALL_JOB_BASES, 1, 1, 1)));
+                small_job_seconds = grid.is_right(small).then_some(seconds - at);
+            }
+            let interval = (floor / SAMPLES_PER_FLOOR).max(seconds / (4.0 * SAMPLES_PER_FLOOR));
+            if seconds >= sampled.0 + interval || grid.job(job).ending.is_some() {
+                show(Sample::take(grid, job, seconds, seconds - sampled.0, &sampled.1));
+                sampled = (seconds, grid.totals().clone());
+            }
+            let mut stages = grid.job(job).stages.iter().zip(&self.job.stages).skip(stage_seconds.len());
+            stage_seconds
+                .extend(stages.next().filter(|(counts, of)| counts.committed == of.tasks).map(|_| seconds));
+        }
+        let hostile_attempts = run.hostile.iter().map(|&who| run.grid.nodes[who].assignments).sum();
+        Run {
+            floor_seconds: floor,
+            stage_seconds,
+            small_job_seconds,
+            hostile_attempts,
+            ..self.measure(&run.grid, job, seconds)
+        }
+    }
+
+    fn measure(&self, grid: &Sim, id: JobId, seconds: f64) -> Run {
+        let (job, totals) = (grid.job(id), grid.totals());
+        let once: f64 = self.job.stages.iter().map(|stage| stage.run_cpu_s).sum();
+        let stages = self.job.stages.iter().zip(&job.stages);
+        let for_lies: f64 = stages
+            .map(|(of, counts)| of.run_cpu_s * f64::from(counts.recomputed) / f64::from(of.tasks))
+            .sum();
+        Run {
+            correct: grid.is_right(id),
+            seconds: self.upload_seconds() + seconds,
+            upload_seconds: self.upload_seconds(),
+            floor_seconds: 0.0,
+            stage_seconds: Vec::new(),
+            small_job_seconds: None,
+            progress: job.progress,
+            hostile_attempts: 0,
+            lies: totals.lies,
+            convictions: grid.ledger().convictions().len(),
+            pieces_fetched: totals.pieces_fetched,
+            bytes_between_workers: totals.bytes_between_workers,
+            bytes_relayed: totals.bytes_relayed,
+            bytes_from_notaries: totals.bytes_from_notaries,
+            bytes_to_notaries: totals.bytes_to_notaries,
+            input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
+            full_disks: totals.full_disks,
+            disk_bytes_max: totals.disk_bytes_max,
+            cpu_seconds: totals.cpu_s,
+            redone_for_churn: (totals.making_cpu_s - once - for_lies).max(0.0) / once,
+            redone_for_lies: for_lies / once,
+            messages_to_coordinators: totals.messages_to_coordinators,
+            log_bytes: totals.log_bytes,
+            longest_conviction_ms: grid.leader.longest_conviction.as_secs_f64() * 1e3,
+        }
+    }
+}
+
+impl<'a> Running<'a> {
+    fn new(profile: &'a Profile, seed: u64) -> Self {
+        let (grid, dice) = (Sim::new(seed, profile.timing), StdRng::seed_from_u64(seed));
+        let (workers, hostile, mishaps, sleepers) = Default::default();
+        let mut run =
+            Self { profile, seed, grid, dice, workers, hostile, replaced: 0, mishaps, sleepers, awake: None };
+        (0..profile.notaries).for_each(|_| _ = run.grid.add_notary(profile.notary));
+        run.plan_mishaps();
+        let mut conducts = profile.liars.conducts(&mut run.dice);
+        conducts.resize(profile.workers, Conduct::Honest);
+        conducts.shuffle(&mut run.dice);
+        for (number, conduct) in (0..).zip(conducts) {
+            let who = run.grid.add_worker(profile.machine(seed, number), conduct);
+            run.workers.push(who);
+            run.hostile.extend((conduct != Conduct::Honest).then_some(who));
+        }
+        run.sleepers = run.hostile.clone();
+        run.grid.step();
+        run
+    }
+
+    /// At some moment before the job could end, a quarter of the lines halve their rates, and a tenth of the PCs sleep.
+    fn plan_mishaps(&mut self) {
+        let (floor, first) = (self.profile.floor_seconds(self.seed), self.profile.notaries);
+        for who in (first..first + self.profile.workers).filter(|_| self.profile.has_failing_lines) {
+            let mishap = match self.dice.random_range(0..20) {
+                0..5 => Mishap::RateHalves,
+                5..7 => Mishap::Sleeps(NAP),
+                _ => continue,
+            };
+            self.mishaps.push((self.dice.random_range(0.0..floor), who, mishap));
+        }
+        self.mishaps.sort_by(|one, other| other.0.total_cmp(&one.0));
+    }
+
+    /// Everything that is due to befall the fleet, this long after the job was submitted.
+    fn befall(&mut self, job: JobId, seconds: f64) {
+        let Profile { churn_per_hour, workers, timing, .. } = *self.profile;
+        while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
+            let seat = self.dice.random_range(0..workers);
+            let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
+            self.grid.kill(self.workers[seat], true);
+            self.workers[seat] = self.grid.add_worker(machine, Conduct::Honest);
+            self.replaced += 1;
+        }
+        while let Some((_, who, mishap)) = self.mishaps.pop_if(|(due, ..)| *due <= seconds) {
+            match mishap {
+                Mishap::RateHalves => {
+                    self.grid.set_machine(who, self.grid.nodes[who].machine.with_links_times(0.5))
+                }
+                Mishap::Sleeps(span) => self.grid.suspend(who, span),
+            }
+        }
+        let is_time =
+            |every: Duration| self.grid.now().as_millis() % every.as_millis() < timing.tick.as_millis();
+        let rejoins = self.profile.liars_rejoin_every.is_some_and(is_time);
+        for &who in &self.hostile {
+            self.grid.confess_when_it_hurts(who, job);
+            if rejoins && self.grid.nodes[who].is_up && self.grid.nodes[who].attempts.is_empty() {
+                self.grid.rejoin(who);
+            }
+        }
+        if matches!(self.profile.liars, Liars::InTurn(_)) && self.awake.is_none_or(|who| self.is_spent(who)) {
+            self.awake = self.wake_next();
+        }
+    }
+
+    /// A liar whose turn it is has had it once it is gone, or while it has no work to spoil.
+    fn is_spent(&self, who: NodeIndex) -> bool {
+        let node = &self.grid.nodes[who];
+        !node.is_up || (!node.has_lied && node.attempts.is_empty())
+    }
+
+    /// Wakes the liar that can do the most harm now: the one with work in the earliest stage.
+    fn wake_next(&mut self) -> Option<NodeIndex> {
+        let Self { grid, sleepers, .. } = self;
+        if let Some(last) = self.awake.filter(|&last| grid.nodes[last].is_up) {
+            grid.set_conduct(last, Conduct::Vouches);
+            sleepers.push(last);
+        }
+        let earliest = |at: usize| {
+            let running =
+                grid.nodes[sleepers[at]].attempts.values().filter(|attempt| attempt.report.is_none());
+            Some((running.map(|attempt| attempt.assignment.task.stage).min()?, at))
+        };
+        let who = sleepers.swap_remove((0..sleepers.len()).filter_map(earliest).min()?.1);
+        grid.set_conduct(who, Conduct::Lies(1.0, WORST_LIE));
+        Some(who)
+    }
+}
+
+impl Liars {
+    fn conducts(&self, dice: &mut StdRng) -> Vec<Conduct> {
+        match self {
+            Self::Listed(conducts) => conducts.clone(),
+            Self::EachOnce(count) => {
+                (0..*count).map(|_| Conduct::LiesOnce(dice.random_range(0..3), WORST_LIE)).collect()
+            }
+            Self::InTurn(count) => vec![Conduct::Vouches; *count],
+        }
+    }
+}

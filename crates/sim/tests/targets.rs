@@ -1,0 +1,97 @@
+//! How long whole jobs take in virtual time, against what their links allow and against what attackers can add.
+//!
+//! Virtual time does not depend on the machine that runs the test. To see where a run's time went, replay it with the
+//! `profile` example.
+
+use std::{thread, time::Duration};
+
+use assay_sim::{
+    ATTACKS,
+    profile::{Liars, Profile, Run},
+};
+
+const SEEDS: [u64; 3] = [1, 2, 3];
+
+/// Runs each profile with its seed, side by side.
+fn run_all(runs: impl IntoIterator<Item = (Profile, u64)>) -> Vec<Run> {
+    let runs: Vec<_> = thread::scope(|scope| {
+        let threads = runs.into_iter().map(|(profile, seed)| scope.spawn(move || profile.run(seed)));
+        threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(runs.iter().all(|run| run.correct), "{runs:?}");
+    runs
+}
+
+fn on_every_seed(profile: &Profile) -> Vec<Run> {
+    run_all(SEEDS.map(|seed| (profile.clone(), seed)))
+}
+
+#[track_caller]
+fn assert_at_most(limit: f64, runs: &[Run], figure: impl Fn(&Run) -> f64) {
+    let figures: Vec<_> = runs.iter().map(figure).collect();
+    assert!(figures.iter().all(|&figure| figure <= limit), "{figures:.2?} against {limit}");
+}
+
+fn regenerated_share(run: &Run) -> f64 {
+    run.progress.regenerated as f64 / run.progress.tasks as f64
+}
+
+/// With fixed rates and waits, this job of 358 tasks regenerated 600 outputs.
+#[test]
+fn uplinks_that_are_full_for_minutes_cause_no_storm() {
+    assert_at_most(0.02, &on_every_seed(&Profile::saturated()), regenerated_share);
+}
+
+#[test]
+fn a_calm_job_on_uneven_lines_regenerates_little() {
+    assert_at_most(0.05, &on_every_seed(&Profile::pilot().calm()), regenerated_share);
+}
+
+#[test]
+fn where_the_notaries_link_is_scarce_they_send_the_input_about_once() {
+    let profile = Profile::miniature();
+    let runs = on_every_seed(&profile);
+    assert_at_most(1.25, &runs, |run| run.input_sent_times);
+    assert_at_most(1.55, &runs, Run::time_vs_floor);
+}
+
+#[test]
+fn disks_of_twice_what_a_job_needs_send_no_task_to_a_notary() {
+    let mut profile = Profile::saturated();
+    let outputs =
+        profile.job.stages.iter().map(|it| it.forward_bytes + it.extra.as_ref().map_or(0, |it| it.1));
+    profile.worker.disk_bytes = 2 * outputs.sum::<u64>() / profile.workers as u64;
+    // Summarizing is the notaries' own task.
+    assert_at_most(1.0, &on_every_seed(&profile), |run| run.progress.notary_runs as f64);
+}
+
+#[test]
+fn a_small_job_is_done_in_seconds_in_the_middle_of_a_shuffle() {
+    let profile = Profile { small_job_at: Some(120.0), ..Profile::pilot().calm() };
+    assert_at_most(10.0, &on_every_seed(&profile), |run| run.small_job_seconds.unwrap_or(f64::INFINITY));
+}
+
+/// Two workers in a hundred try each attack, and hang up whenever they are idle in the hope of seeming new.
+fn withstands_every_attack(calm: &Profile, seed: u64) {
+    let attacked = |conduct| Profile {
+        liars: Liars::Listed(vec![conduct; calm.workers / 50]),
+        liars_rejoin_every: Some(Duration::from_secs(1)),
+        ..calm.clone()
+    };
+    let limit = 1.5 * calm.run(seed).seconds + 30.0;
+    let runs = run_all(ATTACKS.map(|(_, conduct)| (attacked(conduct), seed)));
+    assert!(runs.iter().all(|run| run.hostile_attempts > 0), "the attackers were given no work");
+    let times = ATTACKS.iter().zip(&runs).map(|((name, _), run)| (name, run.seconds));
+    let too_slow: Vec<_> = times.filter(|&(_, seconds)| seconds > limit).collect();
+    assert!(too_slow.is_empty(), "seed {seed}: {too_slow:.0?} against {limit:.0} s");
+}
+
+#[test]
+fn two_percent_of_the_workers_cannot_hold_up_a_job_of_a_second() {
+    SEEDS.into_iter().for_each(|seed| withstands_every_attack(&Profile::second(), seed));
+}
+
+#[test]
+fn two_percent_of_the_workers_cannot_hold_up_a_job_of_ten_minutes() {
+    withstands_every_attack(&Profile::ten_minutes(), SEEDS[0]);
+}
