@@ -163,17 +163,29 @@ impl Tallier {
                 put_item(block, kind, name.into());
             }
             self.cipher.encrypt_blocks(&mut blocks[..names.len().next_multiple_of(LANES)]);
-            for (value, &weight) in blocks.iter().zip(weights) {
-                sum = sum + weighed(u128::from_le_bytes(value.0), weight);
-            }
+            let values = blocks[..weights.len()].iter().map(|value| u128::from_le_bytes(value.0));
+            sum.sum = if are_ones(weights) {
+                values.fold(sum.sum, u128::wrapping_add)
+            } else {
+                values
+                    .zip(weights)
+                    .fold(sum.sum, |sum, (value, &weight)| sum.wrapping_add(weighed(value, weight)))
+            };
         }
         self.accounts[account as usize] = sum;
     }
 
     /// Adds runs of one length, and empties `lanes`. It asks `name` for each item's, by its lane and its index in
-    /// the run. It asks for unused lanes too, and ignores the answers.
+    /// the run. It asks for unused lanes too, and ignores the answers. `bits` gives the room that a run of
+    /// some weight takes, for [`Tally::bits`].
     #[inline(always)]
-    pub fn add_lanes(&mut self, lanes: &mut Lanes, length: u32, name: impl Fn(usize, u32) -> u64) {
+    pub fn add_lanes(
+        &mut self,
+        lanes: &mut Lanes,
+        length: u32,
+        bits: impl Fn(u64) -> u64,
+        name: impl Fn(usize, u32) -> u64,
+    ) {
         let mut sums = Sums { wrapped: [0; _], upper: [0; _] };
         for start in (0..length).step_by(ROWS) {
             let rows = &mut self.rows.0[..ROWS.min((length - start) as usize)];
@@ -189,11 +201,18 @@ impl Tallier {
             self.cipher.encrypt_blocks(rows.as_flattened_mut());
             sums.add(rows);
         }
-        for lane in 0..std::mem::take(&mut lanes.used).min(LANES) {
-            let account = &mut self.accounts[lanes.accounts[lane] as usize];
-            let (value, weight) = (sums.of(lane), lanes.weights[lane]);
-            let runs = (value as u64).wrapping_mul(value as u64).wrapping_mul(weight);
-            *account = *account + Tally { runs, ..weighed(value, weight) };
+        let used = std::mem::take(&mut lanes.used).min(LANES);
+        let mut add = |lane: usize, weight: u64| {
+            let (account, value) = (&mut self.accounts[lanes.accounts[lane] as usize], sums.of(lane));
+            let square = (value as u64).wrapping_mul(value as u64);
+            account.sum = account.sum.wrapping_add(weighed(value, weight));
+            account.runs = account.runs.wrapping_add(square.wrapping_mul(weight));
+            account.bits += bits(weight);
+        };
+        if are_ones(&lanes.weights[..used]) {
+            (0..used).for_each(|lane| add(lane, 1));
+        } else {
+            (0..used).for_each(|lane| add(lane, lanes.weights[lane]));
         }
     }
 
@@ -245,8 +264,14 @@ fn put_item(block: &mut Block, kind: u64, name: u64) {
 }
 
 #[inline(always)]
-fn weighed(value: u128, weight: u64) -> Tally {
-    Tally { sum: value.wrapping_mul(weight.into()), ..Tally::default() }
+fn weighed(value: u128, weight: u64) -> u128 {
+    value.wrapping_mul(weight.into())
+}
+
+/// Most items weigh 1, and then nothing has to be multiplied.
+#[inline(always)]
+fn are_ones(weights: &[u64]) -> bool {
+    weights.iter().fold(0, |others, weight| others | weight ^ 1) == 0
 }
 
 #[cfg(test)]
@@ -275,7 +300,12 @@ mod tests {
             let mut lanes = Lanes::default();
             runs.iter().for_each(|_| _ = lanes.push(1, 0, 2));
             lanes.push(0, 0, 9);
-            tallier.add_lanes(&mut lanes, 35, |lane, index| 35 * (runs[0] + lane as u64) + u64::from(index));
+            tallier.add_lanes(
+                &mut lanes,
+                35,
+                |_| 0,
+                |lane, index| 35 * (runs[0] + lane as u64) + u64::from(index),
+            );
         }
         tallier.add_each(1, 0, &Vec::from_iter(0..7000u64), &[1; 7000]);
         let singly: Vec<_> = (0..7000).map(|item| (item, 3)).collect();

@@ -68,6 +68,25 @@ impl BitWriter {
         self.put((shifted ^ 1 << bits) << (zeros + 1) | 1 << zeros, zeros + 1 + bits);
     }
 
+    /// Many small numbers, gathered in a register.
+    #[inline(always)]
+    pub fn put_numbers(&mut self, values: impl Iterator<Item = u64>, order: u32) {
+        let (mut word, mut used) = (0, 0);
+        for value in values {
+            let shifted = value.saturating_add(1 << order);
+            let bits = shifted.ilog2();
+            let zeros = bits - order;
+            if used + zeros + bits < WORD_BITS {
+                word |= ((shifted ^ 1 << bits) << 1 | 1) << (used + zeros);
+                used += zeros + 1 + bits;
+            } else {
+                self.put(std::mem::take(&mut word), std::mem::take(&mut used));
+                self.put_number(value, order);
+            }
+        }
+        self.put(word, used);
+    }
+
     #[cold]
     fn with_large_number(mut self, value: u64, order: u32) -> Self {
         let shifted = u128::from(value) + (1 << order);
@@ -177,6 +196,26 @@ impl<'a> BitReader<'a> {
         }
         self.skip(zeros + 1 + bits);
         (word >> (zeros + 1) & ((1 << bits) - 1)) + (1 << bits) - (1 << order)
+    }
+
+    /// Fills each slot with what `convert` makes of a number. Small ones come out of a register, so that none waits for
+    /// a load whose address depends on the one before.
+    #[inline(always)]
+    pub fn get_numbers(&mut self, slots: &mut [u64], order: u32, mut convert: impl FnMut(u64) -> u64) {
+        let (mut word, mut used) = (self.peek(), 0);
+        for slot in slots {
+            let zeros = word.trailing_zeros();
+            let (bits, length) = (zeros + order, 2 * zeros + order + 1);
+            if used + length <= WORD_BITS {
+                *slot = convert((word >> zeros >> 1 & ((1 << bits) - 1)) + (1 << bits) - (1 << order));
+                (word, used) = (word >> length, used + length);
+            } else {
+                self.skip(used);
+                *slot = convert(self.get_number(order));
+                (word, used) = (self.peek(), 0);
+            }
+        }
+        self.skip(used);
     }
 }
 

@@ -1,10 +1,14 @@
 //! Which m-mer anchors a junction, and which bucket that is. This file is the definition; `scan` is the fast way.
 
+use std::hint::select_unpredictable as select;
+
 use super::dna::{mask, reverse_complement};
 
 /// One for each 11-mer and its reverse complement. About a tenth of them get nearly all of the k-mers.
 pub const BUCKETS: u32 = 1 << 21;
 const ANCHOR_BASES_MAX: u32 = 11;
+/// The most m-mers in a junction, rounded up to whole vectors.
+const POSITIONS: u32 = 24;
 
 /// Keeps a run of `A`, which is common in real reads, from ranking first.
 const RANK_SALT: u32 = 0x15_a3c7;
@@ -12,11 +16,11 @@ const RANK_FACTOR: u32 = 0x9e37_79b1;
 const BUCKET_STEP: u32 = 1_296_111;
 
 /// Above every rank.
-pub const UNFAVOURED: u32 = BUCKETS;
+const UNFAVOURED: u32 = BUCKETS;
 
 /// An order on the 32 trimers with their reverse complements. The constants were the best of 250 tried.
 #[inline(always)]
-pub fn trimer_score(forward: u32, backward: u32) -> u32 {
+pub fn trimer_score(forward: u16, backward: u16) -> u16 {
     (forward.min(backward) ^ 10).wrapping_mul(47) & 63
 }
 
@@ -40,6 +44,7 @@ pub enum Anchor {
 }
 
 impl Geometry {
+    #[inline(always)]
     pub fn new(k: u32) -> Self {
         let m = ANCHOR_BASES_MAX.min(k - 2);
         Self { k, m, flank: k - m }
@@ -53,31 +58,42 @@ impl Geometry {
 
     /// The m-mer of least priority. Should it stand twice, the one nearest the start on its own strand wins, and then
     /// the smaller junction; only a palindrome can tie in all three.
+    #[inline(always)]
     pub fn anchor(self, junction: u64) -> Anchor {
         let mirror = reverse_complement(junction, self.k - 1);
-        let mmer = |strand: u64, at: u32| (strand >> (2 * at) & mask(self.m)) as u32;
-        let merit = |at: u32| {
-            let mirrored_at = self.flank - 1 - at;
-            let (forward, backward) = (mmer(junction, at), mmer(mirror, mirrored_at));
-            match self.is_upright(forward) {
-                true => (self.priority(forward), at, junction, at),
-                false => (self.priority(backward), mirrored_at, mirror, at),
-            }
-        };
-        let (_, upright_at, _, at) = (1..self.flank).map(merit).fold(merit(0), Ord::min);
+        // One number for each position, so that the loop becomes vector code.
+        let mut least = u64::MAX;
+        for at in 0..u64::from(POSITIONS) {
+            let mirrored_at = u64::from(self.flank - 1).wrapping_sub(at) % 32;
+            let (forward, backward) =
+                (junction >> (2 * at) & mask(self.m), mirror >> (2 * mirrored_at) & mask(self.m));
+            let is_upright = self.is_upright(forward as u32);
+            let priority = self.priority_of(forward as u32, backward as u32);
+            let (upright_at, is_greater) =
+                select(is_upright, (at, junction > mirror), (mirrored_at, mirror > junction));
+            let merit = u64::from(priority) << 16 | upright_at << 8 | u64::from(is_greater) << 7 | at;
+            least = least.min(select(at < self.flank.into(), merit, u64::MAX));
+        }
+        let (upright_at, at) = (least as u32 >> 8 & 31, least as u32 & 31);
         if junction == mirror { Anchor::Palindrome(upright_at) } else { Anchor::At(at) }
     }
 
+    /// The priority of an m-mer, given both of its strands.
+    ///
     /// M-mers whose middle trimer scores less than all their others come first. Two of those cannot be close
     /// together, so anchors are spaced more evenly, and there are 12% fewer segments than by rank alone.
-    pub fn priority(self, upright: u32) -> u32 {
+    #[inline(always)]
+    pub fn priority_of(self, forward: u32, backward: u32) -> u32 {
         let score = |at: u32| {
-            let trimer = upright >> (2 * at) & 63;
-            trimer_score(trimer, reverse_complement(trimer.into(), 3) as u32)
+            trimer_score((forward >> (2 * at) & 63) as u16, (backward >> (2 * (self.m - 3 - at)) & 63) as u16)
         };
-        let middle = self.m / 2 - 1;
-        let is_favoured = (0..self.m - 2).all(|at| at == middle || score(at) > score(middle));
-        self.rank(upright) | if is_favoured { 0 } else { UNFAVOURED }
+        let (middle, mut others) = (self.m / 2 - 1, u16::MAX);
+        for at in 0..ANCHOR_BASES_MAX / 2 - 1 {
+            let at = at.min(middle - 1);
+            others = others.min(score(at)).min(score(middle + 1 + at));
+        }
+        self.rank(select(self.is_upright(forward), forward, backward))
+            | select(score(middle) < others, 0, UNFAVOURED)
     }
 
     /// Whether an m-mer is on the strand that buckets are written in: the one with `A` or `C` in the middle.
@@ -92,6 +108,19 @@ impl Geometry {
         let below = (1 << self.m) - 1;
         let packed = upright & below | upright >> 1 & !below;
         (packed ^ RANK_SALT).wrapping_mul(RANK_FACTOR) & self.rank_mask()
+    }
+
+    /// The highest 16 bits of [`rank`](Self::rank), from an upright m-mer's first eight bases and its last eight. It
+    /// is the same multiplication, done in words of 16 bits.
+    #[inline(always)]
+    pub fn top_of_rank(self, first: u16, last: u16) -> u16 {
+        let low_bits = 2 * self.m - 17;
+        let (low_mask, below) = ((1 << low_bits) - 1, (1 << (self.m - low_bits)) - 1);
+        let high = (first >> low_bits & below | last & !below) ^ (RANK_SALT >> low_bits) as u16;
+        let low = (first ^ RANK_SALT as u16) & low_mask;
+        let carried = (low * (RANK_FACTOR as u16 & low_mask)) >> low_bits;
+        let of_low = low.wrapping_mul((RANK_FACTOR >> low_bits) as u16).wrapping_add(carried);
+        high.wrapping_mul(RANK_FACTOR as u16).wrapping_add(of_low)
     }
 
     /// Low ranks are the busy ones. Steps of the golden ratio deal them evenly to every range of buckets.

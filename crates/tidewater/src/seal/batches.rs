@@ -16,8 +16,6 @@ pub struct SegmentTallier {
     tallier: Tallier,
     /// One for each length.
     batches: Vec<Batch>,
-    /// For each account, the most that its segments take in a piece.
-    bits: Vec<u64>,
 }
 
 #[derive(Clone)]
@@ -35,13 +33,11 @@ impl SegmentTallier {
             geometry,
             tallier: Tallier::new(key, accounts),
             batches: vec![batch; geometry.flank as usize + 1],
-            bits: vec![0; accounts],
         }
     }
 
     #[inline(always)]
     pub fn add(&mut self, account: u32, segment: Segment, weight: u64) {
-        self.bits[account as usize] += segment_bits_max(segment.more, weight, self.geometry);
         let batch = &mut self.batches[segment.more as usize];
         let lane = batch.lanes.push(account, segment.bucket.into(), weight);
         (batch.heads[lane], batch.tails[lane]) = (segment.head.0, segment.tail);
@@ -52,7 +48,7 @@ impl SegmentTallier {
 
     pub fn finish(mut self) -> Vec<Tally> {
         (0..=self.geometry.flank).for_each(|more| self.settle(more));
-        self.tallier.finish().into_iter().zip(self.bits).map(|(tally, bits)| tally.with_bits(bits)).collect()
+        self.tallier.finish()
     }
 
     #[inline(never)]
@@ -64,6 +60,7 @@ impl SegmentTallier {
                 self.tallier.add_lanes(
                     lanes,
                     more + 1,
+                    |weight| segment_bits_max(more, weight, geometry),
                     #[inline(always)]
                     |lane, index| {
                         let segment = Segment { bucket: 0, head: Kmer(heads[lane]), more, tail: tails[lane] };

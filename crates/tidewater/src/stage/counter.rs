@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Params, cpu,
-    format::{block::SLICE_KMERS, require},
+    format::require,
     kmer::{Counted, Geometry, Kmer, Segment},
     sorter::Sorter,
 };
@@ -139,7 +139,7 @@ struct Batch<'a, S> {
     min_count: u64,
     /// As they came, repeats and all.
     pending: Counted,
-    index: Index,
+    index: Index<u16>,
     totals: Vec<u64>,
     /// The batch's earlier k-mers, if they were too many for the table.
     overflow: Sorter<'a>,
@@ -153,7 +153,7 @@ impl<S: SliceSink> Batch<'_, S> {
     /// In a large bucket: ends the batch if it may end here, and otherwise sees that it can take so many more k-mers.
     #[inline(never)]
     fn make_room(&mut self, bucket: u32, may_end: bool, kmers: usize) -> Result<(), Fault> {
-        if !may_end && self.pending.len() + kmers <= SLICE_KMERS {
+        if !may_end && self.pending.len() + kmers <= SMALL_BUCKET_KMERS_MAX {
             return Ok(());
         }
         let allowance = self.allowance.checked_sub(self.pending.len() as u64);
@@ -186,10 +186,7 @@ impl<S: SliceSink> Batch<'_, S> {
                 self.slicer.add(
                     bucket,
                     #[inline(always)]
-                    |[solid, weak]| {
-                        select(kmers, counts, solid, |count| count >= self.min_count);
-                        select(kmers, counts, weak, |count| count < self.min_count);
-                    },
+                    |classes| classify(kmers, counts, self.min_count, classes),
                 )
             },
         )
@@ -200,7 +197,7 @@ impl<S: SliceSink> Batch<'_, S> {
 #[inline(always)]
 fn count<'a>(
     pending: &mut Counted,
-    index: &'a mut Index,
+    index: &'a mut Index<u16>,
     totals: &'a mut Vec<u64>,
 ) -> Result<(&'a [u64], &'a [u64]), Fault> {
     let mut numbering = index.start(pending.len());
@@ -218,17 +215,28 @@ fn count<'a>(
     Ok((kmers, &totals[1..=kmers.len()]))
 }
 
-/// Appends every k-mer, and moves on only from those that are wanted, so that no branch depends on a count.
+/// Appends each k-mer to its class. It writes each to both, and moves on in one, so that no branch depends on a count.
 #[inline(always)]
-fn select(kmers: &[u64], counts: &[u64], into: &mut Counted, wanted: impl Fn(u64) -> bool) {
-    let mut at = into.len();
-    let end = at + counts.iter().filter(|&&count| wanted(count)).count();
-    into.kmers.resize(end + 1, Kmer(0));
-    into.counts.resize(end + 1, 0);
-    let (into_kmers, into_counts) = (&mut into.kmers[..], &mut into.counts[..]);
-    for (&kmer, &count) in kmers.iter().zip(counts) {
-        (into_kmers[at], into_counts[at]) = (Kmer(kmer), count);
-        at += usize::from(wanted(count));
+fn classify(kmers: &[u64], counts: &[u64], min_count: u64, [solid, weak]: &mut [Counted; 2]) {
+    let (mut solids, mut weaks) = (solid.len(), weak.len());
+    let new_solids = counts.iter().filter(|&&count| count >= min_count).count();
+    for (class, new) in [(&mut *solid, new_solids), (&mut *weak, counts.len() - new_solids)] {
+        class.kmers.resize(class.len() + new + 1, Kmer(0));
+        class.counts.resize(class.kmers.len(), 1);
     }
-    into.truncate(end);
+    let (solid_kmers, weak_kmers) = (&mut solid.kmers[..], &mut weak.kmers[..]);
+    let solid_counts = &mut solid.counts[..solid_kmers.len()];
+    if min_count > 2 {
+        let mut at = weaks;
+        for &count in counts {
+            weak.counts[at] = count;
+            at += usize::from(count < min_count);
+        }
+    }
+    for (&kmer, &count) in kmers.iter().zip(counts) {
+        (solid_kmers[solids], solid_counts[solids], weak_kmers[weaks]) = (Kmer(kmer), count, Kmer(kmer));
+        (solids, weaks) = (solids + usize::from(count >= min_count), weaks + usize::from(count < min_count));
+    }
+    solid.truncate(solids);
+    weak.truncate(weaks);
 }

@@ -12,23 +12,45 @@ pub fn secret_factor() -> u64 {
     RandomState::new().hash_one(0) | 1
 }
 
-pub struct Index {
+/// `N` holds the numbers. The narrower it is, the more of the table stays in the cache.
+pub struct Index<N> {
     factor: u64,
-    slots: Vec<u32>,
+    slots: Vec<N>,
     keys: Vec<u64>,
 }
 
-impl Index {
+/// A type for the numbers of keys.
+pub trait Number: Copy + Default + Into<u32> {
+    /// The number must fit.
+    fn of(number: usize) -> Self;
+}
+
+impl Number for u16 {
+    #[inline(always)]
+    fn of(number: usize) -> Self {
+        number as Self
+    }
+}
+
+impl Number for u32 {
+    #[inline(always)]
+    fn of(number: usize) -> Self {
+        number as Self
+    }
+}
+
+impl<N: Number> Index<N> {
     pub fn new() -> Self {
         Self { factor: secret_factor(), slots: Vec::new(), keys: Vec::new() }
     }
 
     /// Forgets every key, and makes room for `keys_max` new ones.
     #[inline(always)]
-    pub fn start(&mut self, keys_max: usize) -> Numbering<'_> {
+    pub fn start(&mut self, keys_max: usize) -> Numbering<'_, N> {
+        assert_eq!(N::of(keys_max).into() as usize, keys_max);
         let slots = (SLOTS_PER_KEY * keys_max.max(1)).next_power_of_two();
         self.slots.clear();
-        self.slots.resize(slots, 0);
+        self.slots.resize(slots, N::default());
         if self.keys.len() < keys_max + 2 {
             self.keys.resize(keys_max + 2, 0);
         }
@@ -42,27 +64,27 @@ impl Index {
     }
 }
 
-pub struct Numbering<'a> {
+pub struct Numbering<'a, N> {
     factor: u64,
     shift: u32,
-    slots: &'a mut [u32],
+    slots: &'a mut [N],
     keys: &'a mut [u64],
     next: usize,
 }
 
-impl<'a> Numbering<'a> {
+impl<'a, N: Number> Numbering<'a, N> {
     #[inline(always)]
     pub fn number(&mut self, key: u64) -> usize {
         // An empty slot holds 0, so with the key at 0 it looks like a match.
         self.keys[0] = key;
         let mut slot = (key.wrapping_mul(self.factor) >> self.shift) as usize;
-        while self.keys[self.slots[slot] as usize] != key {
+        while self.keys[self.slots[slot].into() as usize] != key {
             slot = (slot + 1) & (self.slots.len() - 1);
         }
-        let found = self.slots[slot] as usize;
+        let found = self.slots[slot].into() as usize;
         let number = std::hint::select_unpredictable(found == 0, self.next, found);
         self.keys[self.next] = key;
-        self.slots[slot] = number as u32;
+        self.slots[slot] = N::of(number);
         self.next += usize::from(found == 0);
         number
     }

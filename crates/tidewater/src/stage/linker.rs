@@ -76,7 +76,7 @@ pub fn closed_junctions(outermost: [u32; 2], geometry: Geometry) -> impl Fn(Kmer
 pub struct Linker {
     geometry: Geometry,
     stretches: Stretches,
-    index: Index,
+    index: Index<u32>,
     junctions: Vec<Meeting>,
     /// For each stretch, its two junctions.
     ends: Vec<[u32; 2]>,

@@ -106,7 +106,7 @@ fn crowd(sequences: usize) -> Vec<String> {
     let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
     let busiest = (0..BUCKETS)
         .map(|bucket| geometry.anchor_bases(bucket))
-        .min_by_key(|&mmer| geometry.priority(mmer as u32));
+        .min_by_key(|&mmer| geometry.priority_of(mmer as u32, dna::reverse_complement(mmer, 11) as u32));
     let mut anchor = Vec::new();
     dna::write(busiest.unwrap(), 11, &mut anchor).unwrap();
     // Few choices near the anchor, so that paths branch and neighbourhoods straddle blocks.

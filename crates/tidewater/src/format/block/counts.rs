@@ -33,10 +33,8 @@ impl CountCode {
         let varies = counts.iter().any(|&count| count != counts[0]);
         bits.put(varies.into(), 1);
         if varies {
-            let order = step_order(counts[0]);
-            for [before, count] in counts.array_windows() {
-                bits.put_number(zigzag(count.wrapping_sub(*before)), order);
-            }
+            let steps = counts.array_windows().map(|[before, count]| zigzag(count.wrapping_sub(*before)));
+            bits.put_numbers(steps, step_order(counts[0]));
         }
     }
 
@@ -51,13 +49,12 @@ impl CountCode {
         append(counts, [count; _], kmers);
         let mut fits = self.0.contains(&count);
         if fits && bits.get(1) == 1 {
-            let (order, mut steps) = (step_order(count), 0);
-            for next in &mut counts[start + 1..] {
-                let step = bits.get_number(order);
+            let (order, mut steps, (least, most)) = (step_order(count), 0, self.0.clone().into_inner());
+            bits.get_numbers(&mut counts[start + 1..], order, |step| {
                 (count, steps) = (count.wrapping_add(unzigzag(step)), steps | step);
-                fits &= self.0.contains(&count);
-                *next = count;
-            }
+                fits &= count.wrapping_sub(least) <= most - least;
+                count
+            });
             require(steps != 0, "counts that are said to vary do not")?;
         }
         require(fits, "a count is in the wrong class")

@@ -31,6 +31,7 @@ pub struct Models {
     entries: Vec<Entry>,
     /// One more than the number of each slot's keeper. Slot 0 is for sides that are too short, and is never asked.
     keepers: Vec<u32>,
+    losers: Vec<u32>,
     /// What `choose` last returned.
     pub(super) chosen: Vec<u32>,
 }
@@ -45,7 +46,7 @@ struct Entry {
 
 impl Models {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, entries: Vec::new(), keepers: Vec::new(), chosen: Vec::new() }
+        Self { geometry, entries: Vec::new(), keepers: Vec::new(), losers: Vec::new(), chosen: Vec::new() }
     }
 
     /// The number of each path's model, or [`ORIGINAL`]. No two paths start with the same k-mer.
@@ -53,12 +54,19 @@ impl Models {
     pub fn choose(&mut self, block: &Paths, solid: &[Segment]) -> &[u32] {
         self.compete(block, solid);
         let (keepers, entries) = (&self.keepers[..], &mut self.entries[..=solid.len() + block.paths.len()]);
-        for (id, entry) in (0..).zip(&mut *entries).skip(solid.len() + 1) {
+        // Only a path that has lost a slot can be a variant.
+        self.losers.resize(block.paths.len(), 0);
+        let mut losers = 0;
+        for (id, entry) in (solid.len() as u32 + 1..).zip(&mut entries[solid.len() + 1..]) {
             entry.can_be_model =
                 (keepers[entry.slots[0] as usize] == id) & (keepers[entry.slots[1] as usize] == id);
+            self.losers[losers] = id;
+            losers += usize::from(!entry.can_be_model);
         }
-        self.chosen.resize(block.paths.len(), 0);
-        for (entry, chosen) in entries[solid.len() + 1..].iter().zip(&mut self.chosen) {
+        self.chosen.clear();
+        self.chosen.resize(block.paths.len(), ORIGINAL);
+        for &id in &self.losers[..losers] {
+            let entry = &entries[id as usize];
             let offer = |slot: u32| {
                 let keeper = keepers[slot as usize];
                 let model = &entries[keeper as usize];
@@ -66,7 +74,7 @@ impl Models {
             };
             let (left, right) = (offer(entry.slots[0]), offer(entry.slots[1]));
             let (saving, model) = select(left.0 >= right.0, left, right);
-            *chosen = select((saving >= SAVING_MIN) & !entry.can_be_model, model, ORIGINAL);
+            self.chosen[id as usize - solid.len() - 1] = select(saving >= SAVING_MIN, model, ORIGINAL);
         }
         &self.chosen
     }
@@ -88,7 +96,7 @@ impl Models {
         let mut table = Table {
             geometry: self.geometry,
             is_cut: block.is_cut,
-            keepers: &mut self.keepers,
+            shift: 64 - slots.ilog2(),
             entries: &mut self.entries,
         };
         for (id, &path) in (1..).zip(solid) {
@@ -101,13 +109,22 @@ impl Models {
             table.enter(id, path, weight << Kmer::BITS | path.first().0);
             counts_at += path.len() as usize;
         }
+        // In a loop of its own, no slot's address is late, so the processor can overlap many.
+        let (keepers, entries) = (&mut self.keepers[..], &self.entries[..=paths]);
+        for (id, entry) in (1..).zip(&entries[1..]) {
+            for slot in entry.slots {
+                let keeper = &mut keepers[slot as usize];
+                *keeper = select(entry.merit > entries[*keeper as usize].merit, id, *keeper);
+            }
+        }
     }
 }
 
 struct Table<'a> {
     geometry: Geometry,
     is_cut: bool,
-    keepers: &'a mut [u32],
+    /// Turns a hash into a slot.
+    shift: u32,
     entries: &'a mut [Entry],
 }
 
@@ -115,22 +132,17 @@ impl Table<'_> {
     #[inline(always)]
     fn enter(&mut self, id: u32, path: Segment, merit: u64) {
         let (flanks, mut slots) = (Flanks::of(path, self.geometry), [0; 2]);
-        let shift = 64 - (self.keepers.len() - 1).trailing_zeros();
         let middle = self.geometry.middle();
         let longer_side = usize::from(path.head.place() > middle);
         for (side, slot) in slots.iter_mut().enumerate() {
             let bases =
                 select(self.is_cut, select(side == longer_side, middle, NEAR_BASES_IF_CUT), NEAR_BASES);
             let (near, is_long_enough) = flanks.near(side, bases.min(middle), self.geometry);
-            let hash = (2 * near + side as u64).wrapping_mul(SLOT_FACTOR) >> shift;
+            let hash = (2 * near + side as u64).wrapping_mul(SLOT_FACTOR) >> self.shift;
             *slot = select(is_long_enough, hash as u32 + 1, 0);
         }
         // Every path has enough bases on one side.
         let slots = [select(slots[0] == 0, slots[1], slots[0]), select(slots[1] == 0, slots[0], slots[1])];
         self.entries[id as usize] = Entry { flanks, merit, slots, can_be_model: true };
-        for slot in slots {
-            let keeper = &mut self.keepers[slot as usize];
-            *keeper = select(merit > self.entries[*keeper as usize].merit, id, *keeper);
-        }
     }
 }

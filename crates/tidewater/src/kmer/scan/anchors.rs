@@ -1,168 +1,226 @@
 //! Finds the anchor of every junction in a chunk, but for ties, which it only marks.
 //!
-//! The chunk is cut into sixteen stripes that are read side by side, a base of each at a time. So a junction's
-//! neighbours are in the same lane of earlier vectors, and nothing has to move across lanes.
+//! The chunk is cut into 32 stripes that are read side by side, a base of each at a time. So a junction's neighbours
+//! are in the same lane of earlier vectors, and nothing has to move across lanes. Lanes have 16 bits, which is not a
+//! whole priority. That makes a false tie in about one read of a thousand, and halves the work.
 
 use std::hint::select_unpredictable as select;
 
 use super::{Bases, MARGIN, array_at};
 use crate::{
     format::part::CHUNK_BASES,
-    kmer::{
-        Geometry,
-        anchor::{UNFAVOURED, trimer_score},
-        dna::mask,
-    },
+    kmer::{Geometry, anchor::trimer_score},
 };
 
-const STRIPES: usize = 16;
+const STRIPES: usize = 32;
 const STRIPE_BASES: usize = CHUNK_BASES / STRIPES;
-/// The bases in a lane's word, and the furthest that any step looks back.
-const BAND: usize = 16;
-/// These are read before a stripe's first anchor is known. They cover any k.
-const LEAD_BASES: usize = 2 * BAND;
+/// The bases in a lane.
+const WORD_BASES: usize = 8;
+/// A stripe, and the rest of the k-mer that starts at its last base.
+const ROWS: usize = STRIPE_BASES + 4 * WORD_BASES;
+/// The positions that are ranked at a time, and how far an m-mer reaches back.
+const BAND: usize = 32;
+const HISTORY: usize = 10;
+const FLANK_MAX: usize = 20;
 /// An anchor is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
-const POSITION: u32 = 0x7f;
-const TIED: u32 = 0x80;
+const POSITION: u16 = 0x7f;
+const TIED: u16 = 0x80;
+/// Marks the last junction of a read.
+const LAST: u16 = 0x100;
 
-type Row = [u32; STRIPES];
+/// Room for a run at every junction, and for a few that are written beyond the last.
+pub type RunEnds = [u16; CHUNK_BASES + 8];
 
+/// A word for each stripe.
+type Row = [u16; STRIPES];
+
+/// The working set stays in the fastest cache: most rows are kept for one band only, and anchors replace priorities.
+#[repr(C, align(64))]
 pub struct Anchors {
-    by_row: [[u8; STRIPES]; STRIPE_BASES],
+    /// For each position of a band, and for the few before it: the eight bases that end there, their reverse
+    /// complement, and the score of the last trimer.
+    forward: [Row; HISTORY + BAND],
+    backward: [Row; HISTORY + BAND],
+    trimers: [Row; HISTORY + BAND],
+    /// For each position, at first the highest bits of the priority of the m-mer that ends there, less 2^15. Then the
+    /// anchor of the junction that starts there.
+    rows: [Row; ROWS],
     /// A bit for each junction whose anchor, or whose being tied, is not the next one's.
-    cuts: [u8; CHUNK_BASES / 8 + 4],
-    recent: Recent,
-}
-
-/// The last few rows of each kind, by their step modulo [`BAND`].
-#[derive(Default)]
-#[repr(align(64))]
-struct Recent {
-    trimers: [Row; BAND],
-    /// The least of as many trimers as an m-mer has on each side of its middle one.
-    sides: [Row; BAND],
-    /// The priority of each m-mer, above its position.
-    ranks: [Row; BAND],
-    /// The least of four ranks in a row; of equals, the first and the last.
-    leftmost: [Row; BAND],
-    rightmost: [Row; BAND],
+    cuts: [u8; CHUNK_BASES / 8 + 8],
 }
 
 impl Anchors {
     pub fn new() -> Self {
-        Self { by_row: [[0; _]; _], cuts: [0; _], recent: Recent::default() }
+        let band = [[0; _]; _];
+        Self { forward: band, backward: band, trimers: band, rows: [[0; _]; _], cuts: [0; _] }
     }
 
-    /// Where a junction's anchor starts in it, unless there is a tie.
+    /// Where a junction's anchor starts in it, unless there may be a tie.
     #[inline(always)]
     pub fn offset(&self, junction: usize) -> Option<u32> {
-        let anchor = u32::from(self.by_row[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES]);
-        (anchor & TIED == 0).then_some(anchor.wrapping_sub(junction as u32) & POSITION)
+        let anchor = self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES];
+        (anchor & TIED == 0).then_some((anchor.wrapping_sub(junction as u16) & POSITION).into())
     }
 
-    /// The last junction of the run that has the same anchor as this one, which is not tied.
+    /// Whether a read ends with this junction. Only [`list_runs`](Self::list_runs) marks those.
     #[inline(always)]
-    pub fn cut_after(&self, junction: usize) -> usize {
-        let cuts = u32::from_le_bytes(array_at(&self.cuts, junction % CHUNK_BASES / 8)) >> (junction % 8);
-        junction + cuts.trailing_zeros() as usize
+    pub fn is_last(&self, junction: usize) -> bool {
+        self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES] & LAST != 0
+    }
+
+    /// Lists the last junction of every run: of junctions in one read that have one anchor, or that are all tied.
+    #[inline(always)]
+    pub fn list_runs<'a>(&mut self, lengths: &[usize], k: usize, ends: &'a mut RunEnds) -> &'a [u16] {
+        let mut bases = 0;
+        for length in lengths {
+            bases += length;
+            // The junctions after a read's last reach into the next read.
+            let last = bases + 1 - k;
+            let cuts = self.cuts[last / 8..].first_chunk_mut().expect("there are spare bytes");
+            let kept = u64::from_le_bytes(*cuts) & !(((1 << (k - 1)) - 1) << (last % 8));
+            *cuts = (kept | 1 << (last % 8)).to_le_bytes();
+            self.rows[last % STRIPE_BASES][last / STRIPE_BASES % STRIPES] |= LAST;
+        }
+        let mut found = 0;
+        for start in (0..bases).step_by(64) {
+            let mut cuts = u64::from_le_bytes(array_at(&self.cuts, start / 8));
+            cuts &= u64::MAX >> (start + 64).saturating_sub(bases);
+            let next = found + cuts.count_ones() as usize;
+            // Eight at a time, whether there are so many or not, so that the loop seldom has to turn twice.
+            while found < next {
+                for end in &mut ends[found % CHUNK_BASES..][..8] {
+                    (*end, cuts) = (start as u16 + cuts.trailing_zeros() as u16, cuts & cuts.wrapping_sub(1));
+                }
+                found += 8;
+            }
+            found = next;
+        }
+        &ends[..found]
     }
 
     #[inline(always)]
     pub fn find(&mut self, bases: &Bases, geometry: Geometry) {
-        let mut stripes = Stripes::default();
-        for band in (0..LEAD_BASES + STRIPE_BASES).step_by(BAND) {
-            // The base read at each step ends the k-mer that starts `LEAD_BASES` steps back.
-            let start = MARGIN + band - LEAD_BASES + geometry.k as usize - 1;
-            for (stripe, word) in stripes.words.iter_mut().enumerate() {
-                *word = bases.at(start + stripe * STRIPE_BASES) as u32;
-            }
-            let row = band.saturating_sub(LEAD_BASES);
-            for (step, anchors) in self.by_row[row..][..BAND].iter_mut().enumerate() {
-                let position =
-                    ((start + step + 1) as u32).wrapping_sub(geometry.m + MARGIN as u32) & POSITION;
-                *anchors = stripes.step(&mut self.recent, step, position, geometry);
-            }
-            for (stripe, cuts) in stripes.cuts.into_iter().enumerate() {
-                let at = (stripe * STRIPE_BASES + row) / 8;
-                self.cuts[at..at + BAND / 8].copy_from_slice(&(cuts as u16).to_le_bytes());
-            }
+        for band in (0..ROWS).step_by(BAND) {
+            self.roll(bases, band);
+            self.rank(band, geometry);
         }
+        self.choose(geometry);
+        self.mark_cuts();
     }
-}
 
-/// Where each stripe has got to.
-#[derive(Default)]
-struct Stripes {
-    /// The bases yet to be read in this band.
-    words: Row,
-    /// The latest m-mer, on both strands.
-    forward: Row,
-    backward: Row,
-    /// Of the latest junction.
-    anchors: Row,
-    /// Of the `BAND` junctions before it.
-    cuts: Row,
-}
-
-impl Stripes {
-    /// Reads a base, which ends the m-mer at `position`, and returns the anchors that were the latest until now.
-    ///
-    /// The compiler makes vector code of one long loop that writes nothing that another turn might read. So what
-    /// it needs of `recent` is copied before, and what it adds is stored after.
+    /// Reads a band of each stripe. What the first one finds before it belongs to no m-mer that is asked for.
     #[inline(always)]
-    fn step(&mut self, recent: &mut Recent, step: usize, position: u32, geometry: Geometry) -> [u8; STRIPES] {
-        let (m, side, flank) = (geometry.m, geometry.m as usize / 2 - 1, geometry.flank as usize);
-        let (span, reach) = (flank.min(4), flank.saturating_sub(4));
-        let spans = [reach.min(4), reach.min(8), reach.min(12), reach];
-        let trimers = back(&recent.trimers, step, [1, 2, side - 1]);
-        let ([middle], [before]) =
-            (back(&recent.trimers, step, [side]), back(&recent.sides, step, [side + 1]));
-        let ranks = back(&recent.ranks, step, [1, 2.min(span - 1), span - 1]);
-        let (leftmost, rightmost) =
-            (back(&recent.leftmost, step, spans), back(&recent.rightmost, step, spans));
-        let (mut new, mut previous) = ([Row::default(); 5], [0; STRIPES]);
-        for at in 0..STRIPES {
-            let (base, mmer_mask) = (self.words[at] & 3, mask(m) as u32);
-            let forward = self.forward[at] >> 2 | base << (2 * m - 2);
-            let backward = (self.backward[at] << 2 | base ^ 3) & mmer_mask;
-            let trimer = trimer_score(forward >> (2 * m - 6), backward & 63);
-            let after = least(trimer, &trimers, at, 0);
-            let class = select(middle[at] < before[at].min(after), 0, UNFAVOURED);
-            let upright = select(geometry.is_upright(forward), forward, backward);
-            let rank = (geometry.rank(upright) | class) << 8 | position;
-            let (first, last) = (least(rank, &ranks, at, 0), least(rank ^ POSITION, &ranks, at, POSITION));
-            [new[0][at], new[1][at], new[2][at], new[3][at], new[4][at]] = [trimer, after, rank, first, last];
-            let (first, last) = match reach {
-                0 => (first, last),
-                _ => (least(first, &leftmost, at, 0), least(last, &rightmost, at, 0)),
-            };
-            let anchor = first & POSITION | select(first ^ last == POSITION, 0, TIED);
-            self.cuts[at] = self.cuts[at] >> 1 | select(anchor == self.anchors[at], 0, 1 << (BAND - 1));
-            previous[at] = self.anchors[at] as u8;
-            (self.words[at], self.forward[at], self.backward[at]) = (self.words[at] >> 2, forward, backward);
-            self.anchors[at] = anchor;
+    fn roll(&mut self, bases: &Bases, band: usize) {
+        for rows in [&mut self.forward, &mut self.backward, &mut self.trimers] {
+            rows.copy_within(BAND.., 0);
         }
-        let Recent { trimers, sides, ranks, leftmost, rightmost } = recent;
-        [trimers[step], sides[step], ranks[step], leftmost[step], rightmost[step]] = new;
-        previous
+        let (mut forward, mut backward) = (self.forward[HISTORY - 1], self.backward[HISTORY - 1]);
+        let mut longs = [0; STRIPES];
+        for (stripe, long) in longs.iter_mut().enumerate() {
+            *long = u64::from_le_bytes(array_at(&bases.0, (MARGIN + stripe * STRIPE_BASES + band) / 4));
+        }
+        for start in (0..BAND).step_by(WORD_BASES) {
+            let mut words: Row = [0; _];
+            for (word, long) in words.iter_mut().zip(longs) {
+                *word = (long >> (2 * start)) as u16;
+            }
+            for row in HISTORY + start..HISTORY + start + WORD_BASES {
+                for at in 0..STRIPES {
+                    forward[at] = forward[at] >> 2 | words[at] << 14;
+                    backward[at] = backward[at] << 2 | !words[at] & 3;
+                    words[at] >>= 2;
+                    (self.forward[row][at], self.backward[row][at]) = (forward[at], backward[at]);
+                    self.trimers[row][at] = trimer_score(forward[at] >> 10, backward[at] & 63);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn rank(&mut self, band: usize, geometry: Geometry) {
+        #[inline(always)]
+        fn back(rows: &[Row], by: usize) -> &[u16] {
+            rows[HISTORY - by..][..BAND].as_flattened()
+        }
+        let (m, side) = (geometry.m as usize, geometry.m as usize / 2 - 1);
+        // An m-mer's first eight bases and its last eight, on each strand.
+        let forward = [back(&self.forward, m - WORD_BASES), back(&self.forward, 0)];
+        let backward = [back(&self.backward, 0), back(&self.backward, m - WORD_BASES)];
+        // With nine bases there are three trimers on each side of the middle one, and one is looked at twice.
+        let trimers = |by| back(&self.trimers, by);
+        let (middle, after) = (trimers(side), [trimers(0), trimers(1), trimers(2), trimers(side - 1)]);
+        let before = [trimers(side + 1), trimers(side + 2), trimers(side + 3), trimers(2 * side)];
+        for (at, priority) in self.rows[band..][..BAND].as_flattened_mut().iter_mut().enumerate() {
+            let least = |[a, b, c, d]: [&[u16]; 4]| a[at].min(b[at]).min(c[at].min(d[at]));
+            let is_upright = forward[0][at] & 1 << m == 0;
+            let first = select(is_upright, forward[0][at], backward[0][at]);
+            let last = select(is_upright, forward[1][at], backward[1][at]);
+            let class = select(middle[at] < least(before).min(least(after)), 1 << 15, 0);
+            *priority = geometry.top_of_rank(first, last) >> 1 | class;
+        }
+    }
+
+    /// The least of every `flank` m-mers in a row, by van Herk's method: each such window is the end of one block of
+    /// that many and the start of the next.
+    #[inline(always)]
+    fn choose(&mut self, geometry: Geometry) {
+        let (flank, m) = (geometry.flank as usize, geometry.m as usize);
+        let mut ends = [Best::at(&self.rows, m, 0); FLANK_MAX];
+        for block in (0..=STRIPE_BASES).step_by(flank) {
+            let mut best = Best::at(&self.rows, m, block + flank - 1);
+            for at in (0..flank - 1).rev() {
+                ends[at + 1] = best;
+                best = best.or(&Best::at(&self.rows, m, block + at));
+            }
+            self.rows[block] = best.positions;
+            best = Best::at(&self.rows, m, block + flank);
+            for (junction, end) in (block + 1..STRIPE_BASES + 1).zip(&ends[1..flank]) {
+                self.rows[junction] = end.or(&best).positions;
+                best = best.or(&Best::at(&self.rows, m, junction + flank));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn mark_cuts(&mut self) {
+        for start in (0..STRIPE_BASES).step_by(16) {
+            let mut cuts: Row = [0; _];
+            for bit in 0..16 {
+                let (row, next) = (&self.rows[start + bit], &self.rows[start + bit + 1]);
+                for at in 0..STRIPES {
+                    cuts[at] |= u16::from(row[at] != next[at]).wrapping_neg() & 1 << bit;
+                }
+            }
+            for (stripe, cuts) in cuts.into_iter().enumerate() {
+                self.cuts[(stripe * STRIPE_BASES + start) / 8..][..2].copy_from_slice(&cuts.to_le_bytes());
+            }
+        }
     }
 }
 
-/// The rows that are so many steps back.
-#[inline(always)]
-fn back<const N: usize>(rows: &[Row; BAND], step: usize, backs: [usize; N]) -> [Row; N] {
-    let mut earlier = [Row::default(); N];
-    for (row, by) in earlier.iter_mut().zip(backs) {
-        *row = rows[(step + BAND - by) % BAND];
-    }
-    earlier
+/// For each stripe, the least priority of some m-mers, and where it stands.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Best {
+    priorities: Row,
+    positions: Row,
 }
 
-/// The least of `latest`, and of one lane of `rows` with some bits flipped.
-#[inline(always)]
-fn least<const N: usize>(mut latest: u32, rows: &[Row; N], at: usize, flip: u32) -> u32 {
-    for row in rows {
-        latest = latest.min(row[at] ^ flip);
+impl Best {
+    #[inline(always)]
+    fn at(priorities: &[Row; ROWS], m: usize, start: usize) -> Self {
+        Self { priorities: priorities[start + m - 1], positions: [start as u16 & POSITION; _] }
     }
-    latest
+
+    /// The two have no m-mer in common.
+    #[inline(always)]
+    fn or(mut self, other: &Self) -> Self {
+        for at in 0..STRIPES {
+            let (ours, theirs) = (self.priorities[at] as i16, other.priorities[at] as i16);
+            let position = select(theirs < ours, other.positions[at], self.positions[at]);
+            (self.priorities[at], self.positions[at]) =
+                (ours.min(theirs) as u16, select(ours == theirs, TIED, position));
+        }
+        self
+    }
 }

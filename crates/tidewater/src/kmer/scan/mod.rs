@@ -9,10 +9,8 @@ mod runs;
 mod tests;
 mod ties;
 
-use std::ops::Range;
-
 use self::{
-    anchors::Anchors,
+    anchors::{Anchors, RunEnds},
     runs::{Run, Runs},
     ties::Ties,
 };
@@ -29,6 +27,7 @@ pub struct Scanner {
     geometry: Geometry,
     bases: Box<Bases>,
     anchors: Box<Anchors>,
+    ends: Box<RunEnds>,
     ties: Box<Ties>,
     runs: Box<Runs>,
 }
@@ -39,7 +38,14 @@ struct Bases([u8; (CHUNK_BASES + 2 * MARGIN) / 4]);
 impl Scanner {
     pub fn new(geometry: Geometry) -> Self {
         let (bases, anchors) = (Box::new(Bases([0; _])), Box::new(Anchors::new()));
-        Self { geometry, bases, anchors, ties: Box::new(Ties::new()), runs: Box::new(Runs::new()) }
+        Self {
+            geometry,
+            bases,
+            anchors,
+            ends: Box::new([0; _]),
+            ties: Box::new(Ties::new()),
+            runs: Box::new(Runs::new()),
+        }
     }
 
     /// The chunk's segments, each with the number of times that it stands there.
@@ -51,68 +57,89 @@ impl Scanner {
 
     #[inline(never)]
     fn find_runs(&mut self, chunk: &Chunk) -> usize {
+        // The usual k gets a copy of the code in which every shift and mask is a constant.
+        if self.geometry.k == 31 {
+            return cpu::fastest(
+                #[inline(always)]
+                || self.cut_chunk(Geometry::new(31), chunk),
+            );
+        }
         cpu::fastest(
             #[inline(always)]
-            || match self.geometry.k {
-                // The usual k gets a copy of the code in which every shift and mask is a constant.
-                31 => self.cut_chunk(Geometry::new(31), chunk),
-                _ => self.cut_chunk(self.geometry, chunk),
-            },
+            || self.cut_chunk(self.geometry, chunk),
         )
     }
 
     #[inline(always)]
     fn cut_chunk(&mut self, geometry: Geometry, chunk: &Chunk) -> usize {
-        let Self { bases, anchors, ties, runs, .. } = self;
+        let Self { bases, anchors, ends, ties, runs, .. } = self;
+        let (bases, anchors, runs, k) = (&mut **bases, &mut **anchors, &mut **runs, geometry.k as usize);
         bases.0[MARGIN / 4..][..chunk.packed.len()].copy_from_slice(&chunk.packed);
         anchors.find(bases, geometry);
-        let (mut start, mut found) = (0, 0);
-        for &length in &chunk.lengths {
-            let kmers = start..start + length + 1 - geometry.k as usize;
-            found = cut(kmers.clone(), anchors, found, |index, run| runs.note(index, run, bases, geometry))
-                .unwrap_or_else(|| {
-                    let mut next = found;
-                    ties.cut(kmers, anchors, bases, geometry, &mut |run| {
-                        runs.note(next, run, bases, geometry);
-                        next += 1;
-                    });
-                    next
-                });
-            start += length;
+        let ends = anchors.list_runs(&chunk.lengths, k, ends);
+        let (mut done, mut found) = (0, 0);
+        loop {
+            let noted = note_until_tied(
+                &ends[done..],
+                start_of_read(ends, done, k),
+                found,
+                anchors,
+                |at, run| {
+                    runs.note(at, run, bases, geometry);
+                },
+                k,
+            );
+            if done + noted == ends.len() {
+                runs.turn(found + noted, geometry);
+                return found + noted;
+            }
+            // The read with the tie is done again, by the definition.
+            let is_last = |&end: &u16| anchors.is_last(end.into());
+            let first = ends[..done + noted].iter().rposition(is_last).map_or(0, |at| at + 1);
+            let last = first + ends[first..].iter().position(is_last).expect("every read ends");
+            (found, done) = (found + first - done, last + 1);
+            ties.cut(
+                start_of_read(ends, first, k)..ends[last].into(),
+                anchors,
+                bases,
+                geometry,
+                &mut |run| {
+                    runs.note(found, run, bases, geometry);
+                    found += 1;
+                },
+            );
         }
-        runs.turn(found, geometry);
-        found
     }
 }
 
-/// Notes a read's runs under the numbers from `next` on, and returns the next after those. It gives up at a tie.
+/// Where the read starts whose first run is this one.
+#[inline(always)]
+fn start_of_read(ends: &[u16], run: usize, k: usize) -> usize {
+    run.checked_sub(1).map_or(0, |before| usize::from(ends[before]) + k - 1)
+}
+
+/// Notes runs under the numbers from `next` on, and returns how many there were before the first tie. No other branch
+/// depends on the reads.
 ///
 /// K-mer `i` lies between junctions `i` and `i + 1`, so a cut after junction `i` puts it in two runs.
 #[inline(always)]
-fn cut(
-    kmers: Range<usize>,
+fn note_until_tied(
+    ends: &[u16],
+    mut start: usize,
+    next: usize,
     anchors: &Anchors,
-    mut next: usize,
     mut note: impl FnMut(usize, Run),
-) -> Option<usize> {
-    let (mut junction, mut start, mut entered) = (kmers.start, kmers.start, false);
-    loop {
-        let (anchor, cut) = (junction + anchors.offset(junction)? as usize, anchors.cut_after(junction));
-        if cut >= kmers.end {
-            note(next, Run { anchor, kmers: start..kmers.end, foreign: [entered, false], weight: 1 });
-            return Some(next + 1);
-        }
-        note(next, Run { anchor, kmers: start..cut + 1, foreign: [entered, true], weight: 1 });
-        (junction, start, entered, next) = (cut + 1, cut, true, next + 1);
+    k: usize,
+) -> usize {
+    let mut is_entered = false;
+    for (at, end) in ends.iter().map(|&end| usize::from(end)).enumerate() {
+        let Some(offset) = anchors.offset(end) else { return at };
+        let is_left = !anchors.is_last(end);
+        let (anchor, kmers) = (end + offset as usize, start..end + usize::from(is_left));
+        note(next + at, Run { anchor, kmers, foreign: [is_entered, is_left], weight: 1 });
+        (start, is_entered) = (std::hint::select_unpredictable(is_left, end, end + k - 1), is_left);
     }
-}
-
-impl Bases {
-    /// At least 29 bases from `position` on, which counts from the start of the margin.
-    #[inline(always)]
-    fn at(&self, position: usize) -> u64 {
-        u64::from_le_bytes(array_at(&self.0, position / 4)) >> (position % 4 * 2)
-    }
+    ends.len()
 }
 
 #[inline(always)]

@@ -48,7 +48,13 @@ impl Ties {
     fn settle(&mut self, junction: u64, geometry: Geometry) -> Anchor {
         let slot = &mut self.0[(junction % REMEMBERED as u64) as usize];
         slot.take_if(|&mut (known, _)| known != junction);
-        slot.get_or_insert_with(|| (junction, geometry.anchor(junction))).1
+        let find = || {
+            crate::cpu::fastest(
+                #[inline(always)]
+                || geometry.anchor(junction),
+            )
+        };
+        slot.get_or_insert_with(|| (junction, find())).1
     }
 }
 
