@@ -32,7 +32,7 @@ use std::{io, path::PathBuf, sync::Arc};
 use assay_dataflow::Pipeline;
 use assay_kernel::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
-pub use reference::reference;
+pub use reference::{Machine, reference};
 pub use result::{Export, export, root_of};
 
 pub const NAME: &str = "tidewater";

@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_kernel::InputFile;
-use assay_tidewater::{Export, Params, export, reference, root_of};
+use assay_tidewater::{Export, Machine, Params, export, reference, root_of};
 
 fn check(name: &str) {
     let vector = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/vectors").join(name);
@@ -20,7 +20,13 @@ fn check(name: &str) {
         .collect();
     let out = tempfile::tempdir().unwrap();
 
-    let root = reference(&files, Params::new(flags[0] as u32, flags[1]).unwrap(), out.path(), 2).unwrap();
+    let root = reference(
+        &files,
+        Params::new(flags[0] as u32, flags[1]).unwrap(),
+        out.path(),
+        Machine::with_threads(2),
+    )
+    .unwrap();
 
     for file in ["spectrum.histo", "summary.json"] {
         assert_eq!(fs::read_to_string(out.path().join(file)).unwrap(), expected(file));

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use assay_dataflow::Risk;
-use assay_tidewater::Export;
+use assay_tidewater::{Export, Machine};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -115,6 +115,9 @@ pub struct Reference {
     /// [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// The most to use for counting k-mers. Any input fits: the rest goes to disk, in DIR [default: 256MB a thread]
+    #[arg(long, value_name = "SIZE", conflicts_with = "pipeline")]
+    memory: Option<ByteSize>,
     #[command(flatten)]
     output: Output,
 }
@@ -129,12 +132,15 @@ impl Reference {
         set_length(&bar, files.iter().map(|file| file.bytes));
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let mut machine = Machine::with_threads(threads);
+        machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
+        ensure!(machine.memory_bytes >= Machine::THREAD_BYTES_MIN, "--memory must be at least 64MB");
         let root = match user {
             Some(user) => assay_sandbox::reference(&authors_sandbox(), &user, &files, &self.out, threads)
                 .map(|listing| listing.hash())
                 .map_err(anyhow::Error::from),
             None => {
-                assay_tidewater::reference(&files, params, &self.out, threads).map_err(anyhow::Error::from)
+                assay_tidewater::reference(&files, params, &self.out, machine).map_err(anyhow::Error::from)
             }
         };
         bar.finish_and_clear();

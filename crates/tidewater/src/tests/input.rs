@@ -104,7 +104,13 @@ fn a_long_record_is_split_over_parts_and_loses_no_kmer() {
 fn no_kmer_spans_two_files_and_their_order_does_not_show() {
     let root = |texts: &[&[u8]]| {
         let files: Vec<_> = texts.iter().copied().map(file).collect();
-        reference(&files, Params::default(), tempfile::tempdir().unwrap().path(), 1).unwrap()
+        reference(
+            &files,
+            Params::default(),
+            tempfile::tempdir().unwrap().path(),
+            crate::Machine::with_threads(1),
+        )
+        .unwrap()
     };
     let (a, b) = (format!(">a\n{READ}"), fastq());
     let together = root(&[format!("{a}\n{a}\n{a}").as_bytes()]);
@@ -116,7 +122,10 @@ fn no_kmer_spans_two_files_and_their_order_does_not_show() {
 fn a_refused_input_leaves_nothing_behind() {
     let folder = tempfile::tempdir().unwrap();
     let files = [file(fastq().as_bytes()), file(b"neither")];
-    assert!(reference(&files, Params::default(), &folder.path().join("out"), 1).is_err());
+    assert!(
+        reference(&files, Params::default(), &folder.path().join("out"), crate::Machine::with_threads(1))
+            .is_err()
+    );
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 

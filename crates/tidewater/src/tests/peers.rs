@@ -12,7 +12,13 @@ use crate::reference;
 fn counted(k: u32) -> TempDir {
     let (folder, text) = (tempfile::tempdir().unwrap(), reads(Shape::Metagenome, 1_500_000));
     fs::write(folder.path().join("reads.fq"), &text).unwrap();
-    reference(&[file(&text)], Params::new(k, 2).unwrap(), &folder.path().join("ours"), 2).unwrap();
+    reference(
+        &[file(&text)],
+        Params::new(k, 2).unwrap(),
+        &folder.path().join("ours"),
+        crate::Machine::with_threads(2),
+    )
+    .unwrap();
     folder
 }
 

@@ -71,12 +71,28 @@ proptest! {
 #[test]
 fn wide_plans_and_a_summary_of_two_levels_give_the_references_root() {
     let (text, out) = (reads(Shape::Metagenome, 300_000), tempfile::tempdir().unwrap());
-    let root = reference(&[file(&text)], Params::default(), out.path(), 3).unwrap();
+    let root =
+        reference(&[file(&text)], Params::default(), out.path(), crate::Machine::with_threads(3)).unwrap();
     for widths in [[200, 3, 3000], [2, 1500, 7]] {
         let grid = Grid::run(&text, Params::default(), widths);
         assert_eq!(grid.job.pipeline.stages[..3].iter().map(|stage| stage.tasks).collect::<Vec<_>>(), widths);
         assert_eq!(grid.root(), root);
     }
+}
+
+#[test]
+fn the_reference_gives_one_root_in_any_memory_and_on_any_threads() {
+    // Several parts, from several files.
+    let files =
+        vec![reads(Shape::Metagenome, 3_000_000); 7].iter().map(|text| file(text)).collect::<Vec<_>>();
+    let roots = [(1, u64::MAX), (5, 0), (5, 1 << 30)].map(|(threads, memory_bytes)| {
+        let out = tempfile::tempdir().unwrap();
+        let root = reference(&files, Params::default(), out.path(), crate::Machine { threads, memory_bytes })
+            .unwrap();
+        assert!(fs::read_to_string(out.path().join("summary.json")).unwrap().contains("total\":16800000,"));
+        root
+    });
+    assert_eq!(roots, [roots[0]; 3]);
 }
 
 #[test]

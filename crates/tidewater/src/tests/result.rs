@@ -39,7 +39,8 @@ fn any_changed_missing_or_added_byte_shows() {
 fn the_reference_replaces_an_earlier_result_whole() {
     let text = reads(Shape::Genome, 3000);
     let earlier = Grid::run(&text, Params::new(21, 1).unwrap(), [1, 5, 5]).fetch();
-    let root = reference(&[file(&text)], Params::default(), earlier.path(), 2).unwrap();
+    let root = reference(&[file(&text)], Params::default(), earlier.path(), crate::Machine::with_threads(2))
+        .unwrap();
     assert_eq!(root_of(earlier.path()).unwrap(), root);
 }
 
