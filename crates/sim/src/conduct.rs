@@ -16,7 +16,7 @@ pub(crate) const INFLATION: u64 = 1000;
 const DRIP_RATE: f64 = 21_250.0;
 
 /// The attacks on a job's time that the `profile` example and the tests know by name.
-pub const ATTACKS: [(&str, Conduct); 17] = [
+pub const ATTACKS: [(&str, Conduct); 18] = [
     ("withhold", Conduct::Withholds),
     ("starve", Conduct::Starves(16)),
     ("trickle", Conduct::Trickles(140.0)),
@@ -25,6 +25,7 @@ pub const ATTACKS: [(&str, Conduct); 17] = [
     ("fade", Conduct::Fades),
     ("tire", Conduct::Tires),
     ("drip", Conduct::Drips),
+    ("inflate", Conduct::Inflates),
     ("pad", Conduct::Pads),
     ("respell", Conduct::Respells),
     ("confess", Conduct::Confesses),
@@ -67,6 +68,8 @@ pub enum Conduct {
     Tires,
     /// Claims that its long tables are a thousand times their size, and feeds notaries that much at 21 kB/s.
     Drips,
+    /// Claims the same, and feeds notaries that much as fast as its line allows.
+    Inflates,
 
     /// Fetches its inputs, and never answers.
     Stalls,
@@ -152,6 +155,7 @@ impl Sim {
             }
             // The padding itself is left out: each second brings the same share of the true bytes.
             Conduct::Drips if reader.is_notary => DRIP_RATE / INFLATION as f64,
+            Conduct::Inflates if reader.is_notary => holder.machine.up_bytes_per_s() / INFLATION as f64,
             Conduct::Pads if reader.is_notary && transfer.task.stage == 1 => DRIP_RATE,
             Conduct::Respells if transfer.task.stage <= 1 => DRIP_RATE,
             _ => f64::INFINITY,

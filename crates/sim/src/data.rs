@@ -54,7 +54,9 @@ impl JobData {
                 return None;
             }
             let flaw = mix(&(at, input));
-            let spoiled = flaws.entry((flaw % u64::from(self.pipeline.pieces(task))) as u32).or_default();
+            // Its lowest bit is always set.
+            let spoiled =
+                flaws.entry(((flaw >> 1) % u64::from(self.pipeline.pieces(task))) as u32).or_default();
             *spoiled = mix(&(*spoiled, flaw));
         }
         Some(flaws)

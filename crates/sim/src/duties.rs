@@ -103,7 +103,7 @@ impl Sim {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
                 let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
-                let bytes = if node.conduct == Conduct::Drips {
+                let bytes = if matches!(node.conduct, Conduct::Drips | Conduct::Inflates) {
                     bytes * INFLATION
                 } else {
                     bytes * data.padding(root)

@@ -9,7 +9,7 @@ use std::{
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
-use assay_protocol::{AttemptId, FailureKind, Report, Welcome};
+use assay_protocol::{Assignment, AttemptId, Duty, FailureKind, Report, Welcome};
 use assay_schedule::Event;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -42,9 +42,21 @@ pub struct Sim {
     pub(crate) store_fault: Option<FailureKind>,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
+    pub(crate) assigned: Vec<Assigned>,
     agenda: BinaryHeap<Reverse<(Duration, Due)>>,
 }
 
+/// One attempt that the scheduler handed out.
+#[derive(Clone, Copy, Debug)]
+pub struct Assigned {
+    pub at: Duration,
+    pub who: NodeIndex,
+    pub job: JobId,
+    pub task: TaskId,
+    pub duty: Duty,
+}
+
+/// What has been counted since the simulation began.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Totals {
     pub lies: u64,
@@ -88,6 +100,7 @@ impl Sim {
             store_fault: None,
             checker: Checker::default(),
             totals: Totals::default(),
+            assigned: Vec::new(),
             agenda: BinaryHeap::new(),
         }
     }
@@ -283,6 +296,16 @@ impl Sim {
 
     pub fn totals(&self) -> &Totals {
         &self.totals
+    }
+
+    /// Every attempt so far, the oldest first.
+    pub fn assigned(&self) -> &[Assigned] {
+        &self.assigned
+    }
+
+    /// The open assignments of every runner, as they were given.
+    pub fn assignments(&self) -> impl Iterator<Item = &Assignment> {
+        self.nodes.iter().flat_map(|node| node.attempts.values()).map(|attempt| &attempt.assignment)
     }
 
     pub fn id_of(&self, who: NodeIndex) -> assay_commit::NodeId {

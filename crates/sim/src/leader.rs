@@ -13,7 +13,7 @@ use assay_schedule::{Activity, Effect, Event, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
 use crate::{
-    NodeIndex, Sim,
+    Assigned, NodeIndex, Sim,
     due::Due,
     node::{Node, index_of},
 };
@@ -135,7 +135,8 @@ impl Sim {
             match effect {
                 Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
                 Effect::Assign { to, assignment } => {
-                    let Assignment { attempt, duty, task, .. } = assignment;
+                    let Assignment { job, task, attempt, duty, .. } = assignment;
+                    self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, duty });
                     self.trace(index_of(to), format_args!("is given {attempt:?}: {duty:?} {task:?}"));
                     self.check_assignment(index_of(to), &assignment);
                     if self.nodes[index_of(to)].is_connected {

@@ -27,7 +27,7 @@ mod timeline;
 mod tricks;
 
 pub use conduct::{ATTACKS, Conduct, Spread};
-pub use grid::{Sim, Totals};
+pub use grid::{Assigned, Sim, Totals};
 pub use model::{JobModel, Machine, StageModel, Timing, Wire};
 pub use node::NodeIndex;
 pub use timeline::Sample;

@@ -24,7 +24,6 @@ pub(crate) struct Node {
     pub machine: Machine,
     pub conduct: Conduct,
     pub has_lied: bool,
-    pub assignments: u64,
     pub is_up: bool,
     pub suspended_until: Duration,
     /// Whether the present leader has its inventory.
@@ -77,7 +76,6 @@ impl Node {
             machine,
             conduct,
             has_lied: false,
-            assignments: 0,
             is_up: true,
             is_connected: false,
             uplink: Uplink::default(),

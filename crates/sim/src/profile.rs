@@ -14,8 +14,10 @@ use crate::{Conduct, JobModel, Machine, Spread, StageModel, Timing, Wire, lines}
 
 /// Two bits.
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
-/// What one of the client's cores reads from gzip, packs and sends in a second. Measured with `assay job submit`.
-const UPLOAD_BASES_PER_CORE_SECOND: f64 = 1.9e8;
+/// Nanoseconds of one core for each base of an upload, as measured on `natural` reads: the client's, to inflate, parse and
+/// pack it, and a notary's, to tally and store it.
+const CLIENT_NS_PER_BASE: f64 = 2.0;
+const NOTARY_NS_PER_BASE: f64 = 5.0;
 /// The planner's largest part, and its most digests for one summarizing task.
 const PART_BYTES: f64 = (64 << 20) as f64;
 const SUMMARY_FAN_IN: u32 = 1024;
@@ -86,7 +88,7 @@ impl Profile {
             notary: Machine::NOTARY,
             churn_per_hour: 0.1,
             liars: Liars::EachOnce(500 * scale as usize),
-            upload_cores: 64 * scale,
+            upload_cores: 16 * scale,
             is_upload_capped: true,
             ..Self::home(1, 1, f64::INFINITY)
         }
@@ -164,8 +166,17 @@ impl Profile {
     /// A job of about ten minutes, on 100 honest workers with slow and uneven lines.
     pub fn ten_minutes() -> Self {
         let pilot = Self::pilot().calm();
-        Self { workers: 100, worker: pilot.worker.with_links_times(0.5), ..pilot }
-            .planned(1e10, Overrides::default())
+        Self {
+            timing: Timing {
+                tick: Duration::from_millis(100),
+                chunk: Duration::from_millis(250),
+                ..pilot.timing
+            },
+            workers: 100,
+            worker: pilot.worker.with_links_times(0.125),
+            ..pilot
+        }
+        .planned(2e9, Overrides::default())
     }
 
     /// A terabyte of FASTQ on 160 workers, of whom four lie and about eight are replaced.
@@ -176,6 +187,7 @@ impl Profile {
             timing: Timing { tick: millis(100), chunk: millis(200), round_trip: millis(80), ..home.timing },
             costs: Costs::TERABYTE,
             workers: 160,
+            upload_cores: 16,
             worker: Machine { cores: 1, disk_bytes: 5_500_000_000, ..Machine::HOME },
             notaries: 32,
             notary: Machine { cores: 2, ..Machine::NOTARY },
@@ -217,9 +229,11 @@ impl Profile {
             + result as f64 / notaries.min(uplinks)
     }
 
-    /// How long the client takes to read the input and send it to the notaries.
+    /// How long the client takes to read the input and send it, and the notaries to take it in.
     pub fn upload_seconds(&self) -> f64 {
-        let reading = self.bases() / (f64::from(self.upload_cores) * UPLOAD_BASES_PER_CORE_SECOND);
+        let seconds = |ns: f64, cores: u32| self.bases() * ns * 1e-9 / f64::from(cores);
+        let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
+            .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
         let sending = self.job.input_bytes as f64 / (self.notaries as f64 * self.notary.down_bytes_per_s());
         if self.is_upload_capped { reading.max(sending) } else { reading }
     }

@@ -109,7 +109,6 @@ impl Sim {
             _ => (Some(task.stage), task.index..task.index + 1),
         };
         let node = &mut self.nodes[who];
-        node.assignments += 1;
         let kept = duty.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
         let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
         let (pieces, claimed_bytes) = kept.unwrap_or_else(|| (vec![None; read.len()], 0));

@@ -1,6 +1,6 @@
 //! One simulated run of a [`Profile`]: the fleet, what befalls it, and the figures.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_dataflow::JobId;
 use assay_ledger::Progress;
@@ -127,7 +127,9 @@ impl Profile {
             stage_seconds
                 .extend(stages.next().filter(|(counts, of)| counts.committed == of.tasks).map(|_| seconds));
         }
-        let hostile_attempts = run.hostile.iter().map(|&who| run.grid.nodes[who].assignments).sum();
+        let hostile: BTreeSet<_> = run.hostile.iter().collect();
+        let hostile_attempts =
+            run.grid.assigned().iter().filter(|it| hostile.contains(&it.who)).count() as u64;
         Run {
             floor_seconds: floor,
             stage_seconds,
