@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use assay_client::cli::Usage;
-use assay_commit::Hash;
+use assay_sim::lines;
 use assay_coordinator::Assurance;
 use bytesize::ByteSize;
 use clap::Parser;
@@ -114,26 +114,13 @@ impl Spec {
 
     /// Whether the worker with this number can be reached only through the relay.
     pub fn is_relayed(&self, worker: u64) -> bool {
-        self.relay_only || 100.0 * self.draw("relayed", worker) <= f64::from(self.relayed)
+        self.relay_only || 100.0 * lines::draw(self.seed, "relayed", worker) <= f64::from(self.relayed)
     }
 
     /// The line of the worker with this number. It depends on the seed alone, so every run of a seed has the same.
     pub fn line(&self, worker: u64) -> Option<Link> {
-        // Evenly spaced and not drawn, so that a small fleet has its share of them too.
-        let slow_lines = |workers: u64| (workers * u64::from(self.slow_lines) + 50) / 100;
-        if slow_lines(worker + 1) > slow_lines(worker) {
-            return Some(self.link?.scaled(0.05 + 0.15 * self.draw("slow", worker)));
-        }
-        let [first, second] = ["radius", "angle"].map(|what| self.draw(what, worker));
-        // The Box-Muller transform.
-        let normal = (-2.0 * first.ln()).sqrt() * (std::f64::consts::TAU * second).cos();
-        Some(self.link?.scaled((self.link_spread.unwrap_or(0.0) * normal).exp()))
-    }
-
-    /// A number above 0 and up to 1, fixed by the seed, the purpose and the worker.
-    fn draw(&self, what: &str, worker: u64) -> f64 {
-        let bytes = Hash::of_value("assay lab line", &(self.seed, what, worker)).0;
-        (f64::from(u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]])) + 1.0) / 2f64.powi(32)
+        let spread = self.link_spread.unwrap_or(0.0);
+        Some(self.link?.scaled(lines::factor(self.seed, worker, spread, self.slow_lines.into())))
     }
 }
 
