@@ -351,6 +351,15 @@ mod disks {
     }
 
     #[test]
+    fn audits_that_crowd_the_disks_send_no_task_to_a_notary() {
+        for megabytes in [100, 110, 120, 130] {
+            let mut grid = grid_of(10, Machine { disk_bytes: megabytes * 1_000_000, ..Machine::HOME });
+            let job = run(&mut grid, job(1e9, 100, 100).with_audit_rate(1.0));
+            assert_eq!(grid.job(job).progress.notary_runs, 1, "{megabytes} MB: {:?}", grid.totals());
+        }
+    }
+
+    #[test]
     fn disks_that_are_full_of_another_jobs_outputs_are_waited_for() {
         let mut grid = grid_of(6, Machine { disk_bytes: 200_000_000, ..Machine::HOME });
         grid.workers().into_iter().for_each(|who| grid.set_conduct(who, Conduct::StallsIn(1)));

@@ -4,8 +4,8 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use assay_client::cli::Usage;
-use assay_sim::lines;
 use assay_coordinator::Assurance;
+use assay_sim::lines;
 use bytesize::ByteSize;
 use clap::Parser;
 use serde::{Deserialize, Serialize};

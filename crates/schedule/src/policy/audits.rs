@@ -13,7 +13,7 @@ use super::{estimate, needs, shuffle};
 use crate::{
     Proposal,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
-    state::{Pool, Rank, State},
+    state::{Pool, Rank, Runner, State},
 };
 
 /// The next step of a drawn audit.
@@ -23,6 +23,8 @@ pub(crate) enum Step {
     Assign(NodeId),
     /// The auditor is between coordinators.
     AwaitReturn,
+    /// The auditor's disk is too full, and the job can finish without this audit.
+    AwaitRoom,
     End(Silence),
 }
 
@@ -96,11 +98,23 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     // One absence is waited out. An account can go from one to the next for ever.
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
+    let lacks_room =
+        |worker: &Runner| worker.free_disk_bytes() < estimate::cost(state, job, id, Duty::Audit).disk;
     match workers.min_by_key(|worker| Rank::of(worker, pool)) {
+        // An audit that is given up goes to a notary, so one that a seal will make needless is better not begun.
+        Some(worker) if lacks_room(worker) && job.is_sealed(id) => Step::End(Silence::Overdue),
+        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => Step::AwaitRoom,
         Some(worker) => Step::Assign(worker.id()),
         None if state.is_expecting_runners() || is_away() && !is_overdue => Step::AwaitReturn,
         None => Step::End(Silence::Unanswered),
     }
+}
+
+/// Whether a seal will prove the output without waiting for its audits.
+fn is_dispensable(job: &Job, id: TaskId) -> bool {
+    matches!(job.pipeline.stage(id.stage).cover, Cover::NextSeal | Cover::Seal)
+        && !job.pipeline.has_user_seals()
+        && !is_outsized(job, id)
 }
 
 /// Skew may put a whole job's bytes in one task, so not every program can keep a liar from claiming as many, and

@@ -127,6 +127,10 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
                 state.parked.insert((job.id, id));
                 continue;
             }
+            Step::AwaitRoom => {
+                state.parked.insert((job.id, id));
+                continue;
+            }
             Step::Assign(worker) => attempts::assign(state, job, id, Duty::Audit, worker),
             Step::End(why) => attempts::end_audit(state, job, id, auditor, why),
         }
