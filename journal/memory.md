@@ -2,7 +2,7 @@
 
 - **Problem:** an independent check saw a notary's memory still rising, by about 2 MB a minute, after 1,000 jobs.
 - **Decision:** it is no leak, but free memory spread over glibc's arenas. A notary now has one arena for every two cores, not eight for each.
-- **Result:** on four cores, level at 27 to 29 MB from job 1,500 to job 5,000, where it used to climb to 63 MB. No CPU cost was measurable.
+- **Result:** on four cores, 25 to 30 MB from job 1,000 to job 5,000, and 39 MB at the worst, where it used to climb to 63 MB. No CPU cost was measurable.
 - **Status:** current.
 
 ## How we knew
@@ -36,6 +36,14 @@ The two libraries were preloaded. Neither was smaller under load, and either wou
 A fixed two arenas would make a notary of many cores queue for them: on eight cores that [once cost 5%](trusted-cpu.md#a-notarys-memory). Hence one for every two cores.
 That has been measured on four cores only.
 
+The same load on the finished program, with three notaries. The third took a step of 10 MB, which it gave back when idle; we did not find out why.
+
+| Resident MB after this many jobs | 500 | 1,000 | 2,000 | 3,000 | 4,000 | 5,000 | then idle |
+|---|---|---|---|---|---|---|---|
+| Notaries | 21, 20, 21 | 26, 26, 25 | 28, 25, 28 | 28, 27, 28 | 29, 27, 36 | 30, 27, 36 | 24, 23, 26 |
+| Largest coordinator | 24 | 37 | 63 | 62 | 70 | 69 | 66 |
+| Largest worker | 37 | 40 | 42 | 39 | 44 | 46 | 31 |
+
 ## Wrong guesses
 
 - The caches, which keep an entry for an hour or a day. They are emptied when a job ends, and the profile showed it.
@@ -43,8 +51,8 @@ That has been measured on four cores only.
 
 ## The other roles
 
-Workers stay at 30 to 37 MB. A coordinator rises by 25 kB a job for the first 2,500 jobs, which looks far more like a leak than the notary did. It is the Raft log, which is
-kept in memory and compacted at 16 MB of entries. From there on it stood at 75 MB, and at 82 MB after 5,000 jobs. Coordinators now call `malloc_trim` too, so that they shrink when idle.
+Workers hold 30 to 48 MB under this load. A coordinator rises by 25 kB a job for the first 2,500 jobs, which looks far more like a leak than the notary did. It is the Raft log, which is
+kept in memory and compacted at 16 MB of entries. From there on it stood at 75 to 82 MB. Coordinators now call `malloc_trim` too, and move between 50 and 75 MB.
 
 Two things do grow for good. The ledger keeps about 2.5 kB for every job, since a status never goes away. And iroh keeps about 100 bytes for every peer that a
 node has ever met.
