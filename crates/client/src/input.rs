@@ -80,6 +80,12 @@ impl LocalFile {
         Ok(Self { bytes: file.bytes(), file, head })
     }
 
+    /// The same file, under another name in messages and on the receipt.
+    pub(crate) fn named(mut self, name: String) -> Self {
+        self.file.name = name;
+        self
+    }
+
     /// The file as a program reads it, advancing `progress` as it does.
     pub fn counted(&self, progress: &ProgressBar) -> InputFile {
         let (reading, warning) = (progress.clone(), progress.clone());

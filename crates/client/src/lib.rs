@@ -5,6 +5,7 @@
 
 pub mod cli;
 mod client;
+mod earlier;
 mod error;
 mod failover;
 mod fetch;

@@ -228,3 +228,22 @@ fn pipeline_check_finds_each_hole_that_is_cut_into_the_reusable_seals() {
         assert!(flaw.contains(found), "{flaw}");
     }
 }
+
+#[test]
+fn an_earlier_jobs_result_is_the_input_of_the_next() {
+    let (cluster, words) = (cluster("--workers 2"), Words::new());
+    let first = words.expect_result(&cluster).id;
+    let stage =
+        "name = 'sort', module = 'parts.wasm', params = 'largest-first', tasks = 1, files = ['top.tsv']";
+    let stages = format!("input = {{ split = 'lines' }}\nstage = [{{ {stage}, seal = 'tally' }}]");
+    fs::write(words.path("sealed.toml"), stages).unwrap();
+    let submit =
+        |path| cluster.submit([&words.args()[..2], &[format!("job:{first}/{path}").into()]].concat());
+
+    let second = cluster.wait(submit("counts").unwrap()).unwrap().id;
+    let ranking = |job| fs::read(fetch(&cluster, job).join("top.tsv")).unwrap();
+    assert!(ranking(second) == ranking(first));
+    let inputs = block_on(cluster.client().receipt(second)).unwrap().receipt.inputs;
+    assert_eq!(inputs[3].name, format!("job:{first}/counts/0000003.tsv"));
+    assert!(submit("count").unwrap_err().to_string().contains("has no file or folder count"));
+}

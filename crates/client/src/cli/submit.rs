@@ -1,6 +1,10 @@
 //! `assay job submit`.
 
-use std::{num::NonZero, path::PathBuf, thread};
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::anyhow;
 use assay_api::Acknowledged;
@@ -22,7 +26,7 @@ const WIDTHS: &str = "Widths (planned from the input and the fleet; they never c
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
     /// FASTA, FASTQ (plain, gzip, zstd, xz or bzip2) or BAM, or a pipeline's input: files, pipes, - for the standard input,
-    /// @LIST for the names in a file, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
+    /// @LIST for the names in a file, job:ID/PATH for an earlier result, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
     #[arg(required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -67,7 +71,11 @@ impl Counting {
 impl Submit {
     pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
         let (counting, user) = (self.counting_plan()?, self.pipeline.read(self.terms.risk()?)?);
-        let input = Input::inspect(&self.files)?;
+        let results = Input::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
+        let input = match &results {
+            Some(folder) => fetch_results(grid, &self.files, folder.path()).await?,
+            None => Input::inspect(&self.files)?,
+        };
         let client = grid.connect()?;
         let plan: Box<dyn Plan> = match user {
             Some(user) => {
@@ -94,4 +102,12 @@ impl Submit {
             Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
         Ok(TidewaterPlan { params: self.counting.params()?, widths })
     }
+}
+
+async fn fetch_results(grid: &Grid, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {
+    let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
+    let fetching = client.inspect_with_results(names, folder, grid.pin.grid_key()?, &bar);
+    let input = interruptible(fetching, "Nothing was submitted.").await;
+    bar.finish_and_clear();
+    input
 }
