@@ -14,7 +14,7 @@ pub struct Input {
     /// `None` if a kernel traps, so that the job must fail.
     pub root: Option<String>,
     pub files: Files,
-    /// Only a pipeline has any.
+    /// Only a pipeline with no seals has any.
     pub terms: Option<Terms>,
 }
 

@@ -20,11 +20,21 @@ use crate::{
     record::Terms,
 };
 
-const SHAPES: [Shape; 4] = [
-    Shape { words: 40_000, mappers: 4, reducers: 3, fan_out: 2, traps: false, form: Form::Words },
-    Shape { words: 10_000, mappers: 2, reducers: 4, fan_out: 1, traps: false, form: Form::GzippedFastq },
-    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, traps: false, form: Form::GzippedWords },
-    Shape { words: 10_000, mappers: 2, reducers: 2, fan_out: 2, traps: true, form: Form::Words },
+const PLAIN: Shape = Shape {
+    words: 10_000,
+    mappers: 2,
+    reducers: 2,
+    fan_out: 2,
+    traps: false,
+    sealed: false,
+    form: Form::Words,
+};
+const SHAPES: [Shape; 5] = [
+    Shape { words: 40_000, mappers: 4, reducers: 3, ..PLAIN },
+    Shape { reducers: 4, fan_out: 1, form: Form::GzippedFastq, ..PLAIN },
+    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, form: Form::GzippedWords, ..PLAIN },
+    Shape { traps: true, ..PLAIN },
+    Shape { words: 300, sealed: true, ..PLAIN },
 ];
 /// Only a means of asking for a number of auditors. The true share is larger.
 const HOSTILE_SHARE: f64 = 0.05;
@@ -37,6 +47,8 @@ struct Shape {
     reducers: u64,
     fan_out: u64,
     traps: bool,
+    /// Every stage has a check of its own, in place of a full audit.
+    sealed: bool,
     form: Form,
 }
 
@@ -101,7 +113,7 @@ async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Resu
     // One auditor fewer would be ten times the risk, or more.
     let terms = shape.terms((liars + AUDITORS_BEYOND_LIARS) as u64);
     args.extend([format!("--hostile-share={HOSTILE_SHARE}"), format!("--risk={}", terms.risk * 2.0)]);
-    Ok(Input { args, root, files, terms: Some(terms) })
+    Ok(Input { args, root, files, terms: (!shape.sealed).then_some(terms) })
 }
 
 impl Shape {
@@ -109,9 +121,10 @@ impl Shape {
     fn stages(&self) -> String {
         let Self { mappers, reducers, .. } = self;
         let (sums, sum) = (reducers * self.fan_out, if self.traps { "trap" } else { "sum" });
+        let seal = if self.sealed { ", seal = 'check'" } else { "" };
         let stage = |name, function, tasks, more| {
             format!(
-                "{{ name = '{name}', module = 'kernels.wasm', function = '{function}', tasks = {tasks}{more} }}"
+                "{{ name = '{name}', module = 'kernels.wasm', function = '{function}', tasks = {tasks}{more}{seal} }}"
             )
         };
         let stages = [
