@@ -20,6 +20,7 @@ Entries record what was true when they were written. Start with the first three.
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
 | [user-seals](user-seals.md) | Running a stranger's check beside the grid's secrets, and noticing when it is unsound. |
+| [kinship](kinship.md) | All-pairs genetic distance, sealed by Freivalds' test, and what the trusted side then costs. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
 
 **Failure**

@@ -9,10 +9,11 @@ typedef struct {
     uint32_t bytes;
 } Text;
 
+#ifdef __wasm__
 // Zeroed memory that is never freed. A task that asks for more than its `memory_mib` is rejected.
 static inline void *allocate(uint64_t bytes) {
     static uint64_t next, end;
-    bytes = (bytes + 15) / 16 * 16;
+    bytes = (bytes + 63) / 64 * 64;
     if (bytes > end - next) {
         uint64_t pages = bytes / PAGE_BYTES + 16;
         next = (uint64_t)__builtin_wasm_memory_grow(0, pages > 65536 ? 65536 : pages) * PAGE_BYTES;
@@ -21,6 +22,10 @@ static inline void *allocate(uint64_t bytes) {
     next += bytes;
     return (void *)(uintptr_t)(next - bytes);
 }
+#else
+#include <stdlib.h>
+static inline void *allocate(uint64_t bytes) { return (void *)(((uintptr_t)calloc(bytes + 63, 1) + 63) / 64 * 64); }
+#endif
 
 static inline Text copy_of(Text text) {
     return (Text){__builtin_memcpy(allocate(text.bytes), text.at, text.bytes), text.bytes};

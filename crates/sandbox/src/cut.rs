@@ -14,13 +14,14 @@ use crate::params::{Input, PART_BYTES_MAX, Split};
 
 /// A part ends with the first record that brings it to `part_bytes`. Small files share a part.
 pub fn cut(
-    input: Input,
+    input: &Input,
     files: &[InputFile],
     emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
 ) -> Result<Vec<InputSummary>, CutError> {
     let mut parts = Parts { part: Vec::new(), part_bytes: input.part_bytes as usize, emit };
     let read = |file| {
-        let contents = if input.inflate { Contents::open(file) } else { Contents::open_verbatim(file) }?;
+        let mut contents = if input.inflate { Contents::open(file) } else { Contents::open_verbatim(file) }?;
+        skip_header(file, &mut contents, &input.header)?;
         match input.split {
             Split::Lines => parts.add_lines(file, contents),
             Split::RecordBytes(bytes) => parts.add_fixed(file, contents, bytes.into()),
@@ -33,6 +34,16 @@ pub fn cut(
         (parts.emit)(parts.part).map_err(CutError::Emit)?;
     }
     Ok(summaries)
+}
+
+fn skip_header(file: &InputFile, contents: &mut Contents, header: &[u8]) -> Result<(), CutError> {
+    let mut found = Vec::new();
+    let read = contents.reader().take(header.len() as u64).read_to_end(&mut found);
+    read.map_err(|cause| contents.explain("byte 0".into(), cause))?;
+    if found == header {
+        return Ok(());
+    }
+    Err(file.malformed("byte 0", format!("begins with {found:02x?}, and not with the header {header:02x?}")))
 }
 
 struct Parts<'a> {

@@ -106,7 +106,7 @@ impl Source<'_> {
     fn parse(&self, risk: Risk) -> Result<UserPipeline, Refusal> {
         let document: Document = toml::from_str(self.text)
             .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
-        let input = *document.input.get_ref();
+        let input = document.input.get_ref();
         input.check().map_err(|cause| self.refuse_at(document.input.span(), cause))?;
         let entries = self.chain(&document.stage)?;
 
@@ -115,7 +115,10 @@ impl Source<'_> {
             self.kernel(entry.get_ref(), input, &mut attachments)
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
-        let params = Params { input, kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()? };
+        let params = Params {
+            input: input.clone(),
+            kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()?,
+        };
         let attachments = attachments.pieces;
         let program = params.program(attachments.iter().map(Piece::name).collect());
 
@@ -173,7 +176,7 @@ impl Source<'_> {
     fn kernel(
         &self,
         entry: &StageEntry,
-        input: Input,
+        input: &Input,
         attachments: &mut Attachments,
     ) -> Result<Kernel, String> {
         if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
@@ -230,7 +233,7 @@ impl Source<'_> {
     fn side_input(
         &self,
         path: &Path,
-        input: Input,
+        input: &Input,
         attachments: &mut Attachments,
     ) -> Result<Range<usize>, String> {
         let Attachments { pieces, sides } = attachments;

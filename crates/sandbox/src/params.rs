@@ -28,10 +28,13 @@ pub struct Params {
 }
 
 /// How files are cut into parts. The job fixes the size, because a kernel can see where a part ends.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Input {
     pub split: Split,
+    /// Bytes that every file must begin with, such as a magic number. Kernels do not see them.
+    #[serde(default)]
+    pub header: Vec<u8>,
     #[serde(default = "default_part_bytes")]
     pub part_bytes: u64,
     /// Whether a file that begins as gzip does is inflated. Binary records may begin so by chance.

@@ -146,7 +146,7 @@ impl Program for Modules {
         if cutting.share.index > 0 {
             return Ok(files.iter().map(InputSummary::unread).collect());
         }
-        cut::cut(self.params.input, files, &mut in_order(emit))
+        cut::cut(&self.params.input, files, &mut in_order(emit))
     }
 
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {

@@ -29,7 +29,12 @@ pub fn sample() -> Sample {
         seal: None,
     };
     let params = Params {
-        input: Input { split: Split::RecordBytes(8), part_bytes: PART_BYTES, inflate: false },
+        input: Input {
+            split: Split::RecordBytes(8),
+            part_bytes: PART_BYTES,
+            header: Vec::new(),
+            inflate: false,
+        },
         kernels: vec![kernel(FUEL), kernel(FUEL - 1)],
     };
     let stage = |name: &str, extras| Stage {

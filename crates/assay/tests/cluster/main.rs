@@ -10,6 +10,7 @@ mod dashboard;
 mod input;
 mod intake;
 mod jobs;
+mod kinship;
 mod lab;
 mod liars;
 mod lineage;

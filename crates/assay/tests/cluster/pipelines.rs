@@ -201,3 +201,45 @@ fn without_audits_the_same_liars_spoil_the_result() {
     let root = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap().root;
     assert_ne!(root.unwrap(), assay().reference(words.args("")).unwrap());
 }
+
+/// Its standard library brings floating-point code with it.
+#[test]
+fn the_rust_template_reads_fastq_and_a_side_input_and_a_panic_reaches_its_author() {
+    let (cluster, dir) = (cluster("--workers 2"), tempfile::tempdir().unwrap());
+    let template = dir.path().join("rust/template");
+    Command::new("cp")
+        .arg("-r")
+        .arg(Path::new(BUILD).parent().unwrap().with_file_name("rust"))
+        .arg(dir.path())
+        .succeed()
+        .unwrap();
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo
+        .args(["build", "--release", "--target-dir", "target"])
+        .env_remove("RUSTFLAGS")
+        .current_dir(&template)
+        .succeed()
+        .unwrap();
+    let reads = ["ACGTA", "TTAGA", "ACGTC", "CCCCC"].map(|bases| format!("@read\n{bases}\n+\nIIIII\n"));
+    fs::write(template.join("reads.fq"), reads.concat()).unwrap();
+    let args = [template.join("pipeline.toml"), template.join("reads.fq")];
+    assay().command(["pipeline", "check", "--mutations", "100"]).args(&args).succeed().unwrap();
+
+    let run =
+        || cluster.wait(cluster.submit(["--pipeline".as_ref(), &*args[0], &*args[1]]).unwrap()).unwrap();
+    assert_eq!(
+        fs::read_to_string(fetch(&cluster, run().id).join("counts.tsv")).unwrap(),
+        "ACGT\t2\nTTAG\t1\n"
+    );
+
+    // A seal would meet the panic first, and keep its message to itself.
+    fs::write(template.join("barcodes.txt"), "").unwrap();
+    let refusal = cluster.submit(["--pipeline".as_ref(), &*args[0], &*args[1]]).unwrap_err().to_string();
+    assert!(refusal.contains("`assay pipeline check` shows why") && !refusal.contains("empty"), "{refusal}");
+    fs::write(&args[0], fs::read_to_string(&args[0]).unwrap().replace("seal = \"tally\"", "")).unwrap();
+    let failure = run().failure.unwrap();
+    assert!(
+        failure.contains("src/lib.rs:") && failure.contains("the list of barcodes is empty"),
+        "{failure}"
+    );
+}

@@ -196,9 +196,13 @@ impl Conduct {
         let produces = duty == Duty::Produce;
         match self.liar.kind {
             Kind::Always | Kind::Sybil | Kind::Confess => produces,
-            Kind::Once | Kind::Three | Kind::Everywhere | Kind::Respell | Kind::Pad | Kind::Leave => {
-                produces && is_first
-            }
+            Kind::Once
+            | Kind::Nudge
+            | Kind::Three
+            | Kind::Everywhere
+            | Kind::Respell
+            | Kind::Pad
+            | Kind::Leave => produces && is_first,
             Kind::Malformed | Kind::Huge | Kind::Reject => produces && is_first,
             Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
             Kind::Accuser => duty == Duty::Audit,

@@ -31,6 +31,10 @@ impl Forgery {
     ) -> Option<Self> {
         let well_formed = |lie| match pipeline.program.name.as_str() {
             assay_tidewater::NAME => forge(pipeline, task, honest, seed, lie).map(Self::Pieces),
+            // The lowest bit of a 32-bit number.
+            _ if kind == Kind::Nudge => Self::with_largest_piece(honest, |piece| {
+                alter_a_byte(piece, seed.checked_rem(piece.len() as u64).unwrap_or(0) & !3);
+            }),
             _ => Self::with_largest_piece(honest, |piece| alter_a_byte(piece, seed)),
         };
         match kind {
@@ -45,6 +49,7 @@ impl Forgery {
             Kind::Confess if task.stage == 0 => well_formed(Lie::Respell),
             Kind::Respell => well_formed(Lie::Respell),
             Kind::Pad => well_formed(Lie::Pad),
+            Kind::Nudge => well_formed(Lie::ChangeOne),
             Kind::Three => well_formed(Lie::InPieces(3)),
             Kind::Everywhere => well_formed(Lie::InEveryPiece),
             _ => well_formed(Lie::MoveOne).or_else(|| well_formed(Lie::ChangeOne)),

@@ -19,6 +19,8 @@ pub enum Kind {
     Always,
     /// Forges one: well-formed, and with its totals kept.
     Once,
+    /// Forges one output, in which a single number is off by one.
+    Nudge,
     /// Forges one output, in three of its pieces, and produces nothing in later stages.
     Three,
     /// Forges one output, in every piece, and produces nothing in later stages.

@@ -29,6 +29,14 @@ fn parts_hold_whole_records() {
 }
 
 #[test]
+fn every_file_must_begin_with_the_header_which_is_left_out() {
+    let input = "split.record_bytes = 2\nheader = [0x68]";
+    assert_eq!(cut(input, &[b"haa", b"hbb"]).unwrap(), [b"aabb"]);
+    let error = cut(input, &[b"haa", b"bb"]).unwrap_err().to_string();
+    assert_eq!(error, "file1: byte 0: begins with [62], and not with the header [68]");
+}
+
+#[test]
 fn a_torn_record_and_an_endless_line_are_named() {
     let torn = cut("split.record_bytes = 3", &[b"aaa", b"bbbc"]).unwrap_err();
     assert_eq!(torn.to_string(), "file1: record 2: ends after 1 of its 3 bytes");
