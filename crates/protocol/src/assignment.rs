@@ -42,8 +42,9 @@ impl Duty {
 
     /// Whether a job can finalize without it: a hand-over, or an audit of an output that is proven in another way.
     pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
-        self == Self::Copy
-            || self == Self::Audit && !matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_))
+        let is_proof = matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_));
+        // Only an audit can show that a user's seal is unsound, so the job waits for those too.
+        self == Self::Copy || self == Self::Audit && !is_proof && !pipeline.has_user_seals()
     }
 }
 

@@ -36,6 +36,8 @@ pub const PROBATION_MAX: Duration = seconds(24 * 3600);
 pub const RATE_WINDOW_BEATS: u32 = 5;
 /// What an uplink is taken to carry until it has been measured, in bytes a second: a volunteer's default limit.
 pub const UPLINK_ASSUMED: f64 = 10e6 / 8.0;
+/// At most this many unmeasured workers count at that rate towards the fleet's typical one.
+pub const UPLINKS_ASSUMED_MAX: usize = 4;
 /// The least that a fresh worker's uplink is taken to carry, even if most of the fleet has been measured as slower.
 pub const TYPICAL_UPLINK_MIN: f64 = UPLINK_ASSUMED / 20.0;
 /// The weight of a new measurement in a worker's record.

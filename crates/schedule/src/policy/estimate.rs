@@ -13,7 +13,7 @@ use crate::{
         COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
         GROWTH_ASSUMED, TYPICAL_UPLINK_MIN,
     },
-    state::{Cost, Runner, State},
+    state::{Cost, Runner, StageState, State},
 };
 
 /// What one task of a stage reads.
@@ -109,12 +109,16 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     input_bytes(state, job, stage) as f64 / rate + run_time.as_secs_f64()
 }
 
-/// The seconds that a new holder of one of a stage's outputs would have to wait for its readers.
-///
-/// While the stage's bytes flow about as fast as they ever have, the readers' own links or all the uplinks are full. One
-/// more holder then helps nobody, until all that is owed has been sent.
-pub(crate) fn congestion_s(state: &State, job: &Job, stage: u8) -> f64 {
+/// Whether a stage's outputs are flowing about as fast as they ever have, and faster than one poor line would carry them.
+/// Then the readers' own links or all the uplinks are full, and one more holder would help nobody.
+pub(crate) fn is_congested(state: &State, job: &Job, stage: u8) -> bool {
     let traffic = &state.stage(job.id, stage).traffic;
-    let is_full = traffic.rate.is_none_or(|rate| rate >= CONGESTED_SHARE * traffic.peak_rate);
-    if is_full { traffic.owed_bytes / traffic.peak_rate.max(fresh_uplink(state)) } else { 0.0 }
+    traffic.rate.is_some_and(|rate| rate >= CONGESTED_SHARE * traffic.peak_rate.max(fresh_uplink(state)))
+}
+
+/// The seconds for which the job's transfers will go on anyway, even at the best pace that each stage has shown.
+pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
+    let left_s =
+        |stage: &StageState| stage.traffic.unsent_bytes / stage.traffic.peak_rate.max(fresh_uplink(state));
+    state.jobs[&job.id].stages.iter().map(left_s).fold(state.fleet.uplinks.unsent_s, f64::max)
 }

@@ -77,20 +77,24 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let stage = state.stage(job.id, id.stage);
     let wanted = stage.demand.of(id.index).believed(job.is_cleared(id));
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
-    if wanted == 0.0 || stage.queued > 0 || state.fleet.uplinks.idle == 0 {
+    if wanted == 0.0
+        || stage.queued > 0
+        || state.fleet.uplinks.idle == 0
+        || estimate::is_congested(state, job, id.stage)
+    {
         return false;
     }
     let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / estimate::fresh_uplink(state);
-    let deliver_s = estimate::congestion_s(state, job, id.stage).max(send_s);
-    let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + deliver_s;
+    let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + send_s;
     let is_slow = |Runner { uplink, .. }: &Runner| {
         let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
         let Some(rate) = uplink.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
             return false;
         };
-        // A holder that is behind for now, but will be done with all its outputs about when the fleet is, delays nothing.
-        let beyond_fleet_s = uplink.unsent_bytes / rate - SPECULATION_MARGIN * state.fleet.uplinks.unsent_s;
-        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(beyond_fleet_s), fresh_s)
+        // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
+        let delay_s =
+            uplink.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
+        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(delay_s), fresh_s)
     };
     state.holders(job, id).all(is_slow)
 }

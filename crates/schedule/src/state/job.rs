@@ -81,7 +81,8 @@ pub(crate) struct StageState {
 #[derive(Default)]
 pub(crate) struct Traffic {
     pub meter: RateMeter,
-    pub owed_bytes: f64,
+    /// What workers have yet to send of it, to readers that have not started too.
+    pub unsent_bytes: f64,
     /// The bytes a second that it moved in the latest window, and the most that it has ever moved.
     pub rate: Option<f64>,
     pub peak_rate: f64,

@@ -11,7 +11,7 @@ use assay_ledger::{Job, Ledger};
 use assay_protocol::Duty;
 
 use crate::{
-    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, UPLINK_ASSUMED},
+    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
     policy::estimate,
     state::{Runner, State, Uplink, Uplinks},
 };
@@ -58,7 +58,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     } else {
         soft.demand.active().collect()
     };
-    let (mut owed, mut delivered) = (0.0, 0.0);
+    let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
         let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
@@ -86,13 +86,14 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
             sums.delivered += demand.delivered() * bytes * rate / rates;
         }
         owed += believed * credible_bytes;
+        unsent += (demand.claimed() + unstarted) * credible_bytes;
         delivered += if demand.was_believed() { demand.delivered() * credible_bytes } else { 0.0 };
     }
 
     let (now, window, half_a_line) = (state.now, state.rate_window(), estimate::fresh_uplink(state) / 2.0);
     let soft = state.job_mut(job.id);
     let traffic = &mut soft.stage_mut(stage).traffic;
-    traffic.owed_bytes = owed;
+    traffic.unsent_bytes = unsent;
     if let Some(sample) = traffic.meter.observe(now, window, delivered, owed) {
         traffic.rate = Some(sample.bytes_per_second);
         traffic.peak_rate = traffic.peak_rate.max(sample.bytes_per_second);
@@ -149,12 +150,15 @@ fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option
 }
 
 fn summarize_uplinks(state: &State) -> Uplinks {
-    let rate_of = |worker: &Runner| worker.uplink.record.map_or(UPLINK_ASSUMED, |_| worker.uplink.rate);
     let working = || workers(state).filter(|worker| worker.takes_work());
-    let mut rates: Vec<_> = working().map(rate_of).collect();
-    if rates.is_empty() {
+    if working().next().is_none() {
         return Uplinks::default();
     }
+    // A few workers of the assumed rate stand beside the measured, so that the first to be measured do not set the norm.
+    let measured = working().filter(|worker| worker.uplink.record.is_some() && !worker.is_on_probation);
+    let mut rates: Vec<_> = measured.map(|worker| worker.uplink.rate).collect();
+    let unmeasured = working().filter(|worker| worker.uplink.record.is_none()).count();
+    rates.extend(std::iter::repeat_n(UPLINK_ASSUMED, unmeasured.clamp(1, UPLINKS_ASSUMED_MAX)));
     let quantile = |values: &mut [f64], share: f64| {
         *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
     };
