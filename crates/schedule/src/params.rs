@@ -81,10 +81,10 @@ pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
 /// How many of a worker's mappers may be running or unsent: one to send while the next is made.
 pub const MAPPERS_AHEAD: u32 = 2;
 /// One reducer is kept fetching for this many holders. A home downlink is about five uplinks wide, so that fills them.
-pub const HOLDERS_PER_REDUCER: u32 = 2;
+pub const HOLDERS_PER_REDUCER: u32 = 3;
 pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// This many pieces that are yet to be made take the room of one in that window.
-pub const UNMADE_PIECES_PER_PIECE: u64 = 3;
+pub const UNMADE_PIECES_PER_PIECE: u64 = 6;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
 pub const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
 pub const RUNS_FROM_TASKS: usize = 4096;
