@@ -28,6 +28,12 @@ fn a_slow_holder_beside_a_withholder_is_complained_of() {
     run(6499);
 }
 
+/// A notary that held an outdated output of the task was taken to need nothing, so its withholder was never measured.
+#[test]
+fn a_notary_with_an_outdated_copy_still_reports_what_it_lacks() {
+    run(2805);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));

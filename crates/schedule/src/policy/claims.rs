@@ -53,7 +53,9 @@ pub(crate) fn reading(
         1 => Credence::IfItLacksFew,
         _ => Credence::Always,
     };
-    let is_local = sources.len() == 1 && runner.holds(job.id, first);
+    // A worker that cannot read its own copy after all runs late. A notary never does, so it always reports.
+    let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
+    let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
     (!is_local).then(|| Reading::new(first.stage, sources, share, duty.runs_kernel(), credence))
 }
 

@@ -13,7 +13,7 @@ use crate::{
         COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
         GROWTH_ASSUMED, TYPICAL_UPLINK_MIN,
     },
-    state::{Cost, Runner, StageState, State},
+    state::{Cost, Pool, Runner, StageState, State},
 };
 
 /// What one task of a stage reads.
@@ -53,9 +53,9 @@ pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
     })
 }
 
-/// Whether the fleet could send all that it holds in less time than one of a stage's tasks takes.
-pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool {
-    state.fleet.uplinks.unsent_s < typical_attempt_s(state, job, stage)
+/// Whether most of the fleet's uplinks are idle.
+pub(crate) fn are_uplinks_to_spare(state: &State) -> bool {
+    2 * state.fleet.uplinks.idle as usize > state.fleet.ranked(Pool::Narrow).len()
 }
 
 /// What an attempt would take of a worker.
