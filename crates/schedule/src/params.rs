@@ -54,6 +54,9 @@ pub const FEW_SOURCES_MIN: u32 = 4;
 pub const CREDIBLE_SIZE_FACTOR: u64 = 4;
 /// Until a stage has an output, the first is taken to write this many times what it reads, and a later one to divide by it.
 pub const GROWTH_ASSUMED: u64 = 4;
+/// Estimates take a stage to write at most this many times what it reads, or else this many bytes a task.
+pub const GROWTH_BELIEVED: u64 = 16;
+pub const OUTPUT_BYTES_BELIEVED: u64 = 1 << 20;
 /// Until a task has finished, a core is taken to compute on this many bytes a second.
 pub const COMPUTE_RATE_ASSUMED: f64 = 50e6;
 

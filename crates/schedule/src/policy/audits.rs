@@ -48,7 +48,11 @@ pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, i
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
         // An auditor that agrees is a second holder. That is worth having where workers leave, if uplinks are to spare.
-        AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) && wants_second_holders(state, job) => 1.0,
+        AuditPolicy::Weighted
+            if job.feeds_a_shuffle(id.stage) && wants_second_holders(state, job, id.stage) =>
+        {
+            1.0
+        }
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
     };
@@ -58,8 +62,8 @@ pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, i
     wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
 }
 
-fn wants_second_holders(state: &State, job: &Job) -> bool {
-    shuffle::has_churn(state, job) && estimate::are_uplinks_to_spare(state)
+fn wants_second_holders(state: &State, job: &Job, stage: u8) -> bool {
+    shuffle::has_churn(state, job) && estimate::are_uplinks_to_spare(state, job, stage)
 }
 
 /// Up to `count` accounts, uniformly from those that answer and have had no say on this output.

@@ -11,9 +11,9 @@ use assay_protocol::Duty;
 use crate::{
     params::{
         COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
-        GROWTH_ASSUMED, TYPICAL_UPLINK_MIN,
+        GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, TYPICAL_UPLINK_MIN,
     },
-    state::{Cost, Pool, Runner, StageState, State},
+    state::{Cost, Runner, StageState, State},
 };
 
 /// What one task of a stage reads.
@@ -23,14 +23,14 @@ pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     job.pipeline.producer_stage(stage).map_or(job.input.bytes, written) / tasks(stage)
 }
 
-/// What one task of a stage writes.
+/// What one task of a stage writes. Its first outputs may all be a liar's, so they are believed only up to a point.
 pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
-    state.stage(job.id, stage).output_bytes.get().unwrap_or_else(|| {
-        match job.pipeline.producer_stage(stage) {
-            None => input_bytes(state, job, stage).saturating_mul(GROWTH_ASSUMED),
-            Some(_) => input_bytes(state, job, stage) / GROWTH_ASSUMED,
-        }
-    })
+    let read = input_bytes(state, job, stage);
+    match state.stage(job.id, stage).output_bytes.get() {
+        Some(median) => median.min(read.saturating_mul(GROWTH_BELIEVED).max(OUTPUT_BYTES_BELIEVED)),
+        None if job.pipeline.producer_stage(stage).is_none() => read.saturating_mul(GROWTH_ASSUMED),
+        None => read / GROWTH_ASSUMED,
+    }
 }
 
 /// The size of a task's output as far as it can be believed. A copy of a padded output would be no longer than this.
@@ -42,7 +42,8 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     }
     let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
     // With one sample, the median is this very claim.
-    let usual = sizes.get().filter(|_| sizes.len() > 1).unwrap_or(0).max(share_of_input);
+    let usual =
+        if sizes.len() > 1 { output_bytes(state, job, id.stage).max(share_of_input) } else { share_of_input };
     claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR))
 }
 
@@ -53,9 +54,9 @@ pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
     })
 }
 
-/// Whether most of the fleet's uplinks are idle.
-pub(crate) fn are_uplinks_to_spare(state: &State) -> bool {
-    2 * state.fleet.uplinks.idle as usize > state.fleet.ranked(Pool::Narrow).len()
+/// Whether most workers could send all that they hold or are making in less time than one of a stage's tasks takes.
+pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool {
+    state.fleet.uplinks.typical_load_s < typical_attempt_s(state, job, stage)
 }
 
 /// What an attempt would take of a worker.
@@ -105,8 +106,11 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
         Some(_) if job.pipeline.shuffled_from(stage).is_none() => fresh_uplink(state),
         _ => fresh_uplink(state) * DOWNLINK_WIDTH as f64,
     };
-    let run_time = run_time.unwrap_or_default().max(FRESH_ATTEMPT_MIN);
-    input_bytes(state, job, stage) as f64 / rate + run_time.as_secs_f64()
+    // Until a task has finished, its time is a guess. Each rival that is started tests the guess, and doubles it.
+    let guess_s =
+        || FRESH_ATTEMPT_MIN.as_secs_f64() * f64::from(state.stage(job.id, stage).speculated).exp2();
+    let run_s = run_time.map_or_else(guess_s, |time| time.max(FRESH_ATTEMPT_MIN).as_secs_f64());
+    input_bytes(state, job, stage) as f64 / rate + run_s
 }
 
 /// Whether a stage's outputs are flowing about as fast as they ever have, and faster than one poor line would carry them.

@@ -19,12 +19,7 @@ use crate::{
 /// Whether a worker could run out of pieces to send before one more mapper would be ready.
 pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &Runner) -> bool {
     let soft = state.stage(job.id, stage);
-    // Until one has finished, a mapper takes at least as long as the first has been running.
-    let lead_s =
-        estimate::typical_attempt_s(state, job, stage).max(match (soft.run_time.get(), soft.first_started) {
-            (None, Some(started)) => (state.now - started).as_secs_f64(),
-            _ => 0.0,
-        });
+    let lead_s = estimate::typical_attempt_s(state, job, stage);
     let rate = worker.uplink.record.map_or(TYPICAL_UPLINK_MIN, |_| worker.uplink.rate);
     let sent_meanwhile = rate * lead_s / estimate::output_bytes(state, job, stage).max(1) as f64;
     soft.unsent.get(&worker.id()).map_or(0, |&count| count)

@@ -36,7 +36,7 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
 /// the fleet's own uplinks have room.
 pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
     let earlier = state.task(job.id, id).holders.iter().filter_map(|&(holder, _)| state.fleet.get(holder));
-    let are_to_spare = estimate::are_uplinks_to_spare(state);
+    let are_to_spare = estimate::are_uplinks_to_spare(state, job, id.stage);
     let holders = peers(earlier.filter(|holder| are_to_spare && !holder.is_on_probation));
     let source = |index| {
         let table = job.part(index);

@@ -30,19 +30,10 @@ fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, fresh_
     expected_s > SPECULATION_MARGIN * reluctance(state, job, stage) * fresh_s
 }
 
-/// It starts at 1, and grows as the stage's budget for speculation is spent.
+/// It starts at 1, and grows by as much each time that the stage's budget for speculation is spent.
 fn reluctance(state: &State, job: &Job, stage: u8) -> f64 {
-    let soft = state.stage(job.id, stage);
-    match soft.run_time.get() {
-        Some(_) => 1.0 + budgets_spent(state, job, stage),
-        // No task has finished, so the estimate is a guess. One probe for each doubling of the wait tests it.
-        None => f64::from(soft.speculated).exp2(),
-    }
-}
-
-fn budgets_spent(state: &State, job: &Job, stage: u8) -> f64 {
     let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
-    f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
+    1.0 + f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
 }
 
 /// If the attempt should get a rival, how long it has been waited for.
@@ -102,6 +93,5 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
 /// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
 /// task of many minutes, so they get as long as making the copy would take.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
-    waited.as_secs_f64()
-        >= estimate::quickest_attempt_s(state, job, stage) * (1.0 + budgets_spent(state, job, stage))
+    waited.as_secs_f64() >= estimate::quickest_attempt_s(state, job, stage) * reluctance(state, job, stage)
 }

@@ -38,6 +38,8 @@ pub(crate) struct Uplinks {
     pub total_rate: f64,
     /// The seconds that the whole fleet needs for all that it has yet to send.
     pub unsent_s: f64,
+    /// The seconds that the median worker needs for what it has yet to send, and for what it is making.
+    pub typical_load_s: f64,
     /// How many workers have an idle uplink, and are not making a copy that will fill it.
     pub idle: u32,
 }
@@ -45,7 +47,14 @@ pub(crate) struct Uplinks {
 impl Default for Uplinks {
     fn default() -> Self {
         let rate = UPLINK_ASSUMED;
-        Self { typical_rate: rate, fast_rate: rate, total_rate: rate, unsent_s: 0.0, idle: 0 }
+        Self {
+            typical_rate: rate,
+            fast_rate: rate,
+            total_rate: rate,
+            unsent_s: 0.0,
+            typical_load_s: 0.0,
+            idle: 0,
+        }
     }
 }
 

@@ -54,7 +54,6 @@ pub(crate) struct StageState {
     pub running: u32,
     pub making: u32,
     pub judging: u32,
-    pub first_started: Option<Duration>,
     /// How many of its attempts and outputs have been redone for slowness.
     pub speculated: u32,
     /// How long its workers' attempts have taken, once they had what they read from other workers.

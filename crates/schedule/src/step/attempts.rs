@@ -107,8 +107,7 @@ pub(crate) fn begin(state: &mut State, job: &Job, task: TaskId, duty: Duty, runn
         is_late: false,
         is_reported: false,
     };
-    let (now, soft) = (state.now, state.job_mut(job.id));
-    soft.stage_mut(task.stage).first_started.get_or_insert(now);
+    let soft = state.job_mut(job.id);
     if attempt.is_making() && job.feeds_a_shuffle(task.stage) {
         *soft.stage_mut(task.stage).unsent.entry(runner).or_default() += 1;
     }

@@ -165,12 +165,14 @@ fn summarize_uplinks(state: &State) -> Uplinks {
     let is_copying = |worker: &Runner| {
         worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.duty == Duty::Restore && !it.is_late)
     };
+    let load_s = |worker: &Runner| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
     let total_rate = working().map(|worker| worker.uplink.rate).sum();
     Uplinks {
         typical_rate: quantile(&mut rates, 1.0 / 2.0),
         fast_rate: quantile(&mut rates, 2.0 / 3.0),
         total_rate,
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
+        typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
         idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()
             as u32,
     }
