@@ -10,6 +10,7 @@
 //!
 //! The store opens no socket between notaries. It is given a way to [`Dial`] them, and [`Store::answer`]s theirs.
 
+mod answer;
 mod bucket;
 mod error;
 mod fitness;

@@ -1,4 +1,4 @@
-//! Another notary's volume: how we use it, how we answer it, and whether it is worth waiting for.
+//! Another notary's volume: how we use it, and whether it is worth waiting for.
 
 use std::{
     io,
@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Error, Key, Kind, Object, Store, Unfit,
+    Error, Key, Kind, Object,
     volume::Volume,
     watched::{Signs, Watched, until_gone},
     wire::{self, Reply, Request},
@@ -28,6 +28,10 @@ use crate::{
 const PING_EVERY: Duration = Duration::from_secs(1);
 const PING_PATIENCE: Duration = Duration::from_secs(3);
 const DIAL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a stream for large objects is kept for the next. The other end waits much longer.
+const IDLE_MAX: Duration = Duration::from_secs(5);
+/// Each takes one of the few hundred connections that the other notary's HTTP port allows.
+const IDLE_STREAMS_MAX: usize = 8;
 /// A notary silent for longer than a reboot takes is written off, and its share is copied to the others.
 const GONE_AFTER: Duration = Duration::from_secs(600);
 
@@ -59,6 +63,8 @@ pub(crate) struct Peer {
     /// How many writes of ours it has missed, and not been told of yet.
     missed_writes: AtomicU64,
     restarts: AtomicU64,
+    /// Streams that have carried a large object, and when. The newest is last.
+    idle: Mutex<Vec<(Instant, Watched)>>,
     /// Of the objects that we have put there.
     pub sent_bytes: AtomicU64,
     /// Brings the next ping forward.
@@ -76,6 +82,7 @@ impl Peer {
             disk_delay: Mutex::default(),
             missed_writes: AtomicU64::new(1),
             restarts: AtomicU64::new(0),
+            idle: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
             has_news: Notify::new(),
         }
@@ -110,8 +117,9 @@ impl Peer {
 
     /// Saves that counted it before now are either over, and the survey that we now ask of it will find them, or they
     /// will be done again. Until it has been asked, we do not confirm that every object has its copies.
-    fn has_restarted(&self) {
+    pub fn has_restarted(&self) {
         self.restarts.fetch_add(1, Relaxed);
+        self.idle.lock().unwrap().clear();
         self.missed_a_write();
         self.has_news.notify_one();
     }
@@ -131,6 +139,7 @@ impl Peer {
                 .ok()
                 .flatten();
             *self.disk_delay.lock().unwrap() = disk_delay;
+            self.idle.lock().unwrap().retain(|(since, _)| disk_delay.is_some() && since.elapsed() < IDLE_MAX);
             if disk_delay.is_some() {
                 started = None;
                 self.missed_writes.fetch_sub(missed, Relaxed);
@@ -170,6 +179,16 @@ impl Peer {
     async fn open(&self, request: Request) -> Result<Watched, Error> {
         // Pings go the usual way, so a notary that misses them is sought that way too.
         let is_bulk = request.is_bulk() && !self.is_silent();
+        let idle = is_bulk.then(|| self.idle.lock().unwrap().pop()).flatten();
+        let mut stream = match idle {
+            Some((_, stream)) => stream,
+            None => self.connect(is_bulk).await?,
+        };
+        wire::send(&mut stream, &request).await?;
+        Ok(stream)
+    }
+
+    async fn connect(&self, is_bulk: bool) -> Result<Watched, Error> {
         let dial = if is_bulk { self.dial.dial_for_bulk(self.id) } else { self.dial.dial(self.id) };
         let dialled = tokio::select! {
             dialled = timeout(DIAL_PATIENCE, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
@@ -177,9 +196,7 @@ impl Peer {
         };
         let stream = dialled
             .map_err(|cause| Error::Unavailable(format!("cannot reach notary {:.10}: {cause}", self.id)))?;
-        let mut stream = Watched::new(stream, self.signs.clone());
-        wire::send(&mut stream, &request).await?;
-        Ok(stream)
+        Ok(Watched::new(stream, self.signs.clone()))
     }
 
     async fn ask(&self, request: Request) -> Result<Reply, Error> {
@@ -187,23 +204,29 @@ impl Peer {
     }
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
-        let (mut from, mut to) =
-            tokio::io::split(self.open(Request::Put { key, bytes: object.bytes }).await?);
-        if let Err(error) = wire::send_object(&mut to, object, &self.sent_bytes).await {
+        let request = Request::Put { key, bytes: object.bytes };
+        let is_bulk = request.is_bulk();
+        let mut stream = self.open(request).await?;
+        if let Err(error) = wire::send_object(&mut stream, object, &self.sent_bytes).await {
             // If it hung up, it said why: its disk may be full.
-            let why = timeout(PING_PATIENCE, wire::receive::<Reply>(&mut from)).await;
+            let why = timeout(PING_PATIENCE, wire::receive::<Reply>(&mut stream)).await;
             return Err(if let Ok(Ok(Reply::Failed(why))) = why { why } else { error });
         }
-        match wire::receive(&mut from).await? {
-            Reply::Done => Ok(()),
-            other => Err(other.into_error()),
+        match wire::receive(&mut stream).await? {
+            Reply::Done => {}
+            other => return Err(other.into_error()),
         }
+        let mut idle = self.idle.lock().unwrap();
+        if is_bulk && idle.len() < IDLE_STREAMS_MAX {
+            idle.push((Instant::now(), stream));
+        }
+        Ok(())
     }
 
     pub async fn get(&self, key: Key) -> Result<Object, Error> {
         let mut stream = self.open(Request::Get(key)).await?;
         match wire::receive(&mut stream).await? {
-            Reply::Object { bytes } => Ok(wire::receive_object(stream, key, bytes)),
+            Reply::Object { bytes } => Ok(wire::receive_object(Box::new(stream), key, bytes)),
             other => Err(other.into_error()),
         }
     }
@@ -220,47 +243,5 @@ impl Peer {
             Reply::Names(names) => Ok(names),
             other => Err(other.into_error()),
         }
-    }
-}
-
-impl Store {
-    /// Answers one request from another notary, from our own volume alone.
-    /// While our disk is hung it hangs up instead, also on requests that are under way.
-    pub async fn answer(&self, stream: impl Duplex) -> Result<(), Error> {
-        tokio::select! {
-            biased;
-            why = self.until_unfit(|why| matches!(why, Unfit::Disk(_))) => Err(Error::Unavailable(why.to_string())),
-            answered = self.answer_from_volume(stream) => answered,
-        }
-    }
-
-    async fn answer_from_volume(&self, stream: impl Duplex) -> Result<(), Error> {
-        let volume = &self.volume;
-        let (mut from, mut to) = tokio::io::split(stream);
-        let reply = match wire::receive(&mut from).await? {
-            Request::Ping { behind, started } => {
-                self.peers
-                    .iter()
-                    .filter(|peer| Some(peer.id) == started)
-                    .for_each(|peer| peer.has_restarted());
-                if behind {
-                    volume.damage.report();
-                }
-                Ok(Reply::Pong { disk_delay: self.disk.delay() })
-            }
-            Request::Put { key, bytes } => {
-                volume.put(key, wire::receive_object(from, key, bytes)).await.map(|()| Reply::Done)
-            }
-            Request::Get(key) => match volume.get(key).await {
-                Ok(object) => {
-                    wire::send(&mut to, &Reply::Object { bytes: object.bytes }).await?;
-                    return wire::send_object(&mut to, object, &self.served_bytes).await;
-                }
-                Err(error) => Err(error),
-            },
-            Request::Confirm { key, bytes } => volume.confirm(key, bytes).await.map(|()| Reply::Done),
-            Request::Names(job, kind) => volume.good_copies(job, kind).await.map(Reply::Names),
-        };
-        wire::send(&mut to, &reply.unwrap_or_else(Reply::Failed)).await
     }
 }

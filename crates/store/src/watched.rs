@@ -51,7 +51,7 @@ pub(crate) async fn until_gone(signs: &Mutex<Signs>) -> io::Error {
     }
 }
 
-/// Reads and writes share one timer, so they must not wait in different tasks.
+/// Reads and writes share one timer, so they must take turns.
 pub(crate) struct Watched {
     stream: Box<dyn Duplex>,
     signs: Arc<Mutex<Signs>>,

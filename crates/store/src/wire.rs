@@ -1,9 +1,11 @@
-//! What notaries say to each other: on each stream one request and one reply, with an object after either.
+//! What notaries say to each other: a request and a reply, with an object after either. A stream ends there, unless it
+//! has just carried a large object that was saved: then it may be used for another, which spares a handshake.
 //!
 //! Every wait is bounded, so a frozen notary holds nothing of ours for long.
 
 use std::{
     io,
+    ops::DerefMut,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -108,7 +110,11 @@ pub(crate) async fn send_object(
     unless_stalled(to.flush()).await
 }
 
-pub(crate) fn receive_object(from: impl AsyncRead + Send + Unpin + 'static, key: Key, bytes: u64) -> Object {
+pub(crate) fn receive_object(
+    from: impl DerefMut<Target: AsyncRead + Send + Unpin> + Send + 'static,
+    key: Key,
+    bytes: u64,
+) -> Object {
     let chunks = stream::try_unfold((from, bytes), |(mut from, left)| async move {
         let wanted = left.min(CHUNK_BYTES);
         let mut chunk = Vec::with_capacity(wanted as usize).limit(wanted as usize);

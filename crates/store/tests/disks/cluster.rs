@@ -4,7 +4,10 @@ use std::{
     collections::BTreeMap,
     fs, io,
     path::PathBuf,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,8 @@ pub struct World {
     pub input: Mutex<Vec<PieceRef>>,
     /// Uploads that the ledger knows beside `JOB`.
     pub uploads: Mutex<Vec<JobId>>,
+    /// How many streams have been opened in all.
+    pub dials: AtomicUsize,
     /// How many streams have been opened to frozen nodes. They are held open, and never read.
     pub frozen_streams: Mutex<Vec<tokio::io::DuplexStream>>,
 }
@@ -45,6 +50,7 @@ enum Link {
 
 impl Dial for World {
     fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
+        self.dials.fetch_add(1, Relaxed);
         let (ours, theirs) = tokio::io::duplex(1 << 16);
         match self.links.lock().unwrap().get(&notary) {
             Some(Link::Up(store)) => {

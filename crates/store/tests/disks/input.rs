@@ -1,5 +1,7 @@
 //! A job's input has two copies, where all else has three.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use assay_protocol::placement::score;
 use assay_store::{Key, Kind};
 
@@ -68,4 +70,19 @@ async fn a_copy_does_not_count_if_its_disk_is_swapped_before_the_other_copy_is_s
     cluster.answer_late(slow);
     saving.await.unwrap().unwrap();
     assert_eq!(cluster.holders(key), [quick, slow]);
+}
+
+#[tokio::test]
+async fn one_stream_carries_part_after_part_but_none_after_a_failure() {
+    let cluster = Cluster::of(2);
+    let save = async |seed| cluster.node(0).save(JOB, Kind::Input, &piece(seed, 3 << 20)).await;
+    for seed in 0..3 {
+        save(seed).await.unwrap();
+    }
+    assert_eq!(cluster.world.dials.load(Relaxed), 1);
+
+    std::fs::create_dir(cluster.path(1, Kind::Input.key(JOB, piece(3, 3 << 20).name().hash))).unwrap();
+    save(3).await.unwrap_err();
+    save(4).await.unwrap();
+    assert_eq!(cluster.world.dials.load(Relaxed), 2);
 }
