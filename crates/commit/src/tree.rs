@@ -1,10 +1,9 @@
 //! The BLAKE3 tree over one piece, so that any 16 KiB of it can be checked alone.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead};
 
 use bao_tree::{
     BaoTree, BlockSize, ChunkRanges,
-    io::{outboard::PreOrderMemOutboard, sync::outboard},
     iter::{BaoChunk, ResponseIter},
 };
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
@@ -40,19 +39,21 @@ pub(crate) fn walk(bytes: u64) -> impl Iterator<Item = Node> + Send + Sync {
 }
 
 impl Tree {
-    /// Hashes exactly `bytes` of `data`.
-    pub fn grow(data: impl Read, bytes: u64) -> io::Result<(PieceRef, Self)> {
-        let shape = BaoTree::new(bytes, BLOCK);
-        let nodes = vec![0; shape.outboard_size() as usize];
-        let mut nodes = PreOrderMemOutboard { root: [0; 32].into(), tree: shape, data: nodes };
-        let hash = Hash::from(outboard(data, shape, &mut nodes)?);
-
-        let mut parents = nodes.data.as_chunks().0.as_chunks().0.iter();
-        let mut descent = Descent::from(hash);
-        for node in walk(bytes) {
-            descent.take(matches!(node, Node::Parent).then(|| parents.next()).flatten().copied());
+    /// Hashes exactly `bytes` of `data`, where they lie in its buffer.
+    pub fn grow(mut data: impl BufRead, bytes: u64) -> io::Result<(PieceRef, Self)> {
+        if bytes <= CHUNK_BYTES as u64 {
+            return Ok((with_next(&mut data, bytes as usize, PieceRef::of)?, Self::default()));
         }
-        Ok((PieceRef { hash, bytes }, descent.tree))
+        let count = bytes.div_ceil(CHUNK_BYTES as u64) as usize;
+        let mut chunks = Vec::with_capacity(count);
+        for (index, start) in (0..bytes).step_by(CHUNK_BYTES).enumerate() {
+            let length = (bytes - start).min(CHUNK_BYTES as u64) as usize;
+            chunks.push(with_next(&mut data, length, |chunk| hash_chunk(index, chunk))?);
+        }
+        let mut parents = Vec::with_capacity(count - 1);
+        let [left, right] = add_parents(&chunks, &mut parents);
+        let hash = merge_subtrees_root(&left, &right, Mode::Hash).into();
+        Ok((PieceRef { hash, bytes }, Self { parents, chunks }))
     }
 
     pub fn matches(&self, name: PieceRef, index: usize, chunk: &[u8]) -> bool {
@@ -61,6 +62,35 @@ impl Tree {
         }
         self.chunks.get(index) == Some(&hash_chunk(index, chunk))
     }
+}
+
+/// Shows `look` the next `bytes` of `data`. They are copied only if its buffer ends among them.
+fn with_next<T>(data: &mut impl BufRead, bytes: usize, look: impl FnOnce(&[u8]) -> T) -> io::Result<T> {
+    if let Some(next) = data.fill_buf()?.get(..bytes) {
+        let seen = look(next);
+        data.consume(bytes);
+        return Ok(seen);
+    }
+    let mut next = vec![0; bytes];
+    data.read_exact(&mut next)?;
+    Ok(look(&next))
+}
+
+/// Appends the inner nodes above two or more chunks, parents before their children, and returns the topmost. As in
+/// BLAKE3, the left side takes the largest power of two that leaves something for the right.
+fn add_parents(chunks: &[ChainingValue], parents: &mut Vec<[ChainingValue; 2]>) -> [ChainingValue; 2] {
+    let place = parents.len();
+    parents.push(Default::default());
+    let (left, right) = chunks.split_at(chunks.len().next_power_of_two() / 2);
+    let children = [left, right].map(|side| match side {
+        [chunk] => *chunk,
+        _ => {
+            let [left, right] = add_parents(side, parents);
+            merge_subtrees_non_root(&left, &right, Mode::Hash)
+        }
+    });
+    parents[place] = children;
+    children
 }
 
 fn hash_chunk(index: usize, chunk: &[u8]) -> ChainingValue {
