@@ -49,3 +49,4 @@ An object is lost only if every notary has answered that it has no good copy, an
 (or the job merely ended, and was cleaned up). Otherwise it is missing, however long a notary stays silent. A loss does
 not keep a notary from being ready, or nothing would ever be ready again. It is not written to the ledger either: a
 backup can undo it, and the next survey then clears it. Notaries repeat it to every coordinator instead, for `job status` to show.
+They do the same with their readiness, or the dashboard would call any notary with a session ready.

@@ -87,8 +87,8 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             };
             Reply::Producers(replica.read(page).await?)
         }
-        (Asker::Notary, Ask::Lost(jobs)) => {
-            shared.losses.note(jobs);
+        (Asker::Notary, Ask::Note(trouble)) => {
+            shared.troubles.note(trouble);
             Reply::Noted
         }
         (Asker::Relay, Ask::Admits { node, invitation }) => {

@@ -19,7 +19,6 @@ mod gateway;
 mod http;
 mod leader;
 mod link;
-mod losses;
 mod metrics;
 mod porch;
 mod pulse;
@@ -27,6 +26,7 @@ mod scrape;
 mod shared;
 #[cfg(test)]
 mod tests;
+mod troubles;
 #[cfg(feature = "lab")]
 mod weakening;
 
@@ -73,7 +73,7 @@ impl Coordinator {
             Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &council).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
         let shared =
-            Arc::new(Shared { config, catalog, replica, view, metrics, pulse, losses: Default::default() });
+            Arc::new(Shared { config, catalog, replica, view, metrics, pulse, troubles: Default::default() });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
         let gateway = Gateway::new(shared.clone());

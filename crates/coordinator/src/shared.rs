@@ -16,7 +16,7 @@ use assay_schedule::JobActivity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Config, losses::Losses, metrics::Metrics, pulse::Pulse};
+use crate::{Config, metrics::Metrics, pulse::Pulse, troubles::Troubles};
 
 /// By this time after a change, nobody still looks at the ledger from before it.
 const READERS_GONE: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub pulse: Pulse,
-    pub losses: Losses,
+    pub troubles: Troubles,
 }
 
 impl Shared {

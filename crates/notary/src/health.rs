@@ -3,15 +3,15 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
-use assay_protocol::{Ask, LOSSES_MAX, LOSSES_TOLD_EVERY, Reply};
+use assay_protocol::{Ask, Reply, Trouble};
 use assay_store::Unfit;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::notary::Notary;
 
-/// While a notary is unfit, it reconsiders this often.
-const RECONSIDER_EVERY: Duration = Duration::from_millis(500);
+/// How often a notary looks at its health, to tell of a change or to act on it.
+const RECONSIDER_EVERY: Duration = Duration::from_millis(250);
 /// Time enough to get past one dead coordinator.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -36,15 +36,24 @@ impl Notary {
         Health { not_ready, store }
     }
 
-    /// Keeps the coordinators told of lost data, so that a job's status can show it. It never returns.
-    pub async fn keep_reporting_losses(&self) {
+    /// Keeps the coordinators told of what is wrong, so that the dashboard and jobs' statuses show it. It never returns,
+    /// and sends nothing while all is well.
+    pub async fn keep_reporting_troubles(&self) {
+        let (mut was_ready, mut next_repeat) = (true, Instant::now());
         loop {
-            let lost: Vec<_> = self.store.health().lost.into_keys().collect();
-            let news: Vec<_> = lost.chunks(LOSSES_MAX).map(|jobs| Ask::Lost(jobs.into())).collect();
-            tokio::join!(
-                join_all(news.iter().map(|news| self.asker.tell_all(news))),
-                sleep(LOSSES_TOLD_EVERY)
-            );
+            let mut why = self.health().not_ready;
+            why.iter_mut().for_each(|why| why.truncate(why.floor_char_boundary(Trouble::WHY_BYTES_MAX)));
+            let has_changed = std::mem::replace(&mut was_ready, why.is_none()) != why.is_none();
+            if has_changed || Instant::now() >= next_repeat {
+                next_repeat = Instant::now() + Trouble::TOLD_EVERY;
+                let readiness =
+                    (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
+                let lost: Vec<_> = self.store.health().lost.into_keys().collect();
+                let losses = lost.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
+                let news: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
+                join_all(news.iter().map(|news| self.asker.tell_all(news))).await;
+            }
+            sleep(RECONSIDER_EVERY).await;
         }
     }
 

@@ -69,7 +69,7 @@ impl Node {
             tokio::join!(
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
-                kept.keep_reporting_losses()
+                kept.keep_reporting_troubles()
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");

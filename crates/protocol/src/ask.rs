@@ -6,11 +6,6 @@ use assay_commit::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
-/// How often a notary repeats [`Ask::Lost`].
-pub const LOSSES_TOLD_EVERY: Duration = Duration::from_secs(2);
-/// The most jobs in one [`Ask::Lost`]. At up to ten bytes each, they fit in the 256 that a question may have.
-pub const LOSSES_MAX: usize = 24;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
     /// Notaries only. Read linearizably.
@@ -27,9 +22,26 @@ pub enum Ask {
     NotariesOnline,
     /// Notaries only: the outputs that a task reads, a page at a time, if all are proven.
     Producers { job: JobId, task: TaskId, skip: u64 },
-    /// Notaries only, and news rather than a question: no copy is left of some file of each of these jobs. It is told to
-    /// every coordinator every [`LOSSES_TOLD_EVERY`], for as long as it is true, at most [`LOSSES_MAX`] jobs at a time.
+    /// Notaries only, and news rather than a question. It is told to every coordinator.
+    Note(Trouble),
+}
+
+/// Something that a notary wants operators and submitters to see. No decision rests on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// No copy is left of some file of each of these jobs.
     Lost(Vec<JobId>),
+    /// The notary that sends it is not ready, or with `None`, is ready again.
+    NotReady { notary: NodeId, why: Option<String> },
+}
+
+impl Trouble {
+    /// How often it is repeated, for as long as it is true.
+    pub const TOLD_EVERY: Duration = Duration::from_secs(2);
+    /// The most jobs in one message. At up to ten bytes each, they fit in the 256 that a question may have.
+    pub const JOBS_MAX: usize = 24;
+    /// Likewise, the longest reason.
+    pub const WHY_BYTES_MAX: usize = 200;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ mod progress;
 mod session;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
-pub use ask::{Access, Ask, Credit, JobState, KeptOutput, LOSSES_MAX, LOSSES_TOLD_EVERY, Pass, Reply, Saved};
+pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved, Trouble};
 pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};

@@ -195,6 +195,16 @@ fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
         Ok((grid.notaries[0].state != NodeState::Ready && grid.fleet.notaries == 2).then_some(()))
     })
     .unwrap();
+    until("the dashboard's list to say why", PATIENCE, || {
+        let mut list = std::net::TcpStream::connect(cluster.manifest().api[0].trim_start_matches("http://"))?;
+        write!(
+            list,
+            "GET /v1/cluster HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+            cluster.manifest().token
+        )?;
+        Ok(io::read_to_string(list)?.contains("withdrawn, because its disk").then_some(()))
+    })
+    .unwrap();
     let second = reads.submit(&cluster, "--mappers 3 --reducers 3");
     for job in [job, second] {
         let progress = reads.expect_result(&cluster, job).progress;

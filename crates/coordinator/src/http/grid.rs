@@ -31,7 +31,12 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
     if let Some(leader) = *shared.replica.leader().borrow() {
         coordinators[leader.seat].state = NodeState::Leader;
     }
-    let notaries = nodes(&roster.notaries, &view.notaries);
+    let mut notaries = nodes(&roster.notaries, &view.notaries);
+    for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
+        if let Some(why) = shared.troubles.why_not_ready(member.peer.id) {
+            (node.state, node.detail) = (NodeState::NotReady, Some(why));
+        }
+    }
     Ok(Json(Cluster { grid_key: roster.grid_key, coordinators, notaries, fleet: view.fleet, store: None }))
 }
 

@@ -50,7 +50,7 @@ pub async fn status(
 }
 
 fn with_losses(shared: &Shared, mut status: JobStatus) -> JobStatus {
-    status.activity.data_lost = shared.losses.contains(status.id);
+    status.activity.data_lost = shared.troubles.has_lost_data(status.id);
     status
 }
 
