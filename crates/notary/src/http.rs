@@ -1,5 +1,6 @@
 //! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a pass for it.
 
+mod buffers;
 mod download;
 mod hall;
 mod import;

@@ -21,7 +21,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::invalid;
+use super::{
+    buffers::{Buffer, Buffers},
+    invalid,
+};
 use crate::error::Error;
 
 /// Four of the largest parts.
@@ -37,6 +40,7 @@ const STAY_MAX: Duration = Duration::from_secs(12 * 3600);
 pub struct Hall {
     kib: Semaphore,
     scratch: PathBuf,
+    buffers: Buffers,
 }
 
 /// The right to hold an upload in memory.
@@ -44,19 +48,21 @@ pub type Room<'a> = SemaphorePermit<'a>;
 
 impl Hall {
     pub fn new(scratch: PathBuf) -> Self {
-        Self { kib: Semaphore::new(HELD_KIB_MAX), scratch }
+        Self { kib: Semaphore::new(HELD_KIB_MAX), scratch, buffers: Buffers::default() }
     }
 
     /// Reads a body that may have up to `bytes`.
     pub async fn receive(&self, body: &mut BodyDataStream, bytes: u64) -> Result<(Bytes, Room<'_>), Problem> {
-        let (mut upload, mut room) = (Upload { body, bytes_left: bytes as usize, held: Vec::new() }, None);
+        let (mut upload, mut room) =
+            (Upload { body, bytes_left: bytes as usize, held: Buffer::default() }, None);
         let at_once = async {
             room = Some(self.room_for(bytes).await);
-            upload.held.reserve_exact(bytes as usize);
+            upload.held = self.buffers.take(bytes as usize);
             upload.gather(usize::MAX).await
         };
         if let Ok(gathered) = timeout(MOMENT, at_once).await {
-            return gathered.map(|_| (upload.held.into(), room.expect("it came before the bytes")));
+            return gathered
+                .map(|_| (Bytes::from_owner(upload.held), room.expect("it came before the bytes")));
         }
         // By its path, so that a slow client still costs only one open file.
         let file = NamedTempFile::new_in(&self.scratch).map_err(local)?.into_temp_path();
@@ -76,20 +82,20 @@ impl Hall {
 struct Upload<'a> {
     body: &'a mut BodyDataStream,
     bytes_left: usize,
-    held: Vec<u8>,
+    held: Buffer,
 }
 
 impl Upload<'_> {
     /// Reads until `enough` is held, and says whether more may come. If it is interrupted, nothing is lost.
     async fn gather(&mut self, enough: usize) -> Result<bool, Problem> {
-        while self.held.len() < enough {
+        while self.held.bytes.len() < enough {
             let chunk = timeout(SILENCE_MAX, self.body.try_next()).await.ok().and_then(Result::ok);
             let Some(chunk) = chunk.ok_or_else(|| Cause::Unavailable.because("the upload broke off"))? else {
                 return Ok(false);
             };
             let too_long = || invalid("the body is longer than its name says");
             self.bytes_left = self.bytes_left.checked_sub(chunk.len()).ok_or_else(too_long)?;
-            self.held.extend_from_slice(&chunk);
+            self.held.bytes.extend_from_slice(&chunk);
         }
         Ok(true)
     }
@@ -105,7 +111,7 @@ impl Upload<'_> {
 
     async fn put_down(&mut self, file: &Path) -> io::Result<()> {
         let mut file = fs::File::options().append(true).open(file).await?;
-        file.write_all(&std::mem::take(&mut self.held)).await?;
+        file.write_all(std::mem::take(&mut self.held).as_ref()).await?;
         file.flush().await
     }
 }
