@@ -4,6 +4,7 @@
 //! in flight, whatever the size of the input.
 
 mod import;
+mod window;
 
 use std::{
     collections::BTreeMap,
@@ -27,24 +28,15 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
-use tokio::{
-    sync::{Semaphore, mpsc},
-    task::JoinHandle,
-    time::sleep,
-};
+use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
 
+use self::window::Window;
 use crate::{
     Client, Error, LocalFile,
     error::{Miss, send},
     notaries::{Direction, Notaries, Notary},
 };
 
-/// A notary tallies each part on one core, so these bound the cores of each notary that one client keeps busy.
-const PARTS_IN_FLIGHT_EACH: usize = 16;
-const BYTES_IN_FLIGHT_EACH: usize = 256 << 20;
-/// However many notaries there are. At 64 MiB a part, 32 cores tally 20 Gbit/s.
-const PARTS_IN_FLIGHT_MAX: usize = 128;
-const BYTES_IN_FLIGHT_MAX: usize = 2 << 30;
 /// A side input's pieces are 64 MiB each.
 const ATTACHMENTS_AT_ONCE: usize = 4;
 /// Below this size, asking whether a part is saved costs about as much as sending it.
@@ -126,21 +118,16 @@ impl Uploader {
     }
 
     pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
-        let notaries = self.notaries.urls().len().max(1);
-        let room_bytes = BYTES_IN_FLIGHT_MAX.min(BYTES_IN_FLIGHT_EACH * notaries);
-        let room = Arc::new(Semaphore::new(room_bytes >> 10));
+        let window = Window::new(self.notaries.urls().len());
         // The next part is not taken from the cutter until this one has room.
-        let admitted = cutter.parts().then(move |part| {
-            let kib = (part.bytes.len().min(room_bytes) >> 10) as u32;
-            room.clone().acquire_many_owned(kib).map(|room| (part, room))
-        });
+        let admitted =
+            cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
         let saving = admitted.map(|(Part { place, name, bytes }, room)| async move {
             let _room = room;
             Ok::<_, Error>((place, self.save(name, bytes).await?))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
-        let in_flight = PARTS_IN_FLIGHT_MAX.min(PARTS_IN_FLIGHT_EACH * notaries);
-        let slips: BTreeMap<_, _> = saving.buffer_unordered(in_flight).try_collect().await?;
+        let slips: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
         Ok((slips.into_values().collect(), cutter.thread.await??))
     }
 

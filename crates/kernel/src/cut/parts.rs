@@ -132,17 +132,19 @@ impl Leftovers {
     pub(super) fn add(&self, slice: &Slice, parts: Parts, emit: &Emit) -> io::Result<()> {
         let mut guard = self.state.lock().unwrap();
         let (State { queues, waiting, waiting_bytes, .. }, mut full) = (&mut *guard, Vec::new());
+        let mut joined_bytes = 0;
         *waiting_bytes += parts.filling.bytes.len();
         waiting.insert(slice.number, (parts.next, parts.filling));
         let queue = queues.get_mut(&size_class(slice)).expect("every slice has a queue");
         while let Some((place, leftover)) = queue.slices.front().and_then(|next| waiting.remove(next)) {
             queue.slices.pop_front();
-            *waiting_bytes -= leftover.bytes.len();
+            joined_bytes += leftover.bytes.len();
             full.extend(queue.filling.join(&leftover, self.part_bytes).map(|part| (place, part)));
         }
         drop(guard);
-        // Room is made first by sending these on, or memory would grow while the receiver is slow.
+        // They count as waiting until they are sent on, or memory would grow while the receiver is slow.
         full.into_iter().try_for_each(|(place, part)| emit(place, part))?;
+        self.state.lock().unwrap().waiting_bytes -= joined_bytes;
         self.has_room.notify_all();
         Ok(())
     }

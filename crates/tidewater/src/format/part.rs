@@ -11,6 +11,7 @@ use super::{
     frame::{END, at_end, get_bytes, get_varint, put_varint},
     require,
 };
+use crate::cpu;
 
 /// The scan works on a chunk at a time, in the fastest cache. Overlaps cost a long sequence under 1%.
 pub const CHUNK_BASES: usize = 4096;
@@ -74,7 +75,7 @@ impl<'a, 'p> Packer<'a, 'p> {
     /// Continues the sequence. Anything but `ACGT`, in either case, breaks it.
     pub fn extend(&mut self, text: &[u8]) -> io::Result<()> {
         self.seen.letters += text.len() as u64;
-        if text.iter().fold(true, |all, &letter| all & is_base(letter)) {
+        if are_bases(text) {
             return self.append(text);
         }
         for (index, letters) in text.split(|&letter| !is_base(letter)).enumerate() {
@@ -137,12 +138,30 @@ impl<'a, 'p> Packer<'a, 'p> {
             part.push(END);
             self.lengths.clear();
             let (fours, rest) = self.letters[..self.open].as_chunks::<4>();
-            part.extend(fours.iter().map(|&four| pack(four)));
+            let start = part.len();
+            part.resize(start + fours.len(), 0);
+            cpu::fastest(
+                #[inline(always)]
+                || part[start..].iter_mut().zip(fours).for_each(|(byte, &four)| *byte = pack(four)),
+            );
             if !rest.is_empty() {
                 part.push(pack(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(b'A'))));
             }
         })
     }
+}
+
+/// Goes by whole blocks, the last of which overlaps the one before, since a read is too short for a loop with a tail.
+#[inline(always)]
+fn are_bases(text: &[u8]) -> bool {
+    let Some(last) = text.last_chunk::<32>() else { return text.iter().all(|&letter| is_base(letter)) };
+    cpu::fastest(
+        #[inline(always)]
+        || {
+            let is_clean = |block: &[u8; 32]| block.iter().fold(true, |all, &letter| all & is_base(letter));
+            text.as_chunks().0.iter().all(is_clean) && is_clean(last)
+        },
+    )
 }
 
 #[inline(always)]
