@@ -266,7 +266,9 @@ impl Cluster {
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
             let mut states = grid.coordinators.iter().chain(&grid.notaries).map(|node| node.state);
             let all_ready = states.all(|state| matches!(state, NodeState::Leader | NodeState::Ready));
-            let all_copies = grid.store.is_some_and(|store| store.all_copies);
+            // An older build, which a benchmark may be compared with, says nothing of its store.
+            let is_older = grid.notaries.iter().all(|notary| notary.store.is_none());
+            let all_copies = is_older || grid.store.is_some_and(|store| store.all_copies);
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })
     }
