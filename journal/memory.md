@@ -58,3 +58,5 @@ Two things do grow for good. The ledger keeps about 2.5 kB for every job, since 
 node has ever met.
 
 `assay lab bench life --jobs 5000 --bases 500k` reports every role's memory at each thousandth job.
+It runs one small job at a time, and counts the program's code too. A notary went from 39 MB after the first job to 51 after 1,000, and stood at 53 or 54 from
+job 2,000 to job 5,000. Before the change it stood at 66. A coordinator ended at 69 MB, against 86.
