@@ -25,9 +25,9 @@ use crate::{
     state::{Attempt, Pool, RateSample, Runner, State},
 };
 
-/// The rule itself.
-fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, fresh_s: f64) -> bool {
-    expected_s > SPECULATION_MARGIN * reluctance(state, job, stage) * fresh_s
+/// The rule itself. A fresh attempt has to make the output again, which is the waste, and to send what is still wanted.
+fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s: f64, send_s: f64) -> bool {
+    expected_s > SPECULATION_MARGIN * (reluctance(state, job, stage) * make_s + send_s)
 }
 
 /// It starts at 1, and grows by as much each time that the stage's budget for speculation is spent.
@@ -51,7 +51,7 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Du
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
     let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
-    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, fresh_s).then_some(waited)
+    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, fresh_s, 0.0).then_some(waited)
 }
 
 /// Since when nothing outside the worker has kept an attempt from finishing, going by what others have reported.
@@ -76,7 +76,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         return false;
     }
     let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / estimate::fresh_uplink(state);
-    let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + send_s;
+    let make_s = estimate::quickest_attempt_s(state, job, id.stage);
     let is_slow = |Runner { uplink, .. }: &Runner| {
         let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
         let Some(rate) = uplink.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
@@ -85,7 +85,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
         let delay_s =
             uplink.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
-        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(delay_s), fresh_s)
+        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     state.holders(job, id).all(is_slow)
 }
