@@ -156,6 +156,16 @@ mod placement {
     }
 
     #[test]
+    fn very_many_tiny_tasks_are_dealt_in_runs_that_share_a_connection() {
+        let (mut grid, mut model) = (grid(100), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
+        model.stages[2].run_cpu_s = 500.0;
+        let job = run(&mut grid, model);
+        let tasks = attempts(&grid, job, 2, Duty::Produce);
+        let connections: BTreeSet<_> = tasks.iter().map(|it| (it.who, it.task.index / 250)).collect();
+        assert!(connections.len() < 400, "{}", connections.len());
+    }
+
+    #[test]
     fn a_spoiled_reducer_runs_again_where_its_other_pieces_are() {
         let mut grid = grid(40);
         let job = grid.submit(job(1e9, 10, 10));
@@ -418,11 +428,29 @@ mod speculation {
         assert_eq!([MINUTE / 2, 3 * MINUTE].map(copies_made_for_a_pause), [0, 1]);
     }
 
+    /// The copies made of 40 mappers, while a few reducers fetch them over downlinks of this speed.
+    fn copies_for_slow_readers(reducers: u32, down_mbit: f64) -> usize {
+        let mut grid = grid_of(100, Machine { down_mbit, ..Machine::HOME });
+        let job = run(&mut grid, job(2e9, 40, reducers));
+        attempts(&grid, job, 0, Duty::Restore).len()
+    }
+
     #[test]
     fn readers_whose_own_downlinks_are_full_cause_no_copies() {
-        let mut grid = grid_of(60, Machine { down_mbit: 10.0, ..Machine::HOME });
-        let job = run(&mut grid, job(2e9, 8, 2));
-        assert_eq!(attempts(&grid, job, 0, Duty::Restore).len(), 0);
+        assert_eq!(copies_for_slow_readers(4, 20.0), 0);
+    }
+
+    #[test]
+    fn idle_workers_that_were_never_measured_do_not_make_all_the_others_look_slow() {
+        assert!(copies_for_slow_readers(2, 10.0) < 15);
+    }
+
+    /// At full size, each table's 198 shards queue on one uplink. Copying them made 25,000 regenerations in a tenth of the job.
+    #[test]
+    fn shards_that_queue_at_their_holder_are_not_copied_while_the_shuffle_goes_on() {
+        let mut grid = grid(200);
+        let job = run(&mut grid, tidewater_job(4e10, 10, 20, 1000).with_audit_rate(0.0));
+        assert!(attempts(&grid, job, 2, Duty::Restore).len() < 50);
     }
 
     #[test]
@@ -630,6 +658,20 @@ mod repairs {
         }
         finish(&mut grid, job);
         assert_eq!(attempts(&grid, job, 3, Duty::Produce).len(), 2);
+    }
+
+    #[test]
+    fn a_job_does_not_fail_at_a_task_whose_input_may_yet_prove_to_be_a_lie() {
+        let (mut grid, mut model) = (grid(20), job(1e6, 1, 1).with_cover(Cover::FullAudit(1)));
+        // The reducer's audit takes an hour, and meanwhile no notary can store what was derived from it.
+        model.stages[1].run_cpu_s = 3600.0;
+        let job = grid.submit(model);
+        grid.set_store_fault(Some(FailureKind::Program));
+        wait(&mut grid, |grid| {
+            attempts(grid, job, 2, Duty::Keep).len() > 30 || grid.job(job).ending.is_some()
+        });
+        grid.set_store_fault(None);
+        finish(&mut grid, job);
     }
 
     #[test]
