@@ -33,6 +33,32 @@ has stalled does not come back, and holds up nobody.
 
 Without an upload limit there is no moment at which to choose, and QUIC shares the link evenly.
 
+## How much of an uplink is payload
+
+`assay lab bench pilot --workers 16 --bases 400M --legs calm`, with a temporary log of the bytes that each worker's limiter was asked for (pieces, and about 1% of
+requests and deposits) and of all that it put on the wire. The lines are about 2 Mbit/s and the pieces 25 kB, so dials and sessions weigh more than in a real job. One run
+each, four at a time on three cores: the shares are sound, and the times were too noisy to quote. Headers alone allow 93.9% with packets of 1,200 bytes, and 94.9% with 1,452.
+
+| | Asked for, of all sent | Workers' CPU-seconds | |
+|---|---|---|---|
+| Turns of 4 packets | 90.3% | 23.0 | As it was. |
+| **Turns of 8 packets** | 90.9% | 19.5 | Kept: 16 packets, or 40 ms of the link if that is less. |
+| Turns of 16 packets | 91.1% | 17.5 | A burst of 74 ms, which the volunteer's own traffic would wait behind. |
+| Turns of about 8, and packets of 1,452 bytes | 91.6% | 20.1 | Kept from 10 Mbit/s up. Below that, the probe would be a fifth of each of a small job's dials. |
+| Turns of 4, and one acknowledgement for 10 packets | 91.0% | no change | **Unsafe:** see below. Longer turns gain as much. |
+
+In mid-shuffle the uplinks were 99 to 101% full, so there are no gaps to close. Of 3,579 requests 188 were cancelled unserved, and 0.06 MB of 240 arrived twice or in vain. What is idle is the tail,
+when only the slowest holders have anything left, and that is for the scheduler.
+
+**QUIC's request for fewer acknowledgements crashes noq 1.6.** It writes that frame without checking for room in the packet. In five runs of `home` with 60 workers, 12 nodes panicked, and two of
+the jobs took 30 s instead of 18; without the setting, none did in four runs. We first took the long runs for a fault of the new reader.
+
+Not tried: iroh's keep-alive cannot be longer than 5 s. By the figures below it costs about 45 bytes a second for each open connection, so 256 queued requests take 5% of 2 Mbit/s, and 0.5% of 20.
+
+## Do the tests guard it?
+
+Twelve of the reader's rules were broken in turn. Eleven failed a test at once. The twelfth, that holders are ranked by their failures, was hidden by the back-off, and has a test of its own now.
+
 ## What was removed
 
 | | Before (658607a) | Now |

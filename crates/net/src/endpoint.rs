@@ -46,10 +46,12 @@ const HANDSHAKES_MAX: usize = 2048;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
-/// takes four full packets each way, which is more than most connections of a small job carry. A node with an upload
-/// limit does not try at all: the one probe is a fifth of its dial, and larger packets save it a hundredth.
+/// takes four full packets each way, which is more than most connections of a small job carry.
 const PACKET_BYTES_MIN: u16 = 1200;
 const PACKET_BYTES_MAX: u16 = 1452;
+/// A node with an upload limit under this, 10 Mbit/s, does not try at all. The one probe is a fifth of a dial, and its
+/// small jobs are mostly dials, while larger packets save only a hundredth.
+const PROBING_UPLOAD_MIN: u64 = 1_250_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -231,6 +233,7 @@ fn private_builder(config: &Config) -> iroh::endpoint::Builder {
 fn transport(config: &Config) -> QuicTransportConfig {
     let mut one_probe = MtuDiscoveryConfig::default();
     one_probe.upper_bound(PACKET_BYTES_MAX).minimum_change(PACKET_BYTES_MAX - PACKET_BYTES_MIN);
+    // Do not ask peers to acknowledge less often (`ack_frequency_config`): noq 1.6 panics if that frame meets a full packet.
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(STREAMS_MAX.into())
         .max_concurrent_uni_streams(0u32.into())
@@ -240,7 +243,9 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
-        .mtu_discovery_config(config.upload.is_none().then_some(one_probe))
+        .mtu_discovery_config(
+            config.upload.is_none_or(|rate| rate >= PROBING_UPLOAD_MIN).then_some(one_probe),
+        )
         .congestion_controller_factory(Arc::new(congestion::Factory))
         .build()
 }

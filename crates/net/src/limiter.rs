@@ -23,9 +23,15 @@ use tokio::{
 
 /// How much unused allowance is kept. It makes up for timers that fire late, and for nothing more.
 const BURST: Duration = Duration::from_millis(25);
-/// A turn lasts 5 ms, which is 62 kB at 100 Mbit/s. Each wakes both ends, so even the slowest has four packets.
-const TURNS_PER_SECOND: u64 = 200;
-const QUANTUM_BYTES_MIN: u64 = 4600;
+/// On a fast link a turn lasts 5 ms, which is 62 kB at 100 Mbit/s.
+const TURNS_PER_SECOND_MAX: u64 = 200;
+/// Each turn wakes both ends and draws an acknowledgement, so on a slower link it has 16 packets...
+const QUANTUM_PACKETS: u64 = 16;
+/// ...unless that is over 40 ms of the link. A turn leaves as one burst, which the volunteer's own traffic waits behind.
+const TURNS_PER_SECOND_MIN: u64 = 25;
+const QUANTUM_PACKETS_MIN: u64 = 4;
+/// The stream bytes that fit in one packet on any path.
+const PACKET_PAYLOAD_BYTES: u64 = 1150;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 /// A turn pays at most this many quanta of debt, so that streams keep moving under any burst of dials.
 const DEBT_QUANTA_PER_TURN: usize = 2;
@@ -100,8 +106,10 @@ impl Limiter {
 
     /// The most that passes in one turn.
     pub fn quantum(&self) -> usize {
-        let turn = self.bytes_per_second().map_or(u64::MAX, |rate| rate / TURNS_PER_SECOND);
-        turn.clamp(QUANTUM_BYTES_MIN, QUANTUM_BYTES_MAX) as usize
+        let rate = self.bytes_per_second().unwrap_or(u64::MAX);
+        let packets =
+            (rate / TURNS_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES).clamp(QUANTUM_PACKETS_MIN, QUANTUM_PACKETS);
+        (rate / TURNS_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX) as usize
     }
 
     /// Waits until this many bytes may pass. If cancelled, it has used only the turns that it finished.

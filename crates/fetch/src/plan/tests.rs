@@ -255,6 +255,14 @@ fn a_failing_holder_is_retried_ever_more_rarely_however_often_it_is_listed_anew(
     }
 }
 
+/// There are so many that the first has waited out its back-off before the last has refused.
+#[test]
+fn a_holder_that_has_not_failed_is_asked_before_any_that_has() {
+    let mut world = World::new(1, MB, (0..200).map(|holder| (holder, Conduct::Refuses)));
+    world.list(0, &(0..=200).collect::<Vec<_>>());
+    assert!(world.completes_within(23));
+}
+
 #[test]
 fn a_request_is_closed_when_its_holder_is_unlisted_or_its_piece_replaced() {
     let mut world = World::new(2, MB, [(1, BUSY), (2, DRIPS)]);

@@ -245,7 +245,7 @@ mod tests {
         tokio::select! {
             biased;
             _ = endings(&link, &replies) => panic!("the pieces went first"),
-            () = link.limiter.take(20_000) => assert!(link.limiter.bytes() < 50_000),
+            () = link.limiter.take(40_000) => assert!(link.limiter.bytes() < 100_000),
         }
     }
 
@@ -253,7 +253,7 @@ mod tests {
     async fn a_write_ends_with_a_turn_that_quic_does_not_copy() {
         let (link, (mut to, mut from)) = (uplink(), tokio::io::duplex(1 << 20));
         let turns = async {
-            let (mut turns, mut buffer) = (Vec::new(), [0; 10_000]);
+            let (mut turns, mut buffer) = (Vec::new(), [0; 19_000]);
             while turns.iter().sum::<usize>() < buffer.len() {
                 turns.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
             }
@@ -261,7 +261,7 @@ mod tests {
         };
         let mut reply = link.reply(JobId(1), Class::Ordinary, 1);
         let (_, turns) =
-            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 10_000]), turns) }).await;
-        assert_eq!(turns, [4600, 5400]);
+            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), turns) }).await;
+        assert_eq!(turns, [9200, 9800]);
     }
 }
