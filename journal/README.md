@@ -34,6 +34,7 @@ Entries record what was true when they were written. Start with the first three.
 | [store](store.md) | Keeping what cannot be recomputed. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
+| [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
 | [gateway](gateway.md) | Sessions, beats and false alarms. |
 | [client-failover](client-failover.md) | How a client finds a node that works. |

@@ -1,8 +1,102 @@
 # One rule for slowness
 
-- **Problem.** Once uplinks stayed full for two minutes, honest holders were complained of and their outputs were made again and
+- **Problem.** Once uplinks stayed full for two minutes, honest holders were complained of, and their outputs were made again and
   again. Meanwhile two hostile workers could stretch a job of a quarter of a second to 53 minutes.
 - **Decision.** Readers only report what they lack. The scheduler redoes work when waiting for it is expected to take twice as long
   as a fresh attempt, and deals work as uplinks drain.
-- **Result.** RESULT
-- **Status.** Current. It replaces the timers of [scheduler.md](scheduler.md) and [fetching.md](fetching.md), and the spare copies of [tail.md](tail.md).
+- **Result.** See [the figures](#figures).
+- **Status.** Current. It replaces the timers of [scheduler.md](scheduler.md) and the spare copies of [tail.md](tail.md).
+  [fetching.md](fetching.md) has the readers' and holders' side.
+
+Two words recur. A job's **floor** is the time that its input, its shuffle and its result need on the links that the grid has, with no
+checks and no overhead. A run is **calm** if it is sealed, but has no liars and no churn. [measuring.md](../docs/measuring.md) defines the profiles.
+
+## How we knew
+Forty honest workers with equal lines regenerated 627 outputs in a job of 356 tasks. A reader complained of any transfer that stayed under
+20 kB/s for two minutes, and an uplink of 20 Mbit/s is under that rate for each reader once it has 125 of them. Every complaint made a copy, and every
+copy slowed the links further. On a terabyte there were 6,109. Our own benchmark lasted 40 s, so the timer had never fired in it.
+
+The same constant was the attackers' licence: a sender at 21 kB/s was waited for without end. Both failures have one cause. **A fixed rate cannot tell a busy PC
+from a hostile one.** Over time the scheduler had gathered 26 special cases, each of which stopped one way of exploiting that.
+
+## The rule
+> Work is redone when waiting for it is expected to take twice as long as a fresh attempt.
+
+This is LATE (Zaharia et al., OSDI 2008) and Mantri (Ananthanarayanan et al., OSDI 2010). Both trust a task's own report of its progress, which we cannot. So:
+
+| | Expected time left | A fresh attempt |
+|---|---|---|
+| A **holder** | What it owes over its rate, both from its readers' reports. Only the part beyond the end of the job's other transfers counts. | The stage's quickest run, and sending what is still wanted on a typical uplink |
+| An **attempt** | As long again as it is overdue. Nobody else can see its progress, and this is the break-even rule of the ski-rental problem. | The stage's median run, and its download |
+
+An attempt's clock starts when others' reports show that nothing holds it up: its inputs exist, and the job's bytes have stopped flowing. Nothing that it says moves that moment.
+
+**Redoing cannot feed itself** (Bronson et al., HotOS 2021, call the alternative a metastable failure). A copy needs a worker whose uplink is idle. None is made while
+a stage's bytes flow at three quarters of their best rate. And each time that a tenth of a stage has been redone, making a copy is reckoned dearer by its own cost again.
+
+We chose that rising price over a hard cap. With a cap, attackers spend it and then stall for ever. With a cap on copies under way, their stalled copies fill it, which was already an attack on the old scheduler.
+
+## Measuring a holder without asking it
+A reader reports one bit for each source that it lacks. The scheduler adds these up for each output, and the fall of the sum is the holder's rate. Readers can lie too:
+
+- Demand for less than a sixteenth of an output is not believed, so 2% of the readers cannot frame an honest holder.
+- A notary is always believed. So is the rival of a late attempt, if it lacks few sources, which catches a holder that starves one reader only.
+- A worker's bits only fall, so it cannot credit a friend twice with one piece.
+
+This puts **one bit a piece** in the leader's memory, 0.5 MB at full size, where before nothing there grew with pieces. We designed three schemes that sample a fixed number of sources
+instead, and built none. Each needed a second list for the end of a job, when one missing source matters, and a guess for outputs that nobody samples.
+
+## Dealing by bandwidth that is not yet known
+A new grid knows no uplink, and a volunteer's `--upload` is only a cap. So both sides of a shuffle are clocked by what arrives, as TCP is by acknowledgements.
+A worker has two mappers, and gets another when most running reducers have the older. Reducers start through a sliding window, one for every three holders, and go where
+their output would be delivered soonest. Early tables are then sealed while the shuffle goes on, and graph tasks keep up.
+
+The planner now makes up to six tasks a worker on each side, where it made three. With three, a line of a third of the median cannot be given less than its share.
+
+## What we tried, in order
+All **simulated**, on `pilot`, calm, as time over the floor. The first rows used the older model of the reads, whose floor is a quarter longer, so compare only neighbours.
+
+| Step | Time | Regenerated | What it taught |
+|---|---|---|---|
+| The rule as first written, three tasks a worker | 2.56 | 6 | A fresh mapper was priced at the stage's median, which included a queue at the notaries that had long gone. |
+| Price a copy at the quickest run | 2.20 | 20 | Slow lines had still been dealt nearly an even share. |
+| 600 mappers, 360 reducers | 1.36 to 1.53 | 71 to 94 | Reducers went to slow lines once the fast ones' four slots were full. |
+| Twelve slots for reducers; copies only for an idle worker | 1.29 to 1.43 | 88 to 98 | "Idle" was judged by believed demand, and with a small window almost none is believed. |
+| Judge idleness by all demand; count unmade pieces lightly in the window | 1.22 to 1.43 | 59 to 70 | Copies came in a burst as the last mappers were dealt, while uplinks were 92% full. |
+| Count only delay beyond twice the fleet's own time | 1.31 to 1.51 | 23 to 39 | With 1.33 times, twice as many copies and no gain. |
+| *The reads' true sizes* | 1.44 to 1.50 | 10 to 24 | Tables are a fifth of the floor, and are not in it. |
+| A spent budget weighs on making a copy, not on sending it | 1.39 to 1.47 | 8 to 34 | A real run had waited 45 s for one holder. With failing lines this took the median from 1.9 to 1.7. |
+
+Tried, and dropped:
+- **No copy for a delay under 2% of the job's age.** A third fewer copies, for 2% more time on equal lines. It is one more rule, and buys little.
+- **Copy only from a holder that is slower than the fast third** (LATE's slow-node threshold). A fast line that halves is then never relieved: 2.1 to 2.5 with failing lines, against 1.8 to 2.2.
+- **A window of one reducer a holder:** 1.48 to 1.57. More reducers are then placed before any uplink is known.
+
+## Wrong guesses
+- **That a measurement need only be roughly right.** When a notary finished reading an output it became a holder, and the last bytes went uncredited. Shards are small, so that was
+  all of their bytes. Their holders seemed slow, and a simulated terabyte made 1,339 copies. With the credit it made 79.
+- **That a shared output could teach us its holders' rates.** Its bytes are attributed by those very rates, so an honest worker's record could sink to 114 bytes a second.
+  Now only outputs with one holder lower a record.
+- **That unmeasured workers could count at the assumed rate.** At full size they are nine in ten, so the typical rate never moved, and slow holders were never relieved.
+- **That doubling the whole wait was safe** while no task of a stage had finished. It turned waits of minutes into days. Now only the guess at the computing doubles.
+- **That a median cannot be a liar's.** The first sample can. One padded mapper made every later wait a thousand times too long, in 4 of 12,000 seeds of colluders.
+- **That a slow holder stays slow.** One good window cleared its record, so a short burst each minute held a copy off for ever. Slow time now drains no faster than it builds.
+
+## Fewer mechanisms?
+| In the scheduler | Before | Now |
+|---|---|---|
+| Fixed times and rates that decide who is too slow | 7: blind patience, the poor line's rate, least patience with a straggler, longest extension, the number of waits, the memory of complaints, the time shunned | 4: the least time of a fresh attempt, the window of a measurement, its lifetime, probation. Two rates remain, as first guesses at an uplink. |
+| Special cases, of the 26 that a review counted | 16 about slowness and spare copies, and 10 others | The 10 others, and 12 new: the quorum; a rival's credence; credible sizes; an idle worker; full links; first tries first; delay beyond the others'; time while bytes flow; one allowance for repairs; the doubling guess; a notary as the last rival; a starved notary's replacement |
+| Named constants | 50, in 13 files | 66, in `params.rs`. Some had been bare numbers, and dealing by bandwidth and disk is new. |
+| Structure | One type with 102 methods, in a cycle of 12 files | State, policies that change nothing, and steps that apply them |
+
+So there are somewhat fewer rules, but more numbers, and the crate is longer than it was.
+
+## Figures
+FIGURES
+
+## What is left
+- **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
+- **At full size the copies are many.** A reducer's table and its 200 shards leave through one uplink while nine tenths of the fleet idle, and the rule then spreads shards by making them again.
+  That does not feed itself, but placing those tasks elsewhere to begin with would be better.
+- Records are the leader's soft state, so a failover forgets them.
