@@ -47,7 +47,8 @@ log, which trap it hit, and the number in "asked for N bytes of memory". Listing
 every failure by one of two fixed sentences. The verdict and the time remain, and can tell only that job's random words.
 
 Fuel is not the author's to choose. It is 1,000 a byte, shared by all the runs of one finding, since an allowance for each run would be multiplied
-by 65,536 consumers. Memory is charged too, as one instruction can touch a fresh page. Not bounded: a tiny part still has a tally stored for each task of the next stage, as in the k-mer job.
+by 65,536 consumers. Memory is charged too, as one instruction can touch a fresh page. Side inputs earned fuel at first, until we saw that one upload then bought ten minutes
+of a notary for every one-byte part. Not bounded: a tiny part still has a tally stored for each task of the next stage, as in the k-mer job.
 
 ## Helping the author
 

@@ -154,7 +154,8 @@ impl Params {
     pub fn check_cover(&self, pipeline: &Pipeline, stage: u8) -> Result<(), String> {
         let kind = self.kernels[usize::from(stage)].seal.map(|seal| seal.kind);
         match pipeline.stage(stage).cover {
-            Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
+            Cover::FullAudit(_) => Ok(()),
+            Cover::NotaryRun => Err("cannot ask the notaries to run it".into()),
             cover if kind.map(SealKind::cover) != Some(cover) => {
                 Err("has no such seal as it asks for".into())
             }

@@ -20,7 +20,7 @@ use crate::{
     log::{Log, Show},
     memory::MemoryLimit,
     params::{Entry, Kernel, NAME, Params, VERSION},
-    streams::{Inputs, Outputs, total_bytes},
+    streams::{Inputs, Outputs},
 };
 
 const BATCHES_QUEUED_MAX: usize = 4;
@@ -88,11 +88,6 @@ impl Modules {
 
     pub fn is_on_authors_machine(&self) -> bool {
         self.sandbox.author.is_some()
-    }
-
-    /// The size of all side inputs and modules.
-    pub fn attached_bytes(&self) -> u64 {
-        total_bytes(&self.attachments)
     }
 
     /// A stage's side inputs, each as the pieces that it is cut into.

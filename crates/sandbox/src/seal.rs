@@ -30,10 +30,8 @@ const BASE_FUEL: u64 = 1 << 28;
 const RUN_FUEL: u64 = 1 << 22;
 /// Enough to turn to each piece a few times.
 const PIECE_FUEL: u64 = 1 << 20;
-/// Enough for an item of every byte.
+/// Enough for an item of every byte. Side inputs earn nothing: one upload would buy that much again for every task.
 const BYTE_FUEL: u64 = 1000;
-/// Enough to read the side inputs, and index them. They are shown again for every finding, so they earn less.
-const SIDE_BYTE_FUEL: u64 = 100;
 /// One instruction can touch a fresh page, which takes the system as long as a thousand instructions.
 const MEMORY_BYTES_PER_FUEL: u64 = 4;
 
@@ -107,12 +105,11 @@ impl Modules {
         key: &TallyKey,
         work: impl FnOnce(&mut Runs) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        work(&mut Runs { modules: self, key, fuel: BASE_FUEL + SIDE_BYTE_FUEL * self.attached_bytes() })
-            .map_err(|fault| match fault {
-                fault if self.is_on_authors_machine() => fault,
-                Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
-                Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
-            })
+        work(&mut Runs { modules: self, key, fuel: BASE_FUEL }).map_err(|fault| match fault {
+            fault if self.is_on_authors_machine() => fault,
+            Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
+            Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
+        })
     }
 }
 

@@ -75,12 +75,17 @@ fn a_kernel_can_reach_no_secret() {
 #[test]
 fn a_seals_fuel_and_memory_are_not_its_authors_to_choose() {
     let generous = "fuel = 2_000_000_000_000\nmemory_mib = 1024";
-    let fuel = |output: &[u8]| {
-        let refusal = refusal(generous, "(loop $ever (br $ever))", &[output]);
+    let fuel = |keys: &str, output: &[u8]| {
+        let refusal = refusal(keys, "(loop $ever (br $ever))", &[output]);
         refusal.split(' ').find_map(|word| word.parse::<u64>().ok()).unwrap()
     };
-    assert!(fuel(b"") < 300_000_000);
-    assert_eq!(fuel(&[0; 1000]) - fuel(b""), 1_000_000);
+    let least = fuel(generous, b"");
+    assert!(least < 300_000_000);
+    assert_eq!(fuel(generous, &[0; 1000]) - least, 1_000_000);
+    assert_eq!(
+        fuel(&format!("side_inputs = [{:?}]", concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml")), b""),
+        least
+    );
     assert!(
         refusal(generous, "(drop (memory.grow (i32.const 4096)))", &[b""]).contains("over 268435456 bytes")
     );
@@ -137,6 +142,8 @@ fn a_pipeline_can_neither_hide_its_seal_nor_claim_one_that_it_lacks() {
     let mut claiming = read(ONE_STAGE, &module("", "")).unwrap();
     claiming.draft.stages[0].cover = Cover::Seal;
     assert!(vet(&claiming).unwrap_err().to_string().contains("has no such seal"));
+    claiming.draft.stages[0].cover = Cover::NotaryRun;
+    assert!(vet(&claiming).unwrap_err().to_string().contains("cannot ask the notaries"));
     let lacking = read(&format!("{ONE_STAGE}seal = 'check'"), &module("", "")).err().unwrap();
     assert!(lacking.cause.contains("exports no function run_check("), "{lacking}");
 }
