@@ -7,6 +7,8 @@ use super::{Geometry, Kmer, SPREAD, Segment};
 pub struct Counted {
     pub kmers: Vec<Kmer>,
     pub counts: Vec<u64>,
+    /// The list may end with whole paths that are known to meet no other k-mer. This is where each of those starts.
+    pub lone_paths: Vec<u32>,
 }
 
 impl Counted {
@@ -20,6 +22,7 @@ impl Counted {
 
     pub fn clear(&mut self) {
         self.kmers.clear();
+        self.lone_paths.clear();
         self.counts.clear();
     }
 

@@ -9,6 +9,7 @@ use assay_kernel::{Fault, Room};
 
 use super::{
     index::Index,
+    loners::Loners,
     slicer::{SliceSink, Slicer, neighbourhood, slice_order},
 };
 use crate::{
@@ -31,6 +32,7 @@ pub struct Counter<'a, S> {
     segments: Vec<(Segment, u64)>,
     kmers: usize,
     is_large: bool,
+    loners: Loners,
     /// The halves of a large bucket's earlier segments. Each has its neighbourhood in place of its bucket.
     halves: Sorter<'a>,
     batch: Batch<'a, S>,
@@ -53,7 +55,15 @@ impl<'a, S: SliceSink> Counter<'a, S> {
             allowance: kmers_max,
             slicer: Slicer::new(geometry, sink),
         };
-        Self { bucket: 0, segments: Vec::new(), kmers: 0, is_large: false, halves, batch }
+        Self {
+            bucket: 0,
+            segments: Vec::new(),
+            kmers: 0,
+            is_large: false,
+            loners: Loners::new(),
+            halves,
+            batch,
+        }
     }
 
     /// Buckets must come in order.
@@ -81,15 +91,31 @@ impl<'a, S: SliceSink> Counter<'a, S> {
             return self.end_large_bucket();
         }
         self.kmers = 0;
+        let (segments, batch) = (&self.segments[..], &mut self.batch);
+        let (geometry, min_count) = (batch.geometry, batch.min_count);
         cpu::fastest(
             #[inline(always)]
             || {
-                for (segment, weight) in self.segments.drain(..) {
-                    self.batch.pending.push_segment(segment, weight, self.batch.geometry);
+                let (meeting, lone) = self.loners.divide(segments, geometry);
+                for (segment, weight) in meeting.iter().map(|&at| segments[at as usize]) {
+                    batch.pending.push_segment(segment, weight, geometry);
                 }
+                batch.end(self.bucket)?;
+                batch.slicer.add(
+                    self.bucket,
+                    #[inline(always)]
+                    |classes| {
+                        for (segment, weight) in lone.iter().map(|&at| segments[at as usize]) {
+                            let class = &mut classes[usize::from(weight < min_count)];
+                            class.lone_paths.push(class.len() as u32);
+                            class.push_segment(segment, weight, geometry);
+                        }
+                    },
+                )
             },
-        );
-        self.batch.end(self.bucket)
+        )?;
+        self.segments.clear();
+        Ok(())
     }
 
     #[inline(never)]

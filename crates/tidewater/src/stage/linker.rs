@@ -113,13 +113,13 @@ impl Linker {
     fn join(&mut self, block: &Counted, rule: Rule) {
         let (kmers, geometry) = (&block.kmers[..], self.geometry);
         if rule == Rule::Heaviest || !self.paths.is_cut {
-            self.stretches.find(kmers, geometry, None::<fn(_) -> _>);
+            self.stretches.find(block, geometry, None::<fn(_) -> _>);
             return self.meet(block, rule);
         }
         let neighbourhoods = kmers.iter().map(|&kmer| neighbourhood(kmer, geometry));
         let outermost = neighbourhoods.fold([u32::MAX, 0], |[least, most], it| [least.min(it), most.max(it)]);
         let is_closed = closed_junctions(outermost, geometry);
-        self.stretches.find(kmers, geometry, Some(&is_closed));
+        self.stretches.find(block, geometry, Some(&is_closed));
         self.meet(block, rule);
         for (stretch, ends) in self.stretches.iter().zip(&self.ends) {
             if is_closed(kmers[stretch.end - 1]) {

@@ -5,6 +5,7 @@ pub mod counter;
 pub mod graph;
 pub mod index;
 pub mod linker;
+mod loners;
 pub mod shuffle;
 pub mod slicer;
 mod stretches;

@@ -43,7 +43,8 @@ impl<S: SliceSink> Slicer<S> {
     }
 
     /// Lets `fill` append a batch of up to [`SLICE_KMERS`] k-mers to the two classes. A batch may be in any order, but
-    /// must follow the earlier ones: in a later bucket, or else later in [`slice_order`].
+    /// must follow the earlier ones: in a later bucket, or else later in [`slice_order`], unless the bucket is too
+    /// small to be cut.
     #[inline(always)]
     pub fn add(&mut self, bucket: u32, fill: impl FnOnce(&mut [Counted; 2])) -> Result<(), Fault> {
         if bucket != self.bucket {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::index::secret_factor;
-use crate::kmer::{Geometry, Kmer, Side};
+use crate::kmer::{Counted, Geometry, Kmer, Side};
 
 const MARKS_PER_KMER: usize = 16;
 const ONCE: u8 = 1;
@@ -34,9 +34,20 @@ impl Stretches {
         }
     }
 
-    /// There is at least one k-mer. Any that `is_last` picks ends its stretch.
+    /// Any k-mer that `is_last` picks ends its stretch.
     #[inline(always)]
-    pub fn find(&mut self, kmers: &[Kmer], geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
+    pub fn find(&mut self, block: &Counted, geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
+        let unsettled = block.lone_paths.first().map_or(block.len(), |&start| start as usize);
+        self.bounds.clear();
+        if unsettled > 0 {
+            self.find_starts(&block.kmers[..unsettled], geometry, is_last);
+        }
+        self.bounds.extend(&block.lone_paths);
+        self.bounds.push(block.len() as u32);
+    }
+
+    #[inline(always)]
+    fn find_starts(&mut self, kmers: &[Kmer], geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
         let slots = (MARKS_PER_KMER * kmers.len()).next_power_of_two();
         self.locate(kmers, geometry, slots);
         self.marks.clear();
@@ -57,8 +68,7 @@ impl Stretches {
             bounds[found] = at as u32 + 1;
             found += usize::from(next_left | u32::from(marks[right as usize] ^ ONCE) != 0);
         }
-        bounds[found] = kmers.len() as u32;
-        self.bounds.truncate(found + 1);
+        self.bounds.truncate(found);
     }
 
     #[inline(always)]

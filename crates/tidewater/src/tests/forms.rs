@@ -148,7 +148,7 @@ impl Crowd {
         let link = |kmers: &[(Kmer, u64)]| {
             let classes = [true, false].map(|is_solid| {
                 let (kmers, counts) = kmers.iter().copied().filter(|it| (it.1 > 1) == is_solid).unzip();
-                Counted { kmers, counts }
+                Counted { kmers, counts, ..Counted::default() }
             });
             let (slice, mut linker) =
                 (Slice { bucket: BUCKET, classes: &classes, is_cut }, Linker::new(self.grid.job.geometry));
