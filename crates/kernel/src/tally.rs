@@ -312,6 +312,17 @@ mod tests {
         assert!(tallier.finish()[1] == tally(1, &singly));
     }
 
+    #[test]
+    fn one_weight_among_many_ones_is_not_overlooked() {
+        for heavy in [0, 1, 63, 511, 512, 599] {
+            let entries = Vec::from_iter((0..600).map(|item| (item, 1 + u64::from(item == heavy))));
+            let (names, weights): (Vec<_>, Vec<_>) = entries.iter().copied().unzip();
+            let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 1);
+            tallier.add_each(0, 0, &names, &weights);
+            assert!(tallier.finish()[0] == tally(1, &entries));
+        }
+    }
+
     /// Random values need the last carry once in a billion sums, which is in one job of a few dozen.
     #[test]
     fn lanes_carry_as_wide_sums_do() {

@@ -75,18 +75,16 @@ impl<S: SliceSink> Slicer<S> {
     #[inline(never)]
     fn cut(&mut self, starts: [usize; 2]) -> Result<(), Fault> {
         let geometry = self.geometry;
-        // The position tells equal k-mers apart, which a false table may give a graph task.
-        let key = |kmer, at: usize| slice_order(kmer, geometry) << 32 | at as u128;
         self.keys.clear();
         for (class, start) in self.classes.iter().zip(starts) {
-            self.keys.extend((start..class.len()).map(|at| key(class.kmers[at], at)));
+            self.keys.extend(class.kmers[start..].iter().map(|&kmer| slice_order(kmer, geometry)));
         }
         let first_of_surplus = *self.keys.select_nth_unstable(SLICE_KMERS - starts[0] - starts[1]).1;
         for ((class, surplus), start) in self.classes.iter_mut().zip(&mut self.surplus).zip(starts) {
             let mut kept = start;
             for at in start..class.len() {
                 let (kmer, count) = (class.kmers[at], class.counts[at]);
-                if key(kmer, at) < first_of_surplus {
+                if slice_order(kmer, geometry) < first_of_surplus {
                     (class.kmers[kept], class.counts[kept], kept) = (kmer, count, kept + 1);
                 } else {
                     surplus.push(kmer, count);

@@ -117,6 +117,23 @@ fn paths_that_meet_are_accepted_only_as_the_writer_joins_them() {
     assert!((2_000..18_000).contains(&accepted.get()), "both answers are tried, but {accepted:?} passed");
 }
 
+#[test]
+fn no_count_along_a_path_leaves_its_class() {
+    let grid = Grid::run(b"", Params::new(31, 3).unwrap(), [1, 1, 1]);
+    let passes = |class, counts: [u64; 3]| {
+        let path = Segment { bucket: BUCKET, head: Kmer::new(1, 0, [false; 2]), more: 2, tail: 0 };
+        let block = vec![Paths { paths: vec![path], counts: counts.into(), is_cut: false }];
+        let (solid, weak) = if class == Class::Solid { (block, Vec::new()) } else { (Vec::new(), block) };
+        Draft { solid, weak, has_solid_models: true, original: None }.is_well_formed(&grid, TABLE)
+    };
+    assert!(passes(Class::Solid, [3, 4, 3]) && passes(Class::Weak, [1, 2, 1]));
+    assert!(
+        !passes(Class::Solid, [3, 2, 3])
+            && !passes(Class::Weak, [1, 3, 1])
+            && !passes(Class::Weak, [1, 0, 1])
+    );
+}
+
 /// One bucket of two and a half slices, in the order in which it is cut. Half of its k-mers are errors of the others.
 struct Crowd {
     grid: Grid,

@@ -166,15 +166,26 @@ fn a_mappers_frame_may_not_be_padded() {
 /// have an honest worker convicted.
 #[test]
 fn a_table_that_repeats_its_kmers_gives_the_same_shard_in_every_run() {
-    let grid = Grid::run(&reads(Shape::Genome, 300_000), Params::default(), [1, 1, 1]);
+    let grid = Grid::run(&reads(Shape::Genome, 600_000), Params::default(), [1, 1, 1]);
     let table = &grid.outputs[&TaskId::new(SHUFFLE, 0)][0];
     let mut frames = FrameReader::new(table.reader(), 0..BUCKETS);
     let (mut writer, mut repeated) = (FrameWriter::new(0), Vec::new());
-    for times in [20_000].into_iter().chain([2; 500]) {
+    for times in [70_000].into_iter().chain([2; 500]) {
         let bucket = frames.advance().unwrap().unwrap();
         (0..times).for_each(|_| repeated.extend(writer.frame(bucket, frames.payload())));
     }
     let inputs = pieces(vec![[&repeated[..], &[0, 0]].concat()]);
     let run = || grid.attempt(TaskId::new(GRAPH, 0), &inputs).unwrap();
     assert!((0..4).all(|_| run() == run()));
+}
+
+/// A reducer that sorts in passes could not go back, and one that does not must give the same answer.
+#[test]
+fn a_frame_may_not_start_before_the_last_one_ends() {
+    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    let segment = |bucket| (crate::lab::forge::alone(bucket, Kmer::new(1, 0, [false; 2])), 1);
+    let [first, next] =
+        [vec![segment(0), segment(9)], vec![segment(5)]].map(|it| piece_of(&grid, it).remove(0));
+    let outcome = grid.attempt(TaskId::new(SHUFFLE, 0), &pieces(vec![[first, next].concat()]));
+    assert!(matches!(outcome, Err(Fault::Rejected(_))));
 }
