@@ -4,9 +4,11 @@
 as long for each base, and a weak k-mer three times the bytes, all of which cross the notaries' link.
 
 **Decision.** Sort *halves of segments* and not k-mers, and cut a large bucket into slices that hold both classes, so that errors can
-still be written as variants. A reducer merges its pieces a few buckets at a time. A mapper sends the gaps between sorted windows.
+still be written as variants. A reducer merges its pieces a few buckets at a time. A mapper sends the gaps between sorted windows,
+and near repeats as variants.
 
 **Result.** At full size the reducer is 3.7 times as fast and the graph task 2.9. Tables are 21% smaller, and the shuffle 17%.
+The shuffle of 6 Gbases of `natural` reads is 14% to 17% smaller.
 
 **Status.** Current.
 
@@ -74,6 +76,19 @@ in the order of their first windows, which are sent as gaps. Weights of 1 are no
 | 33 Mbases a mapper, with no repeats | 0.664 | 0.624 |
 | 240 Mbases a mapper | 0.668 | 0.598 |
 | 4,750 Mbases a mapper, as at 20 TB | 0.703 | 0.585 |
+
+That order also makes neighbours of the segments of one locus, if the bases next to the anchor count most. So a segment that differs from the
+one before by an error, or by the end of a read, is now written as a variant of it, with the code that tables use. We had thought that a mapper sees
+too little of the input for this to matter. That is so for an even genome, but real reads have abundant species and repeats:
+
+| Bytes a base, one mapper's share of 6 Gbases | Before | With gaps | And variants | Variants of a consensus |
+|---|---|---|---|---|
+| `natural`, 16.5 Mbases | 0.547 | 0.520 | **0.469** | 0.468 |
+| `natural`, 33 Mbases | 0.495 | 0.469 | **0.410** | 0.408 |
+| No repeats, 16.5 Mbases | 0.672 | 0.641 | **0.639** | |
+
+Variants cost a mapper about 15% more time, which is a good trade wherever uplinks are the limit. The last column keeps the bases of earlier
+neighbours where the latest is short. It was not worth its code.
 
 Not built: most shapes follow from the bases, since a segment ends where a better anchor comes into view. Leaving them out would save about 7% more,
 by arithmetic, but the reducer would have to rank 32 11-mers for each segment as it decodes, and one at a time.

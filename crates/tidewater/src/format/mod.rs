@@ -21,6 +21,7 @@ pub mod shape;
 pub mod shard;
 pub mod spectrum;
 pub mod text;
+mod variant;
 
 use assay_kernel::Fault;
 

@@ -1,12 +1,13 @@
-//! What a mapper sends a reducer: segments in order of bucket and first window, equal ones merged.
+//! What a mapper sends a reducer: segments in the order of [`Segment::sort_key`], equal ones merged.
 //!
-//! These bytes cross volunteers' uplinks, and so set the time of the whole job. Sorting pays for itself: of `n` windows
-//! in one bucket, each takes about `log2(n) - 1.5` bits fewer as a gap from the last.
+//! These bytes cross volunteers' uplinks, and so set the time of the whole job. Sorting pays twice. Of `n` windows in
+//! one bucket, each takes about `log2(n) - 1.5` bits fewer as a gap from the last. And segments of one locus become
+//! neighbours, so that one which differs by an error or by the end of a read can be told as a [`variant`].
 //!
-//! A frame starts with its number of segments, the orders of two codes, and how many segments come before the first
-//! *heavy* one, whose weight is over 1. Then comes a *run* for each bucket: the gap from the previous bucket, the
-//! number of segments, and for each its window's gap, its shape and its further bases. A heavy one adds its weight,
-//! and the number of segments before the next.
+//! A frame is its number of segments, the order of the code for gaps between buckets, and a *run* for each bucket. A
+//! run is that gap, its length, and its segments. A segment is its window's gap, its shape and its further bases; or
+//! its shape and how it differs from the one before. Variants, and *heavy* segments, whose weight is over 1, are
+//! often rare. So they are not flagged: each says how many segments come before the next of its kind.
 //!
 //! A reducer takes any framing. A notary that checks a mapper takes only the writer's own ([`read_canonical`]), and
 //! holds every piece to a length that follows from the reads ([`piece_bytes_max`]).
@@ -21,10 +22,11 @@ use super::{
     frame::{FrameReader, FrameWriter},
     require,
     shape::{self, ShapeCode},
+    variant::{self, Flanks},
 };
 use crate::{
     cpu,
-    kmer::{Geometry, Segment, dna::mask},
+    kmer::{Geometry, Kmer, Segment, dna::mask},
 };
 
 /// Once a frame has this many segments, it ends with the bucket.
@@ -34,13 +36,15 @@ const FRAME_SEGMENTS_MAX: usize = 2048;
 /// Over the longest frame, with a bucket and a 64-bit weight for every segment. A reducer holds one for each mapper.
 const FRAME_BYTES_MAX: u64 = 40 * FRAME_SEGMENTS_MAX as u64;
 const ORDER_BITS: u32 = 5;
-/// A frame's bucket (4) and length (3), and its first four fields and padding (8).
-const FRAME_OVERHEAD_BYTES_MAX: u64 = 15;
+/// A frame's bucket (4) and length (3), and its other fields and padding (10).
+const FRAME_OVERHEAD_BYTES_MAX: u64 = 17;
+/// The bits that a variant must save. It is enough that none takes more than [`segment_bits_max`].
+const SAVING_MIN: i32 = 20;
 
 /// The most bits that a segment takes, apart from the gap to its bucket.
 ///
 /// The gaps between a run's windows take at most one bit each more than whole windows would, and its length at most a
-/// bit and a half for each. A heavy segment's two numbers take `2 log2(weight)` bits and on average at most 16 more. Merging equal
+/// bit and a half for each. A variant saves more than it takes to say where the next is. A heavy segment's two numbers take `2 log2(weight)` bits and on average at most 16 more. Merging equal
 /// segments only saves bits, since one of these is worth more than that.
 #[inline(always)]
 pub fn segment_bits_max(more: u32, weight: u64, geometry: Geometry) -> u64 {
@@ -79,15 +83,14 @@ pub struct SegmentWriter {
     frames: FrameWriter,
     bits: BitWriter,
     pending: Vec<(Segment, u64)>,
-    /// Where in `pending` each run starts, and where each heavy segment is.
-    runs: Vec<usize>,
-    heavy: Vec<usize>,
+    /// Where in `pending` each run starts, where each variant is, and each heavy segment.
+    places: [Vec<usize>; 3],
 }
 
 impl SegmentWriter {
     pub fn new(geometry: Geometry, piece: u32, first_bucket: u32) -> Self {
-        let (frames, (bits, pending, runs, heavy)) = (FrameWriter::new(first_bucket), Default::default());
-        Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending, runs, heavy }
+        let (frames, (bits, pending, places)) = (FrameWriter::new(first_bucket), Default::default());
+        Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending, places }
     }
 
     /// Ends this piece, and starts another.
@@ -116,7 +119,7 @@ impl SegmentWriter {
         cpu::fastest(
             #[inline(always)]
             || {
-                self.find_runs();
+                self.find_places();
                 self.spell();
             },
         );
@@ -124,53 +127,119 @@ impl SegmentWriter {
         sink.write(self.piece, self.frames.frame(bucket, self.bits.take()))
     }
 
-    /// Both lists end with the frame's length. No branch depends on a segment.
+    /// Each list ends with the frame's length. No branch depends on a segment.
     #[inline(always)]
-    fn find_runs(&mut self) {
+    fn find_places(&mut self) {
         let length = self.pending.len();
-        self.runs.resize(length + 1, 0);
-        self.heavy.resize(length + 1, 0);
-        let (mut runs, mut heavy, mut bucket) = (0, 0, u32::MAX);
-        for (at, (segment, weight)) in self.pending.iter().enumerate() {
-            (self.runs[runs], self.heavy[heavy]) = (at, at);
-            runs += usize::from(std::mem::replace(&mut bucket, segment.bucket) != segment.bucket);
-            heavy += usize::from(*weight > 1);
+        self.places.iter_mut().for_each(|places| places.resize(length + 1, 0));
+        let [runs, variants, heavy] = &mut self.places;
+        let (mut found, mut bucket, mut model) = ([0; 3], u32::MAX, Flanks::default());
+        for (at, &(segment, weight)) in self.pending.iter().enumerate() {
+            let (starts_run, flanks) = (segment.bucket != bucket, Flanks::of(segment, self.geometry));
+            (runs[found[0]], variants[found[1]], heavy[found[2]]) = (at, at, at);
+            found[0] += usize::from(starts_run);
+            found[1] += usize::from(!starts_run & (flanks.saving(model) >= SAVING_MIN));
+            found[2] += usize::from(weight > 1);
+            (bucket, model) = (segment.bucket, flanks);
         }
-        (self.runs[runs], self.heavy[heavy]) = (length, length);
-        self.runs.truncate(runs + 1);
-        self.heavy.truncate(heavy + 1);
+        for (places, found) in self.places.iter_mut().zip(found) {
+            places.truncate(found);
+            places.push(length);
+        }
     }
 
     #[inline(always)]
     fn spell(&mut self) {
         let (geometry, all, mut bits) = (self.geometry, &self.pending[..], std::mem::take(&mut self.bits));
-        let mut bucket = all[0].0.bucket;
-        let order_for = |total: usize, numbers: usize| (total / numbers).max(1).ilog2();
-        let gap_order = order_for((all[all.len() - 1].0.bucket - bucket) as usize, self.runs.len() - 1);
-        let heavy_order = order_for(all.len() / 2, self.heavy.len());
+        let ([runs, variants, heavy], mut bucket) = (&self.places, all[0].0.bucket);
+        let gap_order = order_for((all[all.len() - 1].0.bucket - bucket) as usize, runs.len() - 1);
         bits.put_number(all.len() as u64 - 1, 0);
-        bits.put((gap_order | heavy_order << ORDER_BITS).into(), 2 * ORDER_BITS);
-        bits.put_number(self.heavy[0] as u64, heavy_order);
-        let mut between_heavy = self.heavy.array_windows().map(|[one, next]| (next - one - 1) as u64);
-        for &[start, end] in self.runs.array_windows() {
+        bits.put(gap_order.into(), ORDER_BITS);
+        let (mut variants, mut heavy) = (Places::start(variants, &mut bits), Places::start(heavy, &mut bits));
+        for &[start, end] in runs.array_windows() {
             if start > 0 {
                 bits.put_number((all[start].0.bucket - bucket - 1).into(), gap_order);
             }
             bits.put_number((end - start - 1) as u64, 0);
             bucket = all[start].0.bucket;
             let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, end - start), 0);
-            for &(segment, weight) in &all[start..end] {
-                let previous = std::mem::replace(&mut window, segment.head.window());
-                bits.put_gap(window - previous, low_bits);
-                self.shapes.put(&mut bits, segment, geometry);
-                bits.put(segment.tail, 2 * segment.more);
-                if weight > 1 {
+            for (at, &(segment, weight)) in (start..).zip(&all[start..end]) {
+                let previous = std::mem::replace(&mut window, segment.head.turned_window(geometry));
+                if variants.put(at, &mut bits) {
+                    self.shapes.put(&mut bits, segment, geometry);
+                    variant::put(
+                        &mut bits,
+                        Flanks::of(segment, geometry),
+                        Flanks::of(all[at - 1].0, geometry),
+                    );
+                } else {
+                    bits.put_gap(window - previous, low_bits);
+                    self.shapes.put(&mut bits, segment, geometry);
+                    bits.put(segment.tail, 2 * segment.more);
+                }
+                if heavy.put(at, &mut bits) {
                     bits.put_number(weight - 2, 0);
-                    bits.put_number(between_heavy.next().expect("it is listed"), heavy_order);
                 }
             }
         }
         self.bits = bits;
+    }
+}
+
+/// The order of the code for so many numbers with this total.
+#[inline(always)]
+fn order_for(total: usize, numbers: usize) -> u32 {
+    (total / numbers).max(1).ilog2()
+}
+
+/// Writes where a frame's segments of one kind are, for a [`Countdown`] to read.
+struct Places<'a> {
+    /// The next of them, the rest, and the frame's length.
+    next: usize,
+    rest: &'a [usize],
+    order: u32,
+}
+
+impl<'a> Places<'a> {
+    #[inline(always)]
+    fn start(places: &'a [usize], bits: &mut BitWriter) -> Self {
+        let order = order_for(places[places.len() - 1] / 2, places.len());
+        bits.put(order.into(), ORDER_BITS);
+        bits.put_number(places[0] as u64, order);
+        Self { next: places[0], rest: &places[1..], order }
+    }
+
+    /// Whether this segment is of the kind. If so, writes how many come between it and the next.
+    #[inline(always)]
+    fn put(&mut self, at: usize, bits: &mut BitWriter) -> bool {
+        if at != self.next {
+            return false;
+        }
+        (self.next, self.rest) = (self.rest[0], &self.rest[1..]);
+        bits.put_number((self.next - at - 1) as u64, self.order);
+        true
+    }
+}
+
+/// How many segments come before the next of one kind.
+#[derive(Clone, Copy, Default)]
+struct Countdown {
+    before: u64,
+    order: u32,
+}
+
+impl Countdown {
+    fn start(bits: &mut BitReader) -> Self {
+        let order = bits.get(ORDER_BITS) as u32;
+        Self { before: bits.get_number(order), order }
+    }
+
+    /// Whether the next segment is of the kind.
+    #[inline(always)]
+    fn get(&mut self, bits: &mut BitReader) -> bool {
+        let is_due = self.before == 0;
+        self.before = if is_due { bits.get_number(self.order) } else { self.before - 1 };
+        is_due
     }
 }
 
@@ -186,11 +255,11 @@ pub struct SegmentReader {
 struct Cursor {
     position: usize,
     bucket: u32,
-    /// The segments that are left in the frame, and those before its next heavy one.
+    /// The segments that are left in the frame.
     left: u64,
-    before_heavy: u64,
     gap_order: u32,
-    heavy_order: u32,
+    variants: Countdown,
+    heavy: Countdown,
 }
 
 impl SegmentReader {
@@ -233,10 +302,9 @@ impl SegmentReader {
         require(bucket >= self.cursor.bucket, "its buckets are out of order")?;
         let mut bits = BitReader::new(self.frames.payload());
         let left = bits.get_number(0).saturating_add(1);
-        let [gap_order, heavy_order] = [(); 2].map(|()| bits.get(ORDER_BITS) as u32);
-        let before_heavy = bits.get_number(heavy_order);
-        self.cursor =
-            Cursor { position: bits.position(), bucket, left, before_heavy, gap_order, heavy_order };
+        let gap_order = bits.get(ORDER_BITS) as u32;
+        let (variants, heavy) = (Countdown::start(&mut bits), Countdown::start(&mut bits));
+        self.cursor = Cursor { position: bits.position(), bucket, left, gap_order, variants, heavy };
         Ok(true)
     }
 }
@@ -254,19 +322,22 @@ impl Cursor {
         require(more < self.left.min(FRAME_SEGMENTS_MAX as u64), "a run is longer than its frame")?;
         self.left -= more + 1;
         let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, more as usize + 1), 0);
+        // A false piece may make a variant of this, which is as good as any other lie.
+        let mut segment = Segment { bucket: self.bucket, head: Kmer(0), more: 0, tail: 0 };
         for _ in 0..more + 1 {
-            window += bits.get_gap(low_bits);
-            let mut segment = shapes.get(bits, self.bucket, geometry)?;
-            segment.head.0 |= window;
-            segment.tail = bits.get(2 * segment.more);
-            let mut weight = 1;
-            if self.before_heavy == 0 {
-                weight = bits.get_number(0).saturating_add(2);
-                self.before_heavy = bits.get_number(self.heavy_order);
+            if self.variants.get(bits) {
+                let model = std::mem::replace(&mut segment, shapes.get(bits, self.bucket, geometry)?);
+                variant::get(bits, &mut segment, model, geometry)?;
+                window = segment.head.turned_window(geometry);
             } else {
-                self.before_heavy -= 1;
+                window += bits.get_gap(low_bits);
+                require(window <= mask(geometry.flank), "a k-mer is too long")?;
+                segment = shapes.get(bits, self.bucket, geometry)?;
+                segment.head = segment.head.with_turned_window(window, geometry);
+                segment.tail = bits.get(2 * segment.more);
             }
-            require(window <= mask(geometry.flank) && !bits.has_overrun(), "a frame is garbled")?;
+            let weight = if self.heavy.get(bits) { bits.get_number(0).saturating_add(2) } else { 1 };
+            require(!bits.has_overrun(), "a frame ends too soon")?;
             each(segment, weight)?;
         }
         Ok(())
@@ -293,7 +364,7 @@ pub fn read_canonical(
     let mut writer = SegmentWriter::new(geometry, 0, buckets.start);
     let (mut rewritten, mut previous) = (Hashing(blake3::Hasher::new()), None);
     read(piece, buckets, geometry, |segment, weight| {
-        let key = segment.sort_key();
+        let key = segment.sort_key(geometry);
         require(previous.replace(key) < Some(key), "its segments are out of order")?;
         each(segment, weight);
         writer.push(segment, weight, &mut rewritten)

@@ -38,7 +38,10 @@ impl Spectrum {
         if counts.iter().fold(true, |once, &count| once & (count == 1)) {
             return self.add(1, kmers.iter().map(|kmer| kmer.halves()).sum());
         }
-        kmers.iter().zip(counts).try_for_each(|(kmer, &count)| self.add(count, kmer.halves()))
+        for (kmer, &count) in kmers.iter().zip(counts) {
+            self.add(count, kmer.halves())?;
+        }
+        Ok(())
     }
 
     #[cold]

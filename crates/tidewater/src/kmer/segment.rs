@@ -73,6 +73,19 @@ impl Kmer {
         self.window() << Self::TAG_BITS | self.0 >> WINDOW_BITS
     }
 
+    /// Its window, with the left flank's bases above the right's. The highest is then the one next to the anchor, so
+    /// k-mers of one locus sort together although they start at different places.
+    #[inline(always)]
+    pub fn turned_window(self, geometry: Geometry) -> u64 {
+        rotated(self.window(), self.place(), geometry)
+    }
+
+    /// The k-mer of this place and these sides that has that [`turned_window`](Self::turned_window).
+    #[inline(always)]
+    pub fn with_turned_window(self, turned: u64, geometry: Geometry) -> Self {
+        Self(self.0 & !WINDOW_MASK | rotated(turned, geometry.flank - self.place(), geometry))
+    }
+
     /// Whether the junction on this side is anchored elsewhere, where the k-mer has its other copy.
     #[inline(always)]
     pub fn is_foreign(self, side: Side) -> bool {
@@ -106,6 +119,11 @@ impl Kmer {
         let (left, right) = (self.window() & mask(before), self.window() >> (2 * before));
         left | (geometry.anchor_bases(bucket) | right << (2 * geometry.m)) << (2 * before)
     }
+}
+
+#[inline(always)]
+fn rotated(window: u64, bases: u32, geometry: Geometry) -> u64 {
+    window << (2 * bases) & mask(geometry.flank) | window >> (2 * (geometry.flank - bases))
 }
 
 impl From<Kmer> for u64 {
@@ -192,20 +210,20 @@ impl Segment {
         kmers
     }
 
-    /// The whole segment in 113 bits, in the order of a mapper's piece: by bucket, and then by first window.
+    /// The whole segment in 113 bits, in the order of a mapper's piece: by bucket, and then by its first k-mer's
+    /// [`turned_window`](Kmer::turned_window).
     #[inline(always)]
-    pub fn sort_key(self) -> u128 {
+    pub fn sort_key(self, geometry: Geometry) -> u128 {
+        let head = self.head.turned_window(geometry) << Kmer::TAG_BITS | self.head.0 >> WINDOW_BITS;
         let rest = self.tail << PLACE_BITS | u64::from(self.more);
-        Self::least_key(self.bucket)
-            | u128::from(self.head.by_window()) << Self::HEAD_SHIFT
-            | u128::from(rest)
+        Self::least_key(self.bucket) | u128::from(head) << Self::HEAD_SHIFT | u128::from(rest)
     }
 
     #[inline(always)]
-    pub fn from_sort_key(key: u128) -> Self {
-        let by_window = Kmer::of_low_bits(key >> Self::HEAD_SHIFT).0;
-        let head = Kmer::of_low_bits((by_window >> Kmer::TAG_BITS | by_window << WINDOW_BITS).into());
-        Self { head, ..Self::from_key(key) }
+    pub fn from_sort_key(key: u128, geometry: Geometry) -> Self {
+        let head = Kmer::of_low_bits(key >> Self::HEAD_SHIFT).0;
+        let tags = Kmer::of_low_bits((head << WINDOW_BITS).into());
+        Self { head: tags.with_turned_window(head >> Kmer::TAG_BITS, geometry), ..Self::from_key(key) }
     }
 
     /// Like [`sort_key`](Self::sort_key), for when only equal segments have to meet. The bits after the bucket depend on all the others, so that few are

@@ -121,7 +121,7 @@ impl Forger<'_> {
             all.push((alone(buckets.start, invented()), 1));
         }
         all.retain(|&(_, weight)| weight > 0);
-        all.sort_by_key(|(segment, _)| segment.sort_key());
+        all.sort_by_key(|(segment, _)| segment.sort_key(geometry));
         let (mut writer, mut output) = (SegmentWriter::new(geometry, 0, buckets.start), vec![Vec::new()]);
         all.into_iter().try_for_each(|(segment, weight)| writer.push(segment, weight, &mut output))?;
         writer.flush(&mut output)?;

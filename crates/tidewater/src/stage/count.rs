@@ -23,7 +23,7 @@ pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Re
             part,
             job.geometry,
             #[inline(always)]
-            |segment, weight| Ok(sorter.push(segment.sort_key(), weight)?),
+            |segment, weight| Ok(sorter.push(segment.sort_key(job.geometry), weight)?),
         )?;
     }
     let (mut writer, mut writer_end) = (SegmentWriter::new(job.geometry, 0, 0), 0);
@@ -33,7 +33,7 @@ pub fn run(job: &Job, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Re
             sorter.drain(
                 #[inline(always)]
                 |key, weight| {
-                    let segment = Segment::from_sort_key(key);
+                    let segment = Segment::from_sort_key(key, job.geometry);
                     if segment.bucket >= writer_end {
                         let reducer = reducer_of(segment.bucket, job.reducers());
                         let buckets = job.reducer_buckets(reducer);

@@ -34,14 +34,14 @@ impl Loners {
         let slot = |bases: u64, side: u64| {
             ((2 * (bases & mask(middle)) + side).wrapping_mul(factor) >> shift) as u32 + 1
         };
-        self.slots.clear();
-        self.slots.extend(segments.iter().map(|&(Segment { head, more, tail, .. }, _)| {
+        self.slots.resize(segments.len(), [0; 2]);
+        for (slots, &(Segment { head, more, tail, .. }, _)) in self.slots.iter_mut().zip(segments) {
             // Each junction up to the middle place holds all of the left half flank, and each later one the right.
             let (first, window) = (head.place(), head.window());
             let left = slot(window >> (2 * middle.saturating_sub(first)), 0);
             let right = slot(window >> (2 * (geometry.flank - first)) | tail << (2 * first), 1);
-            [select(first <= middle, left, 0), select(first + more >= middle, right, 0)]
-        }));
+            *slots = [select(first <= middle, left, 0), select(first + more >= middle, right, 0)];
+        }
         self.marks.clear();
         self.marks.resize(slots + 1, 0);
         let marks = &mut self.marks[..];

@@ -131,10 +131,12 @@ impl SliceSink for Table<'_> {
         while slice.bucket >= self.pieces[self.piece].end {
             self.end_piece()?;
         }
-        cpu::fastest(
-            #[inline(always)]
-            || slice.classes.iter().try_for_each(|class| self.spectrum.add_all(&class.kmers, &class.counts)),
-        )?;
+        for class in slice.classes {
+            cpu::fastest(
+                #[inline(always)]
+                || self.spectrum.add_all(&class.kmers, &class.counts),
+            )?;
+        }
         let mut write =
             |class: Class, piece: usize, (writer, frames): &mut (BlockWriter, FrameWriter), solid: &[_]| {
                 if slice.classes[class as usize].is_empty() && !slice.is_cut {

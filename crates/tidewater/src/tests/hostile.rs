@@ -82,7 +82,7 @@ proptest! {
 fn piece_of(grid: &Grid, segments: impl IntoIterator<Item = (Segment, u64)>) -> Vec<Vec<u8>> {
     let (mut writer, mut piece) = (SegmentWriter::new(grid.job.geometry, 0, 0), vec![Vec::new()]);
     let mut segments = Vec::from_iter(segments);
-    segments.sort_by_key(|(segment, _)| segment.sort_key());
+    segments.sort_by_key(|(segment, _)| segment.sort_key(grid.job.geometry));
     segments.into_iter().for_each(|(segment, weight)| writer.push(segment, weight, &mut piece).unwrap());
     writer.flush(&mut piece).unwrap();
     piece

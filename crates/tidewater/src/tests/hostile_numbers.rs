@@ -39,7 +39,7 @@ proptest! {
             bits.put_gap(0, 39);
             bits.put(0, 42);
         });
-        let segments = frame(&|bits| [(0b010, 13), (0b111, 41), (0, 42)].into_iter().for_each(|(it, width)| bits.put(it, width)));
+        let segments = frame(&|bits| [(0b010, 18), (0b110101, 44), (0, 42)].into_iter().for_each(|(it, width)| bits.put(it, width)));
         let (table, key) = (TaskId::new(SHUFFLE, 0), TallyKey::new(SECRET));
         let outcomes = [
             grid.attempt(table, &[segments]).map(drop),

@@ -111,6 +111,17 @@ fn the_limits_are_tight_where_reads_do_not_repeat() {
 }
 
 #[test]
+fn reads_of_one_locus_share_their_bases_in_a_piece() {
+    let bytes = |unit| {
+        let grid = Grid::run(&sampled_reads(1, unit, 150, 100_000, 20), Params::default(), [1, 1, 1]);
+        let (piece, mut segments) = (&grid.outputs[&MAPPER][0], 0);
+        segments::read_canonical(piece, 0..BUCKETS, grid.job.geometry, |_, _| segments += 1).unwrap();
+        piece.name().bytes * 100 / segments
+    };
+    assert!(bytes(1_000) * 4 < bytes(1_000_000) * 3, "{} {}", bytes(1_000), bytes(1_000_000));
+}
+
+#[test]
 fn a_padded_output_is_over_its_limit() {
     let honest = Grid::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
     for task in [COUNT, SHUFFLE, GRAPH].map(|stage| TaskId::new(stage, 0)) {

@@ -13,7 +13,6 @@
 mod counts;
 mod models;
 mod reader;
-mod variant;
 mod writer;
 
 pub use models::Models;

@@ -6,8 +6,10 @@
 
 use std::hint::select_unpredictable as select;
 
-use super::variant::Flanks;
-use crate::kmer::{Geometry, Kmer, Paths, Segment};
+use crate::{
+    format::variant::Flanks,
+    kmer::{Geometry, Kmer, Paths, Segment},
+};
 
 /// In place of a model's number.
 pub const ORIGINAL: u32 = u32::MAX;

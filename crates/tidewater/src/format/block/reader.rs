@@ -7,7 +7,7 @@ use std::{io::BufRead, ops::Range};
 
 use assay_kernel::Fault;
 
-use super::{Class, SLICE_KMERS, counts::CountCode, models::ORIGINAL, variant};
+use super::{Class, SLICE_KMERS, counts::CountCode, models::ORIGINAL};
 use crate::{
     Params, cpu,
     format::{
@@ -15,6 +15,7 @@ use crate::{
         frame::FrameReader,
         malformed, require,
         shape::ShapeCode,
+        variant,
     },
     kmer::{Geometry, Kmer, Paths, Segment, append, dna::mask},
 };

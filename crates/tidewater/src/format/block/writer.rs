@@ -4,13 +4,13 @@ use super::{
     Class, SLICE_KMERS,
     counts::CountCode,
     models::{Models, ORIGINAL},
-    variant,
 };
 use crate::{
     Params,
     format::{
         bits::{BitWriter, gap_bits},
         shape::ShapeCode,
+        variant,
     },
     kmer::{Geometry, Paths, Segment, dna::mask},
 };

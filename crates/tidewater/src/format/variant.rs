@@ -1,4 +1,4 @@
-//! A path, told by how it differs from another around the same anchor.
+//! A path or a segment, told by how it differs from another around the same anchor.
 //!
 //! That is the number of substitutions where the two overlap, each one's place and kind, and then the bases that
 //! reach further than the model's, on the left and on the right.
