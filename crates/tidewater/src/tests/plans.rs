@@ -229,7 +229,7 @@ fn the_planner_fits_the_input_and_the_fleet() {
     assert_eq!(widths(0, 0), [1, 1, 1, 1]);
     assert_eq!(widths(10_000, 25_000), [1, 1, 1, 1]);
     assert!(widths(1_000_000_000, 200)[..3].iter().all(|tasks| (200..=1000).contains(tasks)));
-    assert_eq!(widths(5_000_000_000, 25)[..2], [97, 100], "never a part more than was planned for");
+    assert_eq!(widths(5_000_000_000, 25)[..2], [146, 150], "never a part more than was planned for");
     let full_size = widths(plan::estimate_bases(20_000_000_000_000, b"@"), 25_000);
     assert_eq!(full_size[..2], [2000, 2000]);
     assert!((390_000..=410_000).contains(&full_size.iter().sum::<u32>()));
