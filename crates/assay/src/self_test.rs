@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V4: &str = "17d611f466ba7eb3b4f8770393ef472f5522bcf108ce3a38495873833098790e";
+const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
 const SANDBOX_V3: &str = "d66d8c765ee01f80abeb3470275a98abcbd6cf80f4d92a72cad5f5cbbf299901";
 
 macro_rules! vector {
@@ -40,7 +40,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: Vec::new(),
         parts,
-        fingerprint: TIDEWATER_V4.parse()?,
+        fingerprint: TIDEWATER_V5.parse()?,
         is_optional: false,
     })
 }

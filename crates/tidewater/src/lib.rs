@@ -37,7 +37,7 @@ pub use result::{Export, export, root_of};
 
 pub const NAME: &str = "tidewater";
 /// Changes whenever any output byte could.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// The kernels for a pipeline that [`plan`] made. Any other pipeline is rejected.
 pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
