@@ -473,6 +473,27 @@ mod speculation {
     }
 
     #[test]
+    fn a_stage_of_unknown_length_is_probed_once_for_each_doubling_of_the_wait() {
+        let (mut grid, mut model) = (grid(100), job(1e8, 40, 1));
+        model.stages[0].run_cpu_s = 40.0 * 900.0;
+        let job = run(&mut grid, model);
+        let rivals = attempts(&grid, job, 0, Duty::Produce).len() - 40;
+        assert!(rivals <= 10, "{rivals}");
+    }
+
+    #[test]
+    fn a_huge_claim_for_a_stages_only_output_is_believed_only_up_to_a_point() {
+        let mut grid = grid(20);
+        let job = grid.submit(tidewater_job(1e8, 10, 1, 20).with_audit_rate(0.0));
+        let liar = producer(&mut grid, job, FIRST_REDUCER);
+        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 10);
+        grid.set_conduct(liar, Conduct::Inflates);
+        wait(&mut grid, |grid| grid.job(job).counts(1).standing == 1);
+        grid.set_conduct(liar, Conduct::Stalls);
+        assert!(grid.run_until(20 * MINUTE, |grid| grid.is_right(job)));
+    }
+
+    #[test]
     fn each_rival_raises_the_bar_for_the_next() {
         let mut grid = grid(200);
         let job = grid.submit(job(1e8, 100, 1));
