@@ -47,6 +47,7 @@ Entries record what was true when they were written. Start with the first three.
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [transport-cpu](transport-cpu.md) | What a connection costs. |
+| [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |

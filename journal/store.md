@@ -3,6 +3,8 @@
 Inputs and results cannot be recomputed, so they must outlast any one notary and its disk. All figures here are
 from one 32-core machine that other builds kept at a load of 70 to 130. They show proportions, not best times.
 
+Since this was written, the input has gone down to [two copies](copies.md), and repair starts [from the ledger](catching-up.md).
+
 ## Two synced copies, and repair by pulling
 
 Objects never change and are named by their hash, so copies cannot conflict and there is nothing to agree on.

@@ -4,13 +4,14 @@
   honest workers' outputs made again. One that was cut off from its peers held each client for 30 s.
 - **Decision.** A notary probes its own disk and its own reach. While either fails it stops its runner and refuses
   requests, so that everybody else sees the one failure that they already handle: a death.
-- **Result.** Either fault costs the job that meets it what a dead notary costs, or less, and later jobs nothing.
+- **Result.** Either fault costs the job that meets it about what a dead notary costs, and later jobs less.
 - **Status.** Current.
 
 ## Measurements
 
 Three notaries and five workers on one machine, 20 Mbases, seconds from `job submit` to finalized. The fault comes just
-before the first job. Without one, a job takes about a second. One run each.
+before the first job. Without one, a job takes about a second. One run each. Three more on a later build
+gave at worst 7.6 s for the first job with a dead notary, 3.8 with a frozen one, and 9.3 with one cut off.
 
 | Fault of one notary | Before: first job, second job | After |
 |---|---|---|
@@ -18,7 +19,7 @@ before the first job. Without one, a job takes about a second. One run each.
 | Its file system frozen | not done after 150, 86; five outputs made again in each | 3.8, 0.6; none made again |
 | Cut off, but answering HTTP | 37, 34 | 9.7, 0.5 |
 
-A withdrawn notary is cheaper than a dead one, because it refuses at once and nobody waits for a timeout.
+Once it has withdrawn, a notary is cheaper than a dead one, because it refuses at once and nobody waits for a timeout.
 
 ## Options
 
@@ -35,7 +36,8 @@ Withdrawing throws away the notary's attempts, so a false alarm under load could
 
 - **A slow disk is judged against the others.** Each notary syncs one block twice a second, and its answer to a ping says how
   long that takes. It withdraws after 3 s only if enough others take under a second to carry on without it. When all disks
-  stall together, as on shared storage, all wait, for up to 15 s. Notaries that keep the store in a bucket do not ping
+  stall together, as on shared storage, all wait, for up to 15 s. By hand, with all three frozen, a submission waited out 10 s, and
+  was refused after 25 s as if they had died. Notaries that keep the store in a bucket do not ping
   each other, and have only that longer limit.
 - **A missed ping alone proves nothing.** Pings share a connection with copies, and were lost for seconds on a 4 Mbit/s link
   that was catching up. So a notary that still sends data counts as within reach. Likewise a transfer is broken off only
