@@ -4,7 +4,7 @@
   and an attacker stays just over it. Every piece also arrived at the same late moment, since an uplink was shared evenly.
 - **Decision.** A reader has no deadline and makes no complaint. It asks a second listed holder when the first is slow, and reports what
   it lacks. A holder sends whole pieces, oldest attempt first. Both policies are one pure crate, [`fetch`](../crates/fetch/src/lib.rs), which the simulator runs too.
-- **Result.** 7 timers and 9 special cases, where there were 15 and 19. [slowness.md](slowness.md) has the times of whole jobs.
+- **Result.** 8 timers and 9 special cases, where there were 15 and 19. [slowness.md](slowness.md) has the times of whole jobs.
 - **Status.** Current. The first design is kept [below](#history-the-first-design).
 
 ## The reader
@@ -20,6 +20,10 @@ second, or if what is left of it would take twice as long as a fresh one. "Slow"
 | A transfer is expected to last half as long again as it has. | By its recent rate alone, a holder that slows down as its remainder shrinks is always nearly done. With a piece of 2 MB that buys about 14 times the intended wait. |
 | A piece waits at two notaries at most, and one that is sending is not raced at another. | Two store a part, and any other would first fetch it from them. When one notary's link is full, so are the rest. |
 | 32 active requests and 256 open ones, for each attempt. | A gate shared by a runner's attempts let stalled transfers hold every permit, and needed two exceptions to get around that. Requests that are queued or slow are not active, and hedges wait for no open slot. |
+
+**Requests are paced by the download limit.** We had removed the shared gate as if it were only about fairness. But the first 32 KiB of a reply arrive before the reader can slow
+it, and with a dozen reducers starting together the test of rates on the wire saw 1,228 kbit/s pass a limit of 1,000. Now each request is charged for those bytes before the next may go. A
+stalled holder keeps no permit, so this needs no exception. The simulator does not model it.
 
 ## The holder
 
@@ -55,6 +59,18 @@ the jobs took 30 s instead of 18; without the setting, none did in four runs. We
 
 Not tried: iroh's keep-alive cannot be longer than 5 s. By the figures below it costs about 45 bytes a second for each open connection, so 256 queued requests take 5% of 2 Mbit/s, and 0.5% of 20.
 
+## Small jobs
+
+The new reader, holder and scheduler together against 658607a, on three cores of a busy machine, before the longer turns and the pacing of requests.
+
+| | 658607a | New |
+|---|---|---|
+| `home --workers 60 --bases 120M`, unchecked | 11.2 s | 11.1 s |
+| The same, with liars and churn | 19.0 s | 15.7 s; on four more seeds 16.1 to 20.4 |
+| `swarm --workers 750 --share-cores --legs calm` | 12.6 s | 12.1 s, though its shuffle of tiny pieces ended at 3.9 s instead of 2.1 |
+
+These are single runs, so they show no more than that nothing got much worse.
+
 ## Do the tests guard it?
 
 Twelve of the reader's rules were broken in turn. Eleven failed a test at once. The twelfth, that holders are ranked by their failures, was hidden by the back-off, and has a test of its own now.
@@ -63,7 +79,7 @@ Twelve of the reader's rules were broken in turn. Eleven failed a test at once. 
 
 | | Before (658607a) | Now |
 |---|---|---|
-| Timers | 15: back-off; hedge after 3 s, or 0.7 s; crawl of 120 s; tick; complaint; silence; time per byte; time to send a request; round of a crowd; trickle; audits' handicap; two gaps between queries for names; doubt of a notary | 7: back-off; patience; delay and timeout of the acknowledgement; interval of reports; gap between queries for names; doubt of a notary |
+| Timers | 15: back-off; hedge after 3 s, or 0.7 s; crawl of 120 s; tick; complaint; silence; time per byte; time to send a request; round of a crowd; trickle; audits' handicap; two gaps between queries for names; doubt of a notary | 8: back-off; patience; pacing of requests; delay and timeout of the acknowledgement; interval of reports; gap between queries for names; doubt of a notary |
 | Special cases | 19: who is hopeless; tries by piece; hedges near the end, when stuck, when small, of workers only, and without a permit; a moved holder; tiny pieces in passing, and held back; a gate for parts; places in the queue of parts; its trickle; four rules for crowds; small pieces from notaries; doubted notaries | 9: two notaries at most; a failed holder cancels nobody; unlisting as a failure; a transfer's age; hedges need no slot; a moved holder; having begun lasts for one batch; small pieces from notaries; doubted notaries |
 
 The timers that bound a caller's stay and its buffers ([buffers.md](buffers.md)) are unchanged, and are in neither column.

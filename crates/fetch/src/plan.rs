@@ -230,13 +230,18 @@ impl<H: Copy + Ord + Hash> Plan<H> {
 
     /// The next thing to do.
     pub fn poll(&mut self, now: Duration, downlink: Downlink) -> Option<Action<H>> {
+        self.poll_without_requests(now, downlink).or_else(|| self.next_request(now))
+    }
+
+    /// Like [`poll`](Self::poll), for a reader that may send no request just now.
+    pub fn poll_without_requests(&mut self, now: Duration, downlink: Downlink) -> Option<Action<H>> {
         while let Some(&(due, holder)) = self.timers.first()
             && due <= now
         {
             self.timers.pop_first();
             self.on_timer(now, holder, downlink);
         }
-        self.closed.pop_front().or_else(|| self.next_request(now))
+        self.closed.pop_front()
     }
 
     /// When to [`poll`](Self::poll) again if nothing happens before.

@@ -53,6 +53,8 @@ struct Pace {
     meter: Option<Meter>,
     /// The lock's queue is the order of turns.
     paid: Mutex<Paid>,
+    /// A copy of `Paid::bytes`, to be read without waiting for a turn.
+    paid_bytes: AtomicU64,
 }
 
 struct Paid {
@@ -86,7 +88,12 @@ impl Limiter {
 
     fn paced(bytes_per_second: Option<u64>, meter: Option<Meter>) -> Self {
         let paid = Mutex::new(Paid { bytes: 0, until: Instant::now() });
-        let pace = bytes_per_second.map(|rate| Pace { bytes_per_second: rate.max(1).into(), meter, paid });
+        let pace = bytes_per_second.map(|rate| Pace {
+            bytes_per_second: rate.max(1).into(),
+            meter,
+            paid,
+            paid_bytes: AtomicU64::new(0),
+        });
         Self(Arc::new(Inner { pace, bytes: AtomicU64::new(0) }))
     }
 
@@ -102,6 +109,12 @@ impl Limiter {
     /// How many bytes have asked, and passed.
     pub fn bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed)
+    }
+
+    /// The bytes that have crossed the wire, and are yet to be paid for.
+    pub fn debt_bytes(&self) -> u64 {
+        let Some(Pace { meter: Some(meter), paid_bytes, .. }) = &self.0.pace else { return 0 };
+        (meter.read)().saturating_sub(paid_bytes.load(Relaxed))
     }
 
     /// The most that passes in one turn.
@@ -132,6 +145,7 @@ impl Limiter {
         let (idle, metered) = (paid.skip_idle_time(), (meter.read)());
         let least = metered.saturating_sub(pace.bytes_in(DEBT_MAX));
         paid.bytes = (paid.bytes + pace.bytes_in(idle)).clamp(least, metered);
+        pace.paid_bytes.store(paid.bytes, Relaxed);
     }
 
     pub async fn write_all(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -154,6 +168,7 @@ impl Pace {
             tokio::time::sleep_until(until).await;
         }
         *paid = Paid { bytes: paid.bytes + price, until };
+        self.paid_bytes.store(paid.bytes, Relaxed);
     }
 
     /// What it takes to be out of debt after a turn of this many bytes.
@@ -238,7 +253,9 @@ mod tests {
     async fn a_flood_slows_streams_to_a_third_and_not_for_ever() {
         let (up, wire) = metered(Direction::Up);
         wire.store(1 << 40, Relaxed);
-        assert_eq!(seconds(up.take(250_000)).await, 3.0);
+        // Whole turns, since a short one repays as much debt as a full one. These take a second without debt.
+        let turns = 250_000 / up.quantum() * up.quantum();
+        assert_eq!(seconds(up.take(turns)).await, 3.0);
         up.settle().await;
         tokio::time::sleep(DEBT_MAX).await;
         up.settle().await;

@@ -136,7 +136,15 @@ impl<'a> Download<'a> {
     /// Does what the plan asks for, and waits for something to happen. Cancel-safe.
     pub async fn advance(&mut self) -> io::Result<()> {
         let node = self.fetcher.errand.node;
-        while let Some(action) = self.plan.poll(self.now(), node.peers.metered.down.load()) {
+        let downlink = &node.peers.metered.down;
+        let held_until = loop {
+            let (now, load) = (self.now(), downlink.load());
+            let held_until = Some(downlink.next_request_at()).filter(|&at| at > now);
+            let action = match held_until {
+                None => self.plan.poll(now, load),
+                Some(_) => self.plan.poll_without_requests(now, load),
+            };
+            let Some(action) = action else { break held_until };
             match action {
                 Action::Request { holder, pieces } => self.open(holder, pieces),
                 Action::Close(holder) => drop(self.close(holder)),
@@ -145,8 +153,9 @@ impl<'a> Download<'a> {
                     self.close(holder).inspect(|connection| node.peers.pool.forget(connection));
                 }
             }
-        }
-        let wake = self.plan.next_wake().map(|wake| tokio::time::Instant::from_std(node.started + wake));
+        };
+        let wake = self.plan.next_wake().into_iter().chain(held_until).min();
+        let wake = wake.map(|wake| tokio::time::Instant::from_std(node.started + wake));
         if let Some(wake) = wake.filter(|&wake| wake != self.timer.deadline()) {
             self.timer.as_mut().reset(wake);
         }
@@ -216,6 +225,10 @@ impl<'a> Download<'a> {
         let wants: Vec<_> = slots.iter().map(want).collect();
         let slots = slots.into_iter().zip(wants.iter().map(|want| want.name)).collect();
         let (Fetcher { errand, stash }, peer) = (self.fetcher, self.peers[&holder].clone());
+        if holder != errand.node.key.id() {
+            let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
+            errand.node.link_with(holder).down.charge_request(self.now(), bytes);
+        }
         let (id, events) = (self.next_request_id, self.event_sender.clone());
         self.next_request_id += 1;
         let (pull, handle) = abortable(async move {
