@@ -15,7 +15,7 @@ second, or if what is left of it would take twice as long as a fresh one. "Slow"
 | Choice | Why, and what else was considered |
 |---|---|
 | Wait in both queues, and cancel the other at the first byte. | The first design on paper *moved* a waiting piece from holder to holder, with a patience that doubled, a cap on it, and a reset for new holders. Tied requests (Dean and Barroso, 2013) need none of the three, and a piece cannot be away from a queue when its turn comes. A byte is sent twice only if two holders begin within a round trip. |
-| A holder that has failed cancels nobody. | Otherwise colluders could take turns to begin and hang up, each time sending the reader to the back of the honest holder's line. Being unlisted in mid-transfer counts as a failure for the same reason. |
+| A holder that has failed cancels nobody. | Otherwise colluders could take turns to begin and hang up, each time sending the reader to the back of the honest holder's line. Being unlisted while asked counts as a failure too. At first that held only in mid-transfer, until the property test found three holders that were each listed for just under two seconds, and never began. |
 | A fresh request is expected to get 2 Mbit/s, or its share of the reader's downlink if that is less. | On paper it was held to the best total rate that the reader had seen. But a reader whose only transfer is a drip has seen nothing better, and would never race it. |
 | A transfer is expected to last half as long again as it has. | By its recent rate alone, a holder that slows down as its remainder shrinks is always nearly done. With a piece of 2 MB that buys about 14 times the intended wait. |
 | A piece waits at two notaries at most, and one that is sending is not raced at another. | Two store a part, and any other would first fetch it from them. When one notary's link is full, so are the rest. |

@@ -157,10 +157,8 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         }
         for holder in self.asked(piece) {
             if listings.iter().all(|listing| listing.holder != holder) {
-                // To begin and then be unlisted is one more way to hang up.
-                if self.requests.get(&holder).is_some_and(Request::is_delivering) {
-                    self.failures.entry(holder).or_default().count += 1;
-                }
+                // To be asked and then unlisted is one more way to hang up.
+                self.failures.entry(holder).or_default().count += 1;
                 self.withdraw(now, piece, holder);
             }
         }

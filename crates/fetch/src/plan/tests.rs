@@ -264,6 +264,23 @@ fn a_holder_that_has_not_failed_is_asked_before_any_that_has() {
 }
 
 #[test]
+fn holders_that_take_turns_to_be_listed_get_one_try_each() {
+    let mut world = World::new(1, MB, (0..3).map(|holder| (holder, BUSY)));
+    for turn in 0..6 {
+        world.list(0, &[turn % 3, (turn + 1) % 3, 9]);
+        world.completes_within(1);
+    }
+    assert!(world.plan.is_complete(), "{:?}", world.asked());
+}
+
+#[test]
+fn a_holder_that_is_always_nearly_done_is_raced() {
+    let mut world = World::new(1, MB, [(1, Conduct::SlowsDown)]);
+    world.list(0, &[1, 2]);
+    assert!(world.completes_within(30));
+}
+
+#[test]
 fn a_request_is_closed_when_its_holder_is_unlisted_or_its_piece_replaced() {
     let mut world = World::new(2, MB, [(1, BUSY), (2, DRIPS)]);
     world.list(0, &[1]);
@@ -302,9 +319,11 @@ proptest! {
     ) {
         let honest = (9, Conduct::Serves { wait, rate: ORDINARY_UPLINK });
         let mut world = World::new(pieces, MB, (0..).zip(hostile.iter().copied()).chain([honest]));
-        // Each hostile holder may waste four times what an ordinary transfer takes, once.
+        // Each hostile holder may waste four times what an ordinary transfer takes, once. Its first byte also cancels the
+        // request to the honest holder, once, and that script then begins its wait anew.
         let ordinary = 1 + u64::from(pieces) * MB / ORDINARY_UPLINK;
-        let deadline = (hostile.len() as u64 * 5 + 1) * ordinary + u64::from(wait) / 10 + 2 + seconds_listed;
+        let waits = u64::from(wait) * (hostile.len() as u64 + 1);
+        let deadline = (hostile.len() as u64 * 5 + 1) * ordinary + waits / 10 + 2 + seconds_listed;
         for mask in listed.iter().cycle().take((deadline / seconds_listed) as usize) {
             let holders: Vec<_> = (0..hostile.len() as u32).filter(|id| mask >> id & 1 == 1).chain([9]).collect();
             (0..pieces).for_each(|piece| world.list(piece, &holders));
