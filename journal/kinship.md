@@ -3,6 +3,7 @@
 - **Problem.** Counting k-mers is so light that checking it costs half as much as doing it. Nothing showed that seals can save the trusted side real work.
 - **Decision.** All-pairs genetic distance from a PLINK file, cut into tiles, with Freivalds' test for each tile, implied during the upload.
 - **Result.** It gives PLINK's figures, at about 1.1 runs a task with 2% liars. With no audits and 9 workers of 10 colluding, 100 jobs of 100 came out right.
+  The trusted share is 0.38 at 8,192 samples, against a target of 0.15 at 16,384 by a million sites, which has not been run.
 - **Status.** Current.
 
 ## The statistic
@@ -31,6 +32,21 @@ meets *u*², and vanishes once in 2³³ tries. No test would ever show that. The
 count their sites, and the count is tallied.
 
 ## Figures
+
+Three seeds of `examples/kinship/run --bench --samples 8192 --sites 300000 --panels 8 --workers 50 --liars always=1 --churn 10/120 --plink-sites 4000`,
+on four cores of a busy machine. Each was correct, and had one lie, in a tile.
+
+| | Median | Worst |
+|---|---|---|
+| Runs a task | 1.04 | 1.11 |
+| CPU seconds: notaries, coordinators, client | 15.0, 5.5, 1.5 | 18.2, 6.6, 1.6 |
+| The kernel built natively, with AVX-512 | 60 | |
+| PLINK, scaled up from 4,000 sites, which overstates it | about 600 | |
+| Trusted share, against the native kernel | **0.38** | **0.43** |
+
+**A lie is the largest item:** about 6 s, since a notary runs that tile in the sandbox, whose vectors are 128 bits wide against 512. The coordinators' time goes by the clock,
+and so by how few cores the workers had. At 16,384 by a million sites the kernel's work is 13 times as much, the input 6.7 times, and a tile 3.3 times, so we *estimate* 0.12 to 0.2 with two lies.
+That run needs about 100 GB, which the machine did not have to spare.
 
 `examples/kinship/run --colluders 100 --samples 256 --sites 4000` aims the liars at each stage in turn, and each puts one number off by one. They told 450 lies: 120 in `deal`,
 297 in `compare` and 33 in `nearest`. Every one was convicted, and every root was the reference's.

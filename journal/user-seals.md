@@ -3,7 +3,8 @@
 - **Problem.** Only the k-mer job had seals. Any other pipeline was replicated, at 7.8 runs a task with liars about.
 - **Decision.** A stage can bring a seal in WebAssembly: tallies that it conserves, or a check against its inputs. Notaries run it
   with write-only accounts, and the ledger fails the job on evidence that it admits two outputs, or none.
-- **Result.** One run a task, plus the random audits. With no audits and five of six workers colluding, every stage of the word count comes out right.
+- **Result.** The word count in 101 tasks, with 1 liar among 50 workers, went from 7.02 runs a task (worst of three 7.06) to 1.06 each time.
+  With no audits and five of six workers colluding, every stage of the word count comes out right.
 - **Status.** Current.
 
 ## The interface
@@ -56,3 +57,11 @@ The commonest hole needs no help from the author: a seal that has not read an ou
 makes 14 kinds of change with no knowledge of the format. Flipping bits is not enough, because any tally catches that. The holes are in
 *form*, so the useful mutations keep the multiset: swapped neighbours, a record of weight zero, a count split in two. For a mapper's piece, a change that
 tallies is a flaw only if the reducer's output then differs.
+
+**Tests seen to fail** when we broke what they guard, one each: no rule about two outputs; the obvious rule; witnesses compared; a failed spot check ignored; a seal that outlives its
+audited input; proof before storing; audits waived; a seal's reasons let out; unread bytes allowed; its memory not capped; seals left unnamed; sums of 64 bits.
+
+## Side inputs
+
+They are attachments, like the modules, so they needed nothing of the scheduler. **Workers do not yet share them.** Asking the holders of a task's inputs would have been easy, but those
+are the uplinks that a shuffle is short of, and at a job's start nobody has a copy. It wants seeding by idle volunteers.
