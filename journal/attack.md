@@ -62,7 +62,7 @@ accounts, burned before a shuffle, put a whole stage on the notaries.
 | Clients that never finish filled an HTTP server. | The address that holds the most yields. A quota would have shut out an institute behind one NAT. |
 | A worker's allowance started afresh with each session. | It is kept by key until it has been made up, and a frame is paid for before it is read. |
 | A table could claim, and pour onto a notary, 256 times the whole job's packed input. | Beyond 64 shares, two auditors must agree first. |
-| A module ran on for up to ten minutes after its attempt. | wasmtime's epochs stop it. [They cost](sandbox.md) about 7%. |
+| A module ran on for up to ten minutes after its attempt. | wasmtime's epochs stopped it, and [now its fuel does](sandbox.md). |
 | Tickets lasted as long as their job. | They last 15 minutes by the grid's clock, and the leader renews those of open attempts. One rule covers convictions and ended attempts, with no list to send to 25,000 holders. |
 | Any submitter could cancel any job, or take over its upload. | Both belong to a token's name. |
 | A bad module sent through the raw API failed its job. | A notary vets it before signing for it, and the coordinator vets the parameters. |

@@ -48,3 +48,18 @@ client submitted the draft that the grid had weakened, in place of its own.
 
 **Tests seen to fail** when we broke what they guard: no frame counting (3 tests), no limit of the machine's own (1),
 free switching of inputs (1), floats admitted (2), and one byte of slack in the output limit (1).
+
+## Later: one check in each loop, not two
+
+Fuel and epochs each put a check, with a call behind it, at the head of every loop. The same word count on 185 MB, in medians of five to seven alternating runs on a busy machine, compilation included:
+
+| | Seconds | Times native (0.79 s) |
+|---|---|---|
+| Fuel and epochs | 1.22 | 1.54 (worst 1.67) |
+| Fuel alone, which now also pauses a module every 2²⁴ units so that it can be stopped | 1.08 | **1.37** (worst 1.40) |
+| Neither, as a floor | 0.94 | 1.19 |
+
+Pausing needs wasmtime's fibers, which also spare a seal its thread. A host call sets the fuel and so puts off the pause; it looks at the flag itself. The older processor was not measured again.
+Counting fuel ourselves, with a trap and no call behind the check, might get part of the rest, and was not tried.
+
+Floating-point code is no longer refused, since it shut out every standard library. Its arithmetic is rewritten into traps.

@@ -19,6 +19,8 @@ use crate::{
     rewrite,
 };
 
+/// For our own frames, under and over the module's.
+const HOST_STACK_BYTES: usize = 2 << 20;
 /// Every kernel and seal of the longest pipeline.
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 
@@ -86,9 +88,8 @@ impl Cache {
             .wasm_features(WasmFeatures::all(), false)
             .wasm_features(admit::FEATURES, true)
             .consume_fuel(true)
-            .epoch_interruption(true)
             .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
-            .async_stack_size(rewrite::NATIVE_STACK_BYTES)
+            .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
             .wasm_backtrace_max_frames(None);
         Ok(self.engine.insert(Engine::new(&config).map_err(local)?).clone())
     }

@@ -11,3 +11,7 @@ pub fn rejected(cause: impl Display) -> Fault {
 pub fn local(error: impl Display) -> Fault {
     io::Error::other(format!("the sandbox failed on this machine: {error:#}")).into()
 }
+
+pub fn ended() -> Fault {
+    io::Error::other("the attempt was ended").into()
+}

@@ -4,29 +4,31 @@
 //! any error we did not foresee, is this machine's fault and is not.
 
 use std::{
-    io, panic,
+    panic,
+    pin::pin,
     sync::{
-        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{Receiver, RecvTimeoutError},
     },
+    task::{Context, Poll, Waker},
     thread,
     time::Duration,
 };
 
 use assay_kernel::{Fault, Sink};
-use wasmtime::{Error, Instance, Store, Trap, UpdateDeadline};
+use wasmtime::{Error, Instance, Store, Trap};
 
 use crate::{
     abi::{self, Host, Role},
     engine::Compiled,
-    fault::{local, rejected},
+    fault::{ended, local, rejected},
     rewrite,
     streams::{Batch, Inputs},
 };
 
-/// For our own frames, under and over the module's.
-const HOST_STACK_BYTES: usize = 2 << 20;
+/// A module pauses after this much fuel, a few milliseconds' worth, so that it can be stopped. Every loop checks its
+/// fuel anyway. A second check, as wasmtime's epochs need, cost a ninth of the time.
+const FUEL_BETWEEN_PAUSES: u64 = 1 << 24;
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
 const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
@@ -51,44 +53,28 @@ pub struct Returned {
 impl Guest<'_> {
     /// Runs a kernel, whose `host` sends what it writes to `batches`.
     pub fn run_kernel(&self, host: Host, batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
-        self.run(host, || deliver(batches, sink)).map(drop)
-    }
-
-    /// Runs a function of a seal. Nothing but its fuel stops it.
-    pub fn run_seal(&self, host: Host) -> Result<Returned, Fault> {
-        self.run(host, || Ok(()))
-    }
-
-    /// The module gets a thread of its own, because the caller's stack is of unknown size. It is stopped if what
-    /// the caller does `meanwhile` fails.
-    fn run(&self, host: Host, meanwhile: impl FnOnce() -> Result<(), Fault>) -> Result<Returned, Fault> {
-        let stopped = Arc::new(AtomicBool::new(false));
+        let stopped = host.stopped.clone();
         thread::scope(|scope| {
-            let thread = thread::Builder::new().stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES);
             let running =
-                thread.name("sandbox".into()).spawn_scoped(scope, || self.call(host, stopped.clone()))?;
-            let attended = meanwhile();
-            // One epoch is not enough: it may pass just before the module's next deadline is set.
-            while attended.is_err() && !running.is_finished() {
-                stopped.store(true, Relaxed);
-                self.module.code.module().engine().increment_epoch();
-                thread::sleep(Duration::from_millis(1));
-            }
-            attended.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
+                thread::Builder::new().name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
+            let delivered = deliver(batches, sink).inspect_err(|_| stopped.store(true, Relaxed));
+            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)).map(drop))
         })
     }
 
-    fn call(&self, host: Host, stopped: Arc<AtomicBool>) -> Result<Returned, Fault> {
+    /// Runs the function on this thread, but on a stack of its own.
+    pub fn call(&self, host: Host) -> Result<Returned, Fault> {
+        let stopped = host.stopped.clone();
         let mut store = Store::new(self.module.code.module().engine(), host);
         store.limiter(|host| &mut host.memory_limit);
-        stop_when(&mut store, stopped);
         // Setting up memory is free: whether it is copied or mapped depends on the operating system.
         store.set_fuel(u64::MAX).map_err(local)?;
         let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
+        store.fuel_async_yield_interval(Some(FUEL_BETWEEN_PAUSES)).map_err(local)?;
         store.set_fuel(self.fuel).map_err(local)?;
         let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
-        if let Err(error) = function.call(&mut store, self.arguments) {
+        if let Err(error) = drive(function.call_async(&mut store, self.arguments), &stopped)? {
             return Err(match planted_trap(&instance, &mut store).unwrap_or_else(|| self.blame(error)) {
                 Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
                 local => local,
@@ -134,16 +120,15 @@ fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
     Err(ended())
 }
 
-/// A new epoch interrupts every module of the engine. Those that were not meant go on, and cannot tell.
-fn stop_when(store: &mut Store<Host>, stopped: Arc<AtomicBool>) {
-    store.set_epoch_deadline(1);
-    store.epoch_deadline_callback(move |_| {
-        if stopped.load(Relaxed) { Err(ended().into()) } else { Ok(UpdateDeadline::Continue(1)) }
-    });
-}
-
-fn ended() -> Fault {
-    io::Error::other("the attempt was ended").into()
+/// Resumes a module each time that it pauses, unless it has been `stopped`.
+fn drive<T>(running: impl Future<Output = T>, stopped: &AtomicBool) -> Result<T, Fault> {
+    let mut running = pin!(running);
+    while !stopped.load(Relaxed) {
+        if let Poll::Ready(outcome) = running.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return Ok(outcome);
+        }
+    }
+    Err(ended())
 }
 
 /// The reason for a trap, if it is one of those that [`rewrite`] put in.

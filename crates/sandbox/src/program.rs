@@ -119,6 +119,7 @@ impl Modules {
             sides: Inputs::new("side input", self.sides(task.stage)),
             log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
             role,
+            stopped: Arc::default(),
         }
     }
 

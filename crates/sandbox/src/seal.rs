@@ -183,7 +183,7 @@ impl Runs<'_> {
             // A part's tally is saved during the upload, and must not depend on what may change before submission.
             host.output_count = 0;
         }
-        let returned = guest.run_seal(host).map_err(named)?;
+        let returned = guest.call(host).map_err(named)?;
         let fuel_left = returned.fuel_left.checked_sub(returned.memory_bytes / MEMORY_BYTES_PER_FUEL);
         self.fuel = fuel_left.ok_or_else(|| named(rejected("used all of its fuel on memory")))?;
         match (0..pieces.len()).find(|&at| must_read(at) && !returned.inputs.is_exhausted(at)) {

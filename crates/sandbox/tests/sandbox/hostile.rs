@@ -171,7 +171,7 @@ impl Sink for Fickle {
     }
 }
 
-/// Left alone, the first would spin for ten minutes. The second shares its engine, and so its interruptions.
+/// Left alone, the first would spin for ten minutes. The second shares its engine.
 #[test]
 fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
     let write = "(call $write (i32.const 0) (i32.const 0) (i32.const 262144))";
@@ -191,4 +191,17 @@ fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
         }
         bystander.join().unwrap().unwrap();
     });
+}
+
+/// Left alone, it too would spin for ten minutes, and it never runs long enough between two calls to pause.
+#[test]
+fn a_module_that_only_calls_the_host_stops_when_its_attempt_ends() {
+    let write = "(call $write (i32.const 0) (i32.const 0) (i32.const 262144))";
+    let wasm = module(
+        &format!("{write} (loop $ever (drop (call $params (i32.const 0) (i32.const 0))) (br $ever))"),
+        "",
+    );
+    let program = load(&read(&format!("{ONE_STAGE}fuel = 2_000_000_000_000"), &wasm).unwrap());
+    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
+    assert!(matches!(program.run(TaskId::new(0, 0), &[], &mut Fickle(true), &room), Err(Fault::Local(_))));
 }
