@@ -7,6 +7,7 @@ dashboard's least few (itertools), walking a node's folder (walkdir), and replac
 |---|---|---|
 | The references' threads (`kernel/src/parallel.rs`) | rayon | Built, and measured below. |
 | The FASTA and FASTQ parser | needletail | It holds a whole record, and one may be a chromosome. |
+| BAM to FASTQ | noodles-bam | It allocates whatever a record claims to need, and notaries read strangers' files. |
 | Varints and bit codes in the k-mer formats | several | A seal needs exactly one spelling of each number, and must tell a short piece from a failing disk. |
 | SplitMix64, for synthetic reads | rand | It must jump to any place in its stream, and never change. |
 | The decoder of verified pieces | bao-tree | See [pieces.md](pieces.md). |

@@ -30,7 +30,7 @@ const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
-/// Close to the widest shuffle, and with 32 divisors, of which each is at most half again the one before from 2 on.
+/// Close to the widest shuffle, and with 32 divisors, each at most half again the one before, but for the first and last.
 const PIPE_REDUCERS: u32 = 1_920;
 /// A pipe's largest part is this fraction of a mapper's input, so that mappers can be given about the same.
 const PIPE_PARTS_PER_MAPPER: u64 = 4;
