@@ -40,7 +40,7 @@ const MEMORY_PER_PART_BYTE: usize = 18;
 const REDUCERS_MIN: usize = 64;
 const REDUCERS_PER_THREAD: usize = 8;
 /// What a thread needs besides its kernel's room: the parts that are being cut or queued, and a slice's tables.
-const THREAD_OVERHEAD_BYTES: usize = 32 << 20;
+const THREAD_OVERHEAD_BYTES: usize = 40 << 20;
 const WRITE_BYTES: usize = 256 << 10;
 
 /// How much of this machine [`reference()`] may use.
