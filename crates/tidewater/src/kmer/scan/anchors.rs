@@ -4,7 +4,7 @@
 //! are in the same lane of earlier vectors, and nothing has to move across lanes. Lanes have 16 bits, which is not a
 //! whole priority. That makes a false tie in about one read of a thousand, and halves the work.
 
-use std::hint::select_unpredictable as select;
+use std::hint::{black_box, select_unpredictable as select};
 
 use super::{Bases, MARGIN, array_at};
 use crate::{
@@ -185,7 +185,8 @@ impl Anchors {
     fn mark_cuts(&mut self) {
         for start in (0..STRIPE_BASES).step_by(16) {
             let mut cuts: Row = [0; _];
-            for bit in 0..16 {
+            // If it sees how many turns there are, the compiler makes vectors of those and not of the stripes.
+            for bit in 0..black_box(16) {
                 let (row, next) = (&self.rows[start + bit], &self.rows[start + bit + 1]);
                 for at in 0..STRIPES {
                     cuts[at] |= u16::from(row[at] != next[at]).wrapping_neg() & 1 << bit;
