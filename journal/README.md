@@ -44,6 +44,7 @@ Entries record what was true when they were written. Start with the first three.
 | | |
 |---|---|
 | [kmer-formats](kmer-formats.md), [kmer-speed](kmer-speed.md) | The bytes and the cycles of the k-mer job. |
+| [kernel-cpu](kernel-cpu.md) | Faster seals, a faster reference, and why the trusted share missed its target. |
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
