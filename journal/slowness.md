@@ -29,7 +29,7 @@ This is LATE (Zaharia et al., OSDI 2008) and Mantri (Ananthanarayanan et al., OS
 | A **holder** | What it owes over its rate, both from its readers' reports. Only the part beyond the end of the job's other transfers counts. | The stage's quickest run, and sending what is still wanted on a typical uplink |
 | An **attempt** | As long again as it is overdue. Nobody else can see its progress, and this is the break-even rule of the ski-rental problem. | The stage's median run, and its download |
 
-An attempt's clock starts when others' reports show that nothing holds it up: its inputs exist, and the job's bytes have stopped flowing. Nothing that it says moves that moment.
+An attempt's clock starts when others' reports show that nothing holds it up: its inputs exist, and the job's bytes have stopped flowing, or reducers that started later have finished. Nothing that it says moves that moment.
 
 **Redoing cannot feed itself** (Bronson et al., HotOS 2021, call the alternative a metastable failure). A copy needs a worker whose uplink is idle. None is made while
 a stage's bytes flow at three quarters of their best rate. And each time that a tenth of a stage has been redone, making a copy is reckoned dearer by its own cost again.
@@ -86,7 +86,7 @@ Tried, and dropped:
 | In the scheduler | Before | Now |
 |---|---|---|
 | Fixed times and rates that decide who is too slow | 7: blind patience, the poor line's rate, least patience with a straggler, longest extension, the number of waits, the memory of complaints, the time shunned | 4: the least time of a fresh attempt, the window of a measurement, its lifetime, probation. Two rates remain, as first guesses at an uplink. |
-| Special cases, of the 26 that a review counted | 16 about slowness and spare copies, and 10 others | The 10 others, and 12 new: the quorum; a rival's credence; credible sizes; an idle worker; full links; first tries first; delay beyond the others'; time while bytes flow; one allowance for repairs; the doubling guess; a notary as the last rival; a starved notary's replacement |
+| Special cases, of the 26 that a review counted | 16 about slowness and spare copies, and 10 others | The 10 others, and 12 new: the quorum; a rival's credence; credible sizes; an idle worker; full links; first tries first; delay beyond the others'; time while bytes flow, unless overtaken; one allowance for repairs; the doubling guess; a notary as the last rival; a starved notary's replacement |
 | Named constants | 50, in 13 files | 66, in `params.rs`. Some had been bare numbers, and dealing by bandwidth and disk is new. |
 | Structure | One type with 102 methods, in a cycle of 12 files | State, policies that change nothing, and steps that apply them |
 

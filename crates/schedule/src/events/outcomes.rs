@@ -67,7 +67,8 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
     let bytes =
         job.task(task).output.as_ref().filter(|_| attempt.duty == Duty::Produce).map(|output| output.bytes);
-    let stage = state.stage_mut(job.id, task.stage);
+    let (started, stage) = (attempt.started, state.stage_mut(job.id, task.stage));
+    stage.finishers_started.push(started);
     stage.run_time.push(took);
     stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));
     bytes.into_iter().for_each(|bytes| stage.output_bytes.push(bytes));

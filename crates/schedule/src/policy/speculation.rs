@@ -60,7 +60,14 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &Attempt) -> O
     let since = attempt.started.max(soft.notaries_out_at);
     let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
     let produced = if attempt.pool == Pool::Gather { soft.stage(producers).all_committed? } else { since };
-    Some(since.max(produced).max(soft.flowing_at))
+    Some(since.max(produced).max(soft.flowing_at.min(attempt.overtaken_at.unwrap_or(Duration::MAX))))
+}
+
+/// Whether most of the reducers that finished last had started after this one. Holders serve the oldest reader first, so
+/// full uplinks then do not explain its delay. TCP's RACK finds lost packets in the same way.
+pub(crate) fn is_overtaken(state: &State, attempt: &Attempt) -> bool {
+    let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
+    attempt.pool == Pool::Gather && finishers.is_some_and(|started| attempt.started < started)
 }
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.

@@ -31,6 +31,8 @@ pub(crate) struct Attempt {
     pub reading: Option<Reading>,
     /// Something that it reads has had to be made again. That is allowed for once, however often it happens.
     pub has_waited_for_repair: bool,
+    /// When reducers that started after it began to finish before it.
+    pub overtaken_at: Option<Duration>,
     /// It may go on, but is no longer counted on.
     pub is_late: bool,
     /// Its outcome is on its way into the log.

@@ -60,6 +60,8 @@ pub(crate) struct StageState {
     pub run_time: RecentMedian<Duration>,
     /// The quickest of them, which is about what the computing alone takes.
     pub shortest_time: Option<Duration>,
+    /// When the attempts that finished last were started.
+    pub finishers_started: RecentMedian<Duration>,
     pub output_bytes: RecentMedian<u64>,
     pub demand: Demand,
     pub traffic: Traffic,

@@ -104,6 +104,7 @@ pub(crate) fn begin(state: &mut State, job: &Job, task: TaskId, duty: Duty, runn
         cost: estimate::cost(state, job, task, duty),
         reading: claims::reading(state, job, task, duty, on),
         has_waited_for_repair: false,
+        overtaken_at: None,
         is_late: false,
         is_reported: false,
     };

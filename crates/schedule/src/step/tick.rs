@@ -114,12 +114,14 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let Some(job) = ledger.running_job(attempt.job) else { return };
     let Attempt { task, duty, runner, ticket_expires, .. } = *attempt;
-    let waits_for_repair = !attempt.has_waited_for_repair
-        && speculation::unhindered_since(state, job, attempt).is_some()
-        && !needs::can_fetch(state, job, task, duty);
-    if waits_for_repair {
-        state.attempts.entry(id).and_modify(|attempt| attempt.has_waited_for_repair = true);
-    }
+    let has_waited_for_repair = attempt.has_waited_for_repair
+        || speculation::unhindered_since(state, job, attempt).is_some()
+            && !needs::can_fetch(state, job, task, duty);
+    let overtaken_at =
+        attempt.overtaken_at.or_else(|| speculation::is_overtaken(state, attempt).then_some(state.now));
+    state.attempts.entry(id).and_modify(|attempt| {
+        (attempt.has_waited_for_repair, attempt.overtaken_at) = (has_waited_for_repair, overtaken_at);
+    });
     if ticket_expires < state.date() + Ticket::LIFETIME_SECONDS * 2 / 3 {
         let ticket = Ticket::new(&job.pipeline, (job.id, task), id, duty, runner, state.date());
         state.attempts.entry(id).and_modify(|attempt| attempt.ticket_expires = ticket.expires);
