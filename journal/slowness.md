@@ -87,7 +87,7 @@ Tried, and dropped:
 |---|---|---|
 | Fixed times and rates that decide who is too slow | 7: blind patience, the poor line's rate, least patience with a straggler, longest extension, the number of waits, the memory of complaints, the time shunned | 4: the least time of a fresh attempt, the window of a measurement, its lifetime, probation. Two rates remain, as first guesses at an uplink. |
 | Special cases, of the 26 that a review counted | 16 about slowness and spare copies, and 10 others | The 10 others, and 12 new: the quorum; a rival's credence; credible sizes; an idle worker; full links; first tries first; delay beyond the others'; time while bytes flow, unless overtaken; one allowance for repairs; the doubling guess; a notary as the last rival; a starved notary's replacement |
-| Named constants | 50, in 13 files | 66, in `params.rs`. Some had been bare numbers, and dealing by bandwidth and disk is new. |
+| Named constants | 50, in 13 files | 67, in `params.rs`. Some had been bare numbers, and dealing by bandwidth and disk is new. |
 | Structure | One type with 102 methods, in a cycle of 12 files | State, policies that change nothing, and steps that apply them |
 
 So there are somewhat fewer rules, but more numbers, and the crate is longer than it was.

@@ -21,7 +21,7 @@ use assay_protocol::Duty;
 
 use super::{audits, estimate};
 use crate::{
-    params::{SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
+    params::{EVIDENCE_SHARE, SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
     state::{Attempt, Pool, RateSample, Runner, State},
 };
 
@@ -98,7 +98,8 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
 }
 
 /// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
-/// task of many minutes, so they get as long as making the copy would take.
+/// task of many minutes, so they get as long as making the copy would take, and longer while there is no hurry.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
-    waited.as_secs_f64() >= estimate::quickest_attempt_s(state, job, stage) * reluctance(state, job, stage)
+    let make_s = estimate::quickest_attempt_s(state, job, stage) * reluctance(state, job, stage);
+    waited.as_secs_f64() >= make_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
 }
