@@ -31,13 +31,10 @@ pub(crate) struct JobState {
     pub flowing_at: Duration,
 }
 
-/// A need that waits for a runner. Repairs go before first tries.
+/// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Queued {
     pub is_routine: bool,
-    /// Workers take producers before their readers. Notaries take later stages first, so that results leave the grid
-    /// as fast as they are made.
-    stage_order: u8,
     pub task: TaskId,
     pub duty: Duty,
 }
@@ -176,8 +173,7 @@ impl JobState {
     }
 
     pub fn enqueue(&mut self, pool: Pool, task: TaskId, duty: Duty, is_routine: bool) {
-        let stage_order = if pool == Pool::Notary { !task.stage } else { task.stage };
-        let is_new = self.queues[pool as usize].insert(Queued { is_routine, stage_order, task, duty });
+        let is_new = self.queues[pool as usize].insert(Queued { is_routine, task, duty });
         self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && duty == Duty::Produce);
     }
 
