@@ -73,6 +73,10 @@ pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
+/// An account may have this many times as many workers at work as the median account has here, and one more for each so many
+/// of its tasks that have been proven. A PC does about that many in a full-size job, so a large account doubles with each.
+pub const WORKERS_OVER_MEDIAN: usize = 2;
+pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
 /// How far past its usual load a runner may be taken: because it has the connections, because others wait for the
 /// task, or because it holds the task's input and sending that elsewhere would take longer than running it.
 pub const STRETCH_FOR_GROUP: u32 = 4;

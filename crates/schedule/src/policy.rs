@@ -10,3 +10,4 @@ pub(crate) mod retry;
 pub(crate) mod shuffle;
 pub(crate) mod sources;
 pub(crate) mod speculation;
+pub(crate) mod sybils;

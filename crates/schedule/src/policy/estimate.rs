@@ -11,7 +11,7 @@ use assay_protocol::Duty;
 use crate::{
     params::{
         COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
-        GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, TYPICAL_UPLINK_MIN,
+        GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED,
     },
     state::{Cost, Runner, StageState, State},
 };
@@ -75,7 +75,7 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, duty: Duty) -> Cost {
 
 /// The rate that a fresh worker's uplink is expected to have, in bytes a second.
 pub(crate) fn fresh_uplink(state: &State) -> f64 {
-    state.fleet.uplinks.typical_rate.max(TYPICAL_UPLINK_MIN)
+    state.fleet.uplinks.typical_rate
 }
 
 /// Whether a worker would start on a new request within about the time that it takes to measure one that does not.

@@ -14,7 +14,7 @@ use assay_ledger::AccountId;
 use assay_protocol::{AttemptId, Peer};
 
 use super::{POOLS, Pool, Runner, Uplink, attempt::Cost};
-use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED};
+use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
 #[derive(Default)]
 pub(crate) struct Fleet {
@@ -24,6 +24,7 @@ pub(crate) struct Fleet {
     /// Each account with a willing worker, once and in order, however many identities it has.
     answering: Vec<AccountId>,
     turns: u64,
+    arrivals: u64,
     pub uplinks: Uplinks,
 }
 
@@ -107,6 +108,11 @@ impl Fleet {
         self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &self.runners[id])
     }
 
+    /// Each account that has a worker here, and how many it has.
+    pub fn account_sizes(&self) -> impl Iterator<Item = (AccountId, usize)> {
+        self.accounts.iter().map(|(&id, account)| (id, account.workers.len())).filter(|&(_, size)| size > 0)
+    }
+
     pub fn answering(&self) -> &[AccountId] {
         &self.answering
     }
@@ -124,6 +130,8 @@ impl Fleet {
     ) {
         let mut runner = Runner::new(peer, account);
         (runner.turn, runner.uplink.rate) = (lots.map(u64::from), self.uplinks.typical_rate);
+        self.arrivals += 1;
+        runner.arrival = self.arrivals;
         if let Some(account) = account {
             let account = self.accounts.entry(account).or_insert_with(|| Account {
                 workers: BTreeSet::new(),
@@ -133,6 +141,8 @@ impl Fleet {
                 has_been_sampled: false,
             });
             (runner.seniors, runner.turn) = (account.workers.len(), account.turn);
+            // The next tick says whether the account may have so many.
+            runner.is_surplus = runner.seniors >= WORKERS_OVER_MEDIAN;
             runner.is_on_probation = now < account.probation_until;
             // A new key may be another PC, so it inherits a slow record but not a fast one.
             runner.uplink.record = account.uplink.filter(|&(rate, _)| rate < runner.uplink.rate);

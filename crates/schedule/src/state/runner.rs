@@ -63,6 +63,10 @@ pub(crate) struct Runner {
     pub away_until: Option<Duration>,
     /// Its account has lately caused a delay, and gets work only if others have no room.
     pub is_on_probation: bool,
+    /// Its account has as many other workers at work as it may.
+    pub is_surplus: bool,
+    /// Counts the runners that came before it.
+    pub arrival: u64,
     pub uplink: Uplink,
     pub attempts: BTreeSet<AttemptId>,
     /// The size of each output that it holds, and their sum.
@@ -114,6 +118,8 @@ impl Runner {
             leaving: false,
             away_until: None,
             is_on_probation: false,
+            is_surplus: false,
+            arrival: 0,
             uplink: Uplink::default(),
             attempts: BTreeSet::new(),
             holdings: BTreeMap::new(),
@@ -148,7 +154,7 @@ impl Runner {
     }
 
     pub fn serves(&self, pool: Pool) -> bool {
-        self.takes_work() && (pool == Pool::Notary) == self.is_notary()
+        self.takes_work() && !self.is_surplus && (pool == Pool::Notary) == self.is_notary()
     }
 
     pub fn load(&self, pool: Pool) -> u32 {
@@ -189,6 +195,10 @@ impl Runner {
     pub fn holdings_in(&self, job: JobId, stage: u8) -> impl Iterator<Item = TaskId> {
         let range = (job, TaskId::new(stage, 0))..=(job, TaskId::new(stage, u32::MAX));
         self.holdings.range(range).map(|(&(_, task), _)| task)
+    }
+
+    pub fn holds_anything(&self) -> bool {
+        !self.holdings.is_empty()
     }
 
     pub fn holds(&self, job: JobId, task: TaskId) -> bool {

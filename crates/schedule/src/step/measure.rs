@@ -11,9 +11,9 @@ use assay_ledger::{Job, Ledger};
 use assay_protocol::Duty;
 
 use crate::{
-    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
+    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
     policy::estimate,
-    state::{Runner, State, Uplink, Uplinks},
+    state::{Pool, Runner, State, Uplink, Uplinks},
 };
 
 /// One worker's bytes, over all jobs.
@@ -150,7 +150,7 @@ fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option
 }
 
 fn summarize_uplinks(state: &State) -> Uplinks {
-    let working = || workers(state).filter(|worker| worker.takes_work());
+    let working = || workers(state).filter(|worker| worker.serves(Pool::Narrow));
     if working().next().is_none() {
         return Uplinks::default();
     }
@@ -166,10 +166,12 @@ fn summarize_uplinks(state: &State) -> Uplinks {
         worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.duty == Duty::Restore && !it.is_late)
     };
     let load_s = |worker: &Runner| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
-    let total_rate = working().map(|worker| worker.uplink.rate).sum();
+    // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
+    let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
+    let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
     Uplinks {
-        typical_rate: quantile(&mut rates, 1.0 / 2.0),
-        fast_rate: quantile(&mut rates, 2.0 / 3.0),
+        typical_rate,
+        fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
         typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),

@@ -11,7 +11,7 @@ use super::{attempts, measure, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{disk, estimate, needs, retry, speculation},
+    policy::{disk, estimate, needs, retry, speculation, sybils},
     state::{Attempt, Pool, Reading, Runner, State},
 };
 
@@ -50,6 +50,9 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         discard_spares(state, ledger, id);
     }
     state.fleet.end_probations(state.now);
+    for (id, is_surplus) in sybils::changes(state, ledger) {
+        state.fleet.update(id, |worker| worker.is_surplus = is_surplus);
+    }
 }
 
 fn discard_spares(state: &mut State, ledger: &Ledger, id: NodeId) {
