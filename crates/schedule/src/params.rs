@@ -48,6 +48,9 @@ pub const RATE_SMOOTHING: f64 = 0.3;
 pub const MEASUREMENT_LIFETIME: Duration = seconds(600);
 /// A stage's typical time and output size are the medians of this many of the latest.
 pub const SAMPLES: usize = 31;
+/// A stage's time is trusted once one account in so many has given a sample of it, or this many have.
+pub const ACCOUNTS_PER_SAMPLE: usize = 16;
+pub const SAMPLES_TRUSTED: usize = 5;
 /// Readers of up to one part in this many of an output may be lying about it, so that much demand is not believed.
 pub const UNBELIEVED_ONE_IN: u32 = 16;
 /// A replacement for a late attempt is believed by itself, if it lacks no more than that share of its sources, or this many.

@@ -238,8 +238,10 @@ impl State {
     /// Takes in what an attempt says that it still lacks.
     pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        attempt.fetched = (missing.count() == 0).then(|| attempt.fetched.unwrap_or(self.now));
-        let Attempt { job, reading: Some(reading), .. } = attempt else { return };
+        let Attempt { job, reading: Some(reading), fetched, .. } = attempt else { return };
+        if missing.count() == 0 {
+            fetched.get_or_insert(self.now);
+        }
         let job = self.jobs.get_mut(job).expect("a job's state lives as long as its attempts");
         reading.advance(&mut job.stage_mut(reading.stage).demand, missing);
     }

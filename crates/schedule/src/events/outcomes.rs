@@ -24,7 +24,7 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: Proposal, ou
 fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: Option<Outcome>) {
     let Some(attempt) = state.attempts.get_mut(&id) else { return };
     attempt.is_reported = false;
-    let Attempt { job, task, duty, runner, pool, recomputed, .. } = *attempt;
+    let Attempt { job, task, duty, runner, pool, recomputed, started, .. } = *attempt;
     let was_overtaken = ledger.job(job).is_some_and(|job| job.progress.recomputed > recomputed);
     let stale_answers = &mut state.task_mut(job, task).stale_answers;
     match outcome {
@@ -39,7 +39,12 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         None => {}
         // Liars that are caught in turn could otherwise make a job fail by overtaking its notaries.
         Some(_) if pool == Pool::Notary && was_overtaken => {}
-        Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => *stale_answers += 1,
+        Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
+            *stale_answers += 1;
+            if !was_overtaken {
+                state.fleet.penalize(runner, state.now, state.now - started);
+            }
+        }
         Some(_) if pool == Pool::Notary => {
             return gave_up(
                 state,
@@ -67,11 +72,11 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
     let bytes =
         job.task(task).output.as_ref().filter(|_| attempt.duty == Duty::Produce).map(|output| output.bytes);
-    let (started, stage) = (attempt.started, state.stage_mut(job.id, task.stage));
-    stage.finishers_started.push(started);
-    stage.run_time.push(took);
+    let (started, account, stage) = (attempt.started, attempt.account, state.stage_mut(job.id, task.stage));
+    stage.finishers_started.push(account, started);
+    stage.run_time.push(account, took);
     stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));
-    bytes.into_iter().for_each(|bytes| stage.output_bytes.push(bytes));
+    bytes.into_iter().for_each(|bytes| stage.output_bytes.push(account, bytes));
 }
 
 pub(super) fn gave_up(

@@ -10,8 +10,8 @@ use assay_protocol::Duty;
 
 use crate::{
     params::{
-        COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN,
-        GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED,
+        ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
+        FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED,
     },
     state::{Cost, Runner, StageState, State},
 };
@@ -106,10 +106,14 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
         Some(_) if job.pipeline.shuffled_from(stage).is_none() => fresh_uplink(state),
         _ => fresh_uplink(state) * DOWNLINK_WIDTH as f64,
     };
-    // Until a task has finished, its time is a guess. Each rival that is started tests the guess, and doubles it.
-    let guess_s =
-        || FRESH_ATTEMPT_MIN.as_secs_f64() * f64::from(state.stage(job.id, stage).speculated).exp2();
-    let run_s = run_time.map_or_else(guess_s, |time| time.max(FRESH_ATTEMPT_MIN).as_secs_f64());
+    // Until more accounts have finished a task than could be colluding, its time is partly a guess. Each rival that is
+    // started tests the guess, and doubles it.
+    let soft = state.stage(job.id, stage);
+    let is_guess =
+        soft.run_time.len() < (state.fleet.answering().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
+    let least_s =
+        FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.speculated).exp2() } else { 1.0 };
+    let run_s = run_time.unwrap_or_default().as_secs_f64().max(least_s);
     input_bytes(state, job, stage) as f64 / rate + run_s
 }
 

@@ -98,6 +98,8 @@ pub(crate) struct Reading {
     credence: Credence,
     is_credible: bool,
     missing: Missing,
+    /// The least that it has ever lacked, once a transfer has broken off and that is less than `missing`.
+    least_missing: Option<Missing>,
     /// It was under way before this leader knew of it, so its first report tells of no recent delivery.
     pub is_inherited: bool,
 }
@@ -135,15 +137,16 @@ impl Reading {
             credence,
             is_credible: false,
             missing,
+            least_missing: None,
             is_inherited,
         };
         reading.is_credible = reading.deserves_credence();
         reading
     }
 
-    /// Whether none of its first source has arrived.
-    pub fn has_nothing(&self) -> bool {
-        self.missing.share(0) == Missing::WHOLE
+    /// Whether none of its first source has arrived, or some that had has been lost again.
+    pub fn is_getting_nowhere(&self) -> bool {
+        self.missing.share(0) == Missing::WHOLE || self.least_missing.is_some()
     }
 
     pub fn add_to(&self, demand: &mut Demand) {
@@ -156,18 +159,24 @@ impl Reading {
         self.missing.sources().for_each(|source| self.change(demand, source, self.missing.share(source), 0));
     }
 
-    /// Takes in a report. A worker's shares only fall, or it could credit a friend with the same piece again and again.
+    /// Takes in a report. No byte is credited twice, or a holder could seem fast by sending the same bytes again and again.
     pub fn advance(&mut self, demand: &mut Demand, report: &Missing) {
         let is_recent = !std::mem::take(&mut self.is_inherited);
         for source in self.missing.differences(report).into_iter().filter(|&source| source < self.sources) {
             let (before, reported) = (self.missing.share(source), report.share(source));
-            if reported < before || self.credence == Credence::Trusted {
-                self.missing.set(source, reported);
-                let after = self.missing.share(source);
-                self.change(demand, source, before, after);
-                let arrived = u64::from(before.saturating_sub(after)) * self.weight;
-                demand.outputs[(self.first + source) as usize].delivered +=
-                    if is_recent { arrived } else { 0 };
+            if reported > before && self.credence == Credence::Trusted {
+                self.least_missing.get_or_insert_with(|| self.missing.clone());
+            } else if reported >= before {
+                continue;
+            }
+            self.missing.set(source, reported);
+            let after = self.missing.share(source);
+            self.change(demand, source, before, after);
+            let least = self.least_missing.as_ref().map_or(before, |least| least.share(source));
+            if after < least {
+                self.least_missing.iter_mut().for_each(|least| least.set(source, after));
+                let arrived = if is_recent { u64::from(least - after) * self.weight } else { 0 };
+                demand.outputs[(self.first + source) as usize].delivered += arrived;
             }
         }
         if self.is_credible != self.deserves_credence() {

@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use assay_ledger::AccountId;
+
 use crate::params::SAMPLES;
 
 /// Measures how fast a queue of bytes is served, one window of time after another.
@@ -57,21 +59,23 @@ impl RateMeter {
     }
 }
 
-/// The median of the latest values. A minority of hostile workers cannot move it far.
+/// The median of the latest values, one from each account. A hostile minority cannot move it far, however fast it is.
 #[derive(Default)]
 pub(crate) struct RecentMedian<T> {
-    values: VecDeque<T>,
+    values: VecDeque<(Option<AccountId>, T)>,
     median: Option<T>,
 }
 
 impl<T: Copy + Ord> RecentMedian<T> {
-    pub fn push(&mut self, value: T) {
+    /// A notary's value has no account.
+    pub fn push(&mut self, account: Option<AccountId>, value: T) {
+        self.values.retain(|&(from, _)| from != account);
         if self.values.len() == SAMPLES {
             self.values.pop_front();
         }
-        self.values.push_back(value);
-        let mut values: Vec<_> = self.values.iter().copied().collect();
-        // Of two middle values the lesser is taken, since a worker can only make itself slower or its output longer.
+        self.values.push_back((account, value));
+        let mut values: Vec<_> = self.values.iter().map(|&(_, value)| value).collect();
+        // Of two middle values the lesser is taken, since it is easier for a worker to be slow, or an output long.
         self.median = Some(*values.select_nth_unstable((self.values.len() - 1) / 2).1);
     }
 

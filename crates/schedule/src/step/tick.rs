@@ -95,11 +95,11 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
             uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
         });
     }
-    // A notary that has been sent nothing may be the one that is cut off, so another tries.
+    // A notary that gets nowhere may be the one that is cut off, so another tries, and measures the holders afresh.
     let is_starved = |it: &&Attempt| {
         it.pool == Pool::Notary
             && !it.duty.runs_kernel()
-            && it.reading.as_ref().is_some_and(Reading::has_nothing)
+            && it.reading.as_ref().is_some_and(Reading::is_getting_nowhere)
     };
     for (attempt, notary) in
         state.attempts_at(job.id, id).filter(is_starved).map(|it| (it.id, it.runner)).collect::<Vec<_>>()
