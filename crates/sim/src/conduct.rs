@@ -56,6 +56,14 @@ pub enum Conduct {
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
+    /// Sends a notary a reducer's table in this many seconds, but hangs up before its last bytes, every time.
+    Teases(f64),
+    /// Sends each reducer all but the last 2% of what it asks for.
+    StopsShort,
+    /// Withholds the outputs of this job only.
+    WithholdsIn(JobId),
+    /// Serves all but the workers that are sent to take over its mappers' outputs.
+    StarvesCopies,
     /// Withholds from one reader in so many, but never from a notary.
     Starves(u32),
     /// Serves every transfer at this many bytes a second.
@@ -140,6 +148,14 @@ impl Sim {
         let (holder, reader) = (&self.nodes[transfer.holder], &self.nodes[transfer.reader]);
         let sends = match holder.conduct {
             Conduct::Withholds => 0.0,
+            Conduct::StopsShort if !reader.is_notary && transfer.task.stage == 1 => {
+                transfer.left.saturating_sub(transfer.last_piece_bytes() / 50) as f64
+            }
+            Conduct::Teases(seconds) if reader.is_notary && transfer.task.stage == 1 => {
+                (transfer.left + transfer.received) as f64 / seconds
+            }
+            Conduct::WithholdsIn(job) if transfer.job == job => 0.0,
+            Conduct::StarvesCopies if !reader.is_notary && transfer.task.stage == 0 => 0.0,
             Conduct::Starves(one_in) if !reader.is_notary && transfer.task.index.is_multiple_of(one_in) => {
                 0.0
             }

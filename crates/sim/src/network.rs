@@ -55,7 +55,7 @@ pub(crate) struct Transfer {
     in_flight: u64,
     /// The pieces that have not wholly arrived, and how much of the first has.
     pieces: VecDeque<Piece>,
-    received: u64,
+    pub received: u64,
     priority: Priority,
     /// The holder's [`Uplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
@@ -90,6 +90,10 @@ impl Network {
 }
 
 impl Transfer {
+    pub fn last_piece_bytes(&self) -> u64 {
+        self.pieces.back().map_or(0, |piece| piece.bytes)
+    }
+
     fn attempt(&self) -> AttemptId {
         AttemptId(self.priority.attempt)
     }
@@ -304,6 +308,13 @@ impl Sim {
 
     pub(crate) fn on_arrived(&mut self, id: TransferId) {
         let Some(transfer) = self.unless_broken(id) else { return };
+        let (is_last, of_reducer) = (transfer.in_flight == transfer.left, transfer.task.stage == 1);
+        let (from, to) = (transfer.holder, transfer.reader);
+        let teases = matches!(self.nodes[from].conduct, crate::Conduct::Teases(_));
+        if teases && is_last && of_reducer && self.nodes[to].is_notary {
+            return self.on_broken(id);
+        }
+        let transfer = &mut self.network.transfers[id.slot as usize];
         let bytes = std::mem::take(&mut transfer.in_flight);
         (transfer.left, transfer.received) = (transfer.left - bytes, transfer.received + bytes);
         let mut whole = Vec::new();

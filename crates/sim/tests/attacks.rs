@@ -474,3 +474,372 @@ fn a_notary_goes_on_making_an_output_anew_though_its_holder_is_forgiven() {
         }
     });
 }
+
+/// Two accounts of a hundred against the bound of 1.5 times the calm time, plus 30 s.
+mod two_accounts {
+    use std::collections::BTreeMap;
+
+    use assay_commit::{PieceRef, PieceTable, Signed};
+    use assay_protocol::{Commitment, FailureKind, Missing, Progress};
+    use assay_sim::profile::Profile;
+
+    use super::*;
+
+    struct Plot {
+        grid: Sim,
+        hostile: Vec<NodeIndex>,
+    }
+
+    fn setting(name: &str, default: u64) -> u64 {
+        std::env::var(name).map_or(default, |value| value.parse().unwrap())
+    }
+
+    /// The profile's fleet, in which two accounts have this many keys each, and claim this many cores for each key.
+    fn plot(profile: &Profile, keys: u64, cores: u32, conduct: Conduct) -> Plot {
+        let seed = setting("ASSAY_SEED", 1);
+        let mut grid = Sim::new(seed, profile.timing);
+        (0..profile.notaries).for_each(|_| _ = grid.add_notary(profile.notary));
+        for number in 2..profile.workers as u64 {
+            grid.add_worker(profile.machine(seed, number), Conduct::Honest);
+        }
+        let machine = Machine { cores, ..profile.worker };
+        let accounts = (0..keys).flat_map(|_| ["mallory", "trudy"]);
+        let hostile = accounts.map(|account| grid.add_identity(account, machine, conduct)).collect();
+        grid.step();
+        Plot { grid, hostile }
+    }
+
+    fn calm(profile: &Profile) -> Plot {
+        plot(profile, 1, profile.worker.cores, Conduct::Honest)
+    }
+
+    impl Plot {
+        /// Runs a job for at most `limit` seconds, with a trick before each step, and returns the seconds it took.
+        fn time(&mut self, job: JobId, limit: f64, mut trick: impl FnMut(&mut Sim, &[NodeIndex])) -> f64 {
+            let Self { grid, hostile } = self;
+            let began = grid.now();
+            while grid.job(job).ending.is_none() && (grid.now() - began).as_secs_f64() < limit {
+                trick(grid, hostile);
+                grid.step();
+            }
+            let (seconds, progress) = ((grid.now() - began).as_secs_f64(), grid.job(job).progress);
+            let mut given = BTreeMap::<String, (u32, u32)>::new();
+            for it in grid.assigned().iter().filter(|it| it.job == job) {
+                if matches!(it.duty, Duty::Produce | Duty::Restore | Duty::Copy | Duty::Judge) {
+                    let count = given.entry(format!("{:?}{}", it.duty, it.task.stage)).or_default();
+                    *count = (count.0 + u32::from(hostile.contains(&it.who)), count.1 + 1);
+                }
+            }
+            println!(
+                "{seconds:.1} s, done {}, {} tasks, {} regenerated, {} notary runs, (hostile, all) {given:?}",
+                grid.is_right(job),
+                progress.tasks,
+                progress.regenerated,
+                progress.notary_runs
+            );
+            seconds
+        }
+    }
+
+    fn assert_bounded(profile: &Profile, mut plot: Plot, trick: impl FnMut(&mut Sim, &[NodeIndex])) {
+        let mut calm = calm(profile);
+        let job = calm.grid.submit(profile.job.clone());
+        let bound = 1.5 * calm.time(job, 1e5, |_, _| {}) + 30.0;
+        let job = plot.grid.submit(profile.job.clone());
+        let seconds = plot.time(job, (10.0 * bound).max(3600.0), trick);
+        assert!(seconds <= bound, "{seconds:.0} s against {bound:.0}");
+    }
+
+    fn with_keys(profile: Profile, conduct: Conduct) {
+        let plot = plot(&profile, setting("KEYS", 100), setting("CORES", 1) as u32, conduct);
+        assert_bounded(&profile, plot, |_, _| {});
+    }
+
+    #[test]
+    fn many_keys_that_stall_short() {
+        with_keys(Profile::second(), Conduct::Stalls);
+    }
+
+    #[test]
+    fn many_keys_that_withhold_short() {
+        with_keys(Profile::second(), Conduct::Withholds);
+    }
+
+    #[test]
+    fn many_keys_that_stall_long() {
+        with_keys(Profile::ten_minutes(), Conduct::Stalls);
+    }
+
+    #[test]
+    fn many_keys_that_stall_reducers_long() {
+        with_keys(Profile::ten_minutes(), Conduct::StallsIn(1));
+    }
+
+    #[test]
+    fn many_keys_that_withhold_long() {
+        with_keys(Profile::ten_minutes(), Conduct::Withholds);
+    }
+
+    #[test]
+    fn many_keys_that_trickle_long() {
+        with_keys(Profile::ten_minutes(), Conduct::Trickles(2000.0));
+    }
+
+    #[test]
+    fn many_keys_that_blame_long() {
+        with_keys(Profile::ten_minutes(), Conduct::Blames(8));
+    }
+
+    #[test]
+    fn many_keys_that_starve_long() {
+        with_keys(Profile::ten_minutes(), Conduct::Starves(20));
+    }
+
+    /// A holder's rate is one figure for all jobs, so serving a large job covers for withholding from a small one.
+    #[test]
+    fn serving_one_job_does_not_cover_for_withholding_from_another() {
+        let profile = Profile::ten_minutes();
+        let time = |conduct| {
+            let mut plot = calm(&profile);
+            plot.grid.submit(profile.job.clone());
+            plot.grid.run_for(Duration::from_secs(setting("AT", 60)));
+            let small = plot.grid.submit(tidewater_job(5e5, 8, 4, 4));
+            let mappers = |grid: &Sim| -> Vec<_> {
+                grid.assigned().iter().filter(|it| it.job == small).map(|it| it.who).take(2).collect()
+            };
+            plot.grid.run_until(HOUR, |grid| mappers(grid).len() == 2);
+            // The two hostile workers are among those that got the small job's mappers.
+            plot.hostile = mappers(&plot.grid);
+            plot.hostile.iter().for_each(|&who| plot.grid.set_conduct(who, conduct));
+            plot.time(small, 3600.0, |_, _| {})
+        };
+        let (bound, seconds) = (1.5 * time(Conduct::Honest) + 30.0, time(Conduct::WithholdsIn(JobId(2))));
+        assert!(seconds <= bound, "{seconds:.0} s against {bound:.0}");
+    }
+
+    /// An answer that the ledger calls stale ends the attempt with no blame, and the same worker gets the next.
+    fn answer_stale_after(hold: Duration) -> impl FnMut(&mut Sim, &[NodeIndex]) {
+        let mut seen = BTreeMap::new();
+        move |grid, hostile| {
+            for &who in hostile {
+                for Ticket { job, task, attempt, .. } in
+                    grid.inventory(who).running.into_iter().map(|it| it.body)
+                {
+                    let is_clocked = task.stage != 1
+                        || grid.job(job).counts(0).committed == grid.job(job).pipeline.stage(0).tasks;
+                    if is_clocked && grid.now() >= *seen.entry(attempt).or_insert(grid.now()) + hold {
+                        let (junk, signer) = (Hash([7; 32]), grid.id_of(who));
+                        let body = Commitment {
+                            job,
+                            task,
+                            attempt,
+                            program: junk,
+                            manifest: junk,
+                            root: Root(junk),
+                        };
+                        let commitment = Signed { body, signer, signature: [junk; 2] };
+                        grid.say(who, Report::Answer(Answer { commitment, table: Table::Omitted }.into()));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn stale_answers_do_not_restart_a_stallers_clock_short() {
+        let profile = Profile::second();
+        let plot = plot(&profile, setting("KEYS", 1), 1, Conduct::Stalls);
+        assert_bounded(&profile, plot, answer_stale_after(Duration::from_millis(setting("HOLD_MS", 4300))));
+    }
+
+    #[test]
+    fn stale_answers_do_not_restart_a_stallers_clock_long() {
+        let profile = Profile::ten_minutes();
+        let plot = plot(&profile, setting("KEYS", 1), 1, Conduct::Stalls);
+        assert_bounded(&profile, plot, answer_stale_after(Duration::from_millis(setting("HOLD_MS", 20_000))));
+    }
+
+    /// Each worker that is sent to copy an output gets nothing, runs late, and is put on probation.
+    #[test]
+    fn a_leaver_that_starves_its_copiers_harms_nobody() {
+        let profile = Profile::ten_minutes();
+        let plot = plot(&profile, setting("KEYS", 1), profile.worker.cores, Conduct::StarvesCopies);
+        let mut gone = BTreeSet::new();
+        assert_bounded(&profile, plot, |grid, hostile| {
+            for &who in hostile {
+                if !gone.contains(&who) && grid.inventory(who).holding.len() >= 2 {
+                    gone.insert(who);
+                    grid.ask_to_leave(who);
+                }
+            }
+        });
+    }
+
+    /// A notary is believed when it lacks again what it had, so the same bytes are credited to the holder again and again.
+    fn with_teasers(profile: Profile, seconds: u64) {
+        let conduct = Conduct::Teases(setting("TEASE_S", seconds) as f64);
+        let plot = plot(&profile, 1, profile.worker.cores, conduct);
+        assert_bounded(&profile, plot, |_, _| {});
+    }
+
+    #[test]
+    fn a_holder_that_never_sends_the_last_byte_is_replaced_long() {
+        with_teasers(Profile::ten_minutes(), 12);
+    }
+
+    #[test]
+    fn a_holder_that_never_sends_the_last_byte_is_replaced_pilot() {
+        with_teasers(Profile { workers: 100, ..Profile::pilot().calm() }, 12);
+    }
+
+    #[test]
+    fn a_holder_that_never_sends_the_last_byte_is_replaced_saturated() {
+        with_teasers(Profile::saturated(), 30);
+    }
+
+    /// Three stale answers and then the true one, at every stage. The account is never put on probation.
+    #[test]
+    fn stale_answers_at_every_stage() {
+        let profile = Profile::second();
+        let plot = plot(&profile, 1, 1, Conduct::Stalls);
+        let mut answer_stale = answer_stale_after(Duration::from_millis(4300));
+        assert_bounded(&profile, plot, |grid, hostile| {
+            for &who in hostile {
+                let tries = |task| {
+                    grid.assigned()
+                        .iter()
+                        .filter(|it| (it.who, it.task, it.duty) == (who, task, Duty::Produce))
+                        .count()
+                };
+                let earliest = grid.inventory(who).running.iter().map(|it| it.body.task).min();
+                let stalls = earliest.is_some_and(|task| (1..=3).contains(&tries(task)));
+                grid.set_conduct(who, if stalls { Conduct::Stalls } else { Conduct::Honest });
+                if stalls {
+                    answer_stale(grid, &[who]);
+                }
+            }
+        });
+    }
+
+    /// Ten minutes of computing, in two stages of one task a core.
+    fn computing() -> Profile {
+        let mut job = tidewater_job(1e9, 196, 196, 196);
+        (job.stages[0].run_cpu_s, job.stages[1].run_cpu_s) = (196.0 * 280.0, 196.0 * 280.0);
+        let pilot = Profile::pilot().calm();
+        Profile { job: job.with_audit_rate(0.0), worker: pilot.worker, ..Profile::ten_minutes() }
+    }
+
+    #[test]
+    fn two_stallers_in_a_job_that_computes() {
+        let profile = computing();
+        assert_bounded(&profile, plot(&profile, 1, 2, Conduct::Stalls), |_, _| {});
+    }
+
+    /// A run is timed from when its worker says that it had its inputs, and the first sample is the stage's median.
+    #[test]
+    fn a_worker_that_says_it_computed_in_no_time_makes_nobody_late() {
+        let mut profile = computing();
+        profile.job.stages[1].run_cpu_s = 196.0;
+        profile.job.stages[0].run_cpu_s *= 2.0;
+        let mut plot = plot(&profile, 1, 64, Conduct::Honest);
+        for &who in &plot.hostile {
+            plot.grid.set_machine(who, Machine { cores: 64, ..profile.worker.with_links_times(10.0) });
+        }
+        let lies = setting("LIES", 1) == 1;
+        let job = plot.grid.submit(profile.job.clone());
+        plot.time(job, 1e5, |grid, hostile| {
+            for &who in hostile.iter().filter(|_| lies) {
+                for attempt in grid.inventory(who).running.into_iter().map(|it| it.body.attempt) {
+                    let reports =
+                        [Missing::all(1), Missing::default()].map(|missing| Progress { attempt, missing });
+                    grid.say(who, Report::Progress(reports.into()));
+                }
+            }
+        });
+        let reducers =
+            plot.grid.assigned().iter().filter(|it| it.task.stage == 1 && it.duty == Duty::Produce);
+        let hostile = reducers.filter(|it| plot.hostile.contains(&it.who)).count();
+        assert!(hostile <= 20, "{hostile} reducers against 20");
+    }
+
+    /// What is missing of an output is then under the sixteenth that is not believed, although every reader waits.
+    #[test]
+    fn a_holder_that_stops_just_short_is_believed_to_owe() {
+        let profile = if setting("PILOT", 0) == 1 { Profile::pilot().calm() } else { Profile::ten_minutes() };
+        assert_bounded(&profile, plot(&profile, 1, 2, Conduct::StopsShort), |_, _| {});
+    }
+
+    #[test]
+    fn a_holder_that_stops_just_short_in_a_short_job() {
+        let profile = Profile::second();
+        assert_bounded(&profile, plot(&profile, 1, 1, Conduct::StopsShort), |_, _| {});
+    }
+
+    #[test]
+    fn a_holder_that_never_sends_the_last_byte_is_replaced_short() {
+        with_teasers(Profile::second(), 2);
+    }
+
+    /// Extreme figures in every message that the gateway lets through.
+    #[test]
+    fn no_message_panics_the_scheduler() {
+        for seed in 0..setting("ASSAY_SEEDS", 100) {
+            println!("seed {seed}");
+            let dice = &mut StdRng::seed_from_u64(seed);
+            let (mut grid, first) = grid(dice.random_range(2..8), Conduct::Inflates);
+            let conducts = [Conduct::Honest, Conduct::Withholds, Conduct::Stalls, Conduct::Trickles(1e4)];
+            let others =
+                [(); 2].map(|()| grid.add_identity("x", Machine::HOME, *conducts.choose(dice).unwrap()));
+            let mut attackers = [first, others[0], others[1]].map(|who| (who, grid.inventory(who)));
+            let widths = [1, 3, 20, 70];
+            let [mappers, reducers] = [(); 2].map(|()| *widths.choose(dice).unwrap());
+            let model = tidewater_job(1e8, mappers, reducers, reducers * dice.random_range(1..3));
+            let job = grid.submit(if seed % 3 == 0 { model.with_cover(Cover::FullAudit(1)) } else { model });
+            let zeal = *[0.02, 0.2, 1.0].choose(dice).unwrap();
+            let mut failovers = 0..dice.random_range(0..3);
+            withstand(&mut grid, job, 4 * HOUR, |grid| {
+                if dice.random_ratio(1, 100) && failovers.next().is_some() {
+                    grid.fail_over();
+                }
+                for (who, papers) in &mut attackers {
+                    if dice.random_bool(zeal) {
+                        papers.disk_bytes = *[0, 1, 1 << 30, u64::MAX].choose(dice).unwrap();
+                        say_anything(grid, *who, papers, dice);
+                    }
+                }
+            });
+        }
+    }
+
+    fn say_anything(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: &mut StdRng) {
+        let Some(Ticket { job, task, attempt, .. }) =
+            grid.inventory(who).running.choose(dice).map(|it| it.body.clone())
+        else {
+            return misuse_session(grid, who, papers, dice);
+        };
+        match dice.random_range(0..10) {
+            0..4 => {
+                let sources = *[0, 1, 7, 70, 5000].choose(dice).unwrap();
+                let mut missing = Missing::all(sources);
+                for _ in 0..dice.random_range(0..40) {
+                    missing.set(dice.random_range(0..80), *[0, 1, 30_000, 65_534].choose(dice).unwrap());
+                }
+                grid.say(who, Report::Progress(vec![Progress { attempt, missing }]));
+            }
+            4 => {
+                let kinds = [FailureKind::Unavailable, FailureKind::DiskFull, FailureKind::InputsLost];
+                grid.say(who, Report::GaveUp { attempt, error: kinds.choose(dice).unwrap().because("so") });
+            }
+            5 => {
+                let (junk, signer) = (Hash([7; 32]), grid.id_of(who));
+                let table = PieceTable(vec![PieceRef { hash: junk, bytes: u64::MAX }; 3].into());
+                let body =
+                    Commitment { job, task, attempt, program: junk, manifest: junk, root: table.root() };
+                let commitment = Signed { body, signer, signature: [junk; 2] };
+                grid.say(who, Report::Answer(Answer { commitment, table: Table::Inline(table) }.into()));
+            }
+            6 => grid.say(who, Report::Cores(1024)),
+            _ => misuse_session(grid, who, papers, dice),
+        }
+    }
+}
