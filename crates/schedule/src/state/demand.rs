@@ -32,6 +32,8 @@ pub(crate) struct Demand {
 pub(crate) struct OutputDemand {
     /// How many attempts lack some of it.
     pub readers: u32,
+    /// The sum of their weights, however little each lacks.
+    waiting: u64,
     awaited: u64,
     /// The part of `awaited` that is believed without a quorum.
     credible: u64,
@@ -47,8 +49,10 @@ impl OutputDemand {
 
     /// The share that they can be believed to wait for. Workers' words count only if they may have been told of it.
     pub fn believed(self, is_announced: bool) -> f64 {
-        let by_quorum = self.awaited.saturating_sub(WHOLE_OUTPUT / u64::from(UNBELIEVED_ONE_IN));
-        let by_quorum = if is_announced && self.readers > 1 { by_quorum } else { 0 };
+        // The quorum is one of readers and not of bytes, or a holder could keep back the last bytes of every piece.
+        let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(UNBELIEVED_ONE_IN));
+        let by_quorum =
+            if is_announced && self.readers > 1 { self.awaited / self.waiting * beyond_quorum } else { 0 };
         by_quorum.max(self.credible) as f64 / WHOLE_OUTPUT as f64
     }
 
@@ -205,6 +209,7 @@ impl Reading {
         let amount = (i64::from(after) - i64::from(before)) * self.weight as i64;
         let lacking = i32::from(after > 0) - i32::from(before > 0);
         output.readers = output.readers.strict_add_signed(lacking);
+        output.waiting = output.waiting.strict_add_signed(i64::from(lacking) * self.weight as i64);
         output.awaited = output.awaited.strict_add_signed(amount);
         output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));
         demand.pieces_lacking =
