@@ -42,8 +42,11 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     }
     let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
     // With one sample, the median is this very claim.
-    let usual =
-        if sizes.len() > 1 { output_bytes(state, job, id.stage).max(share_of_input) } else { share_of_input };
+    let usual = if sizes.accounts() > 1 {
+        output_bytes(state, job, id.stage).max(share_of_input)
+    } else {
+        share_of_input
+    };
     claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR))
 }
 
@@ -109,8 +112,8 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     // Until more accounts have finished a task than could be colluding, its time is partly a guess. Each rival that is
     // started tests the guess, and doubles it.
     let soft = state.stage(job.id, stage);
-    let is_guess =
-        soft.run_time.len() < (state.fleet.answering().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
+    let is_guess = soft.run_time.accounts()
+        < (state.fleet.answering().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
     let least_s =
         FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.speculated).exp2() } else { 1.0 };
     let run_s = run_time.unwrap_or_default().as_secs_f64().max(least_s);

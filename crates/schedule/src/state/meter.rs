@@ -1,6 +1,9 @@
 //! Turning single observations into a rate, or into a typical value.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use assay_ledger::AccountId;
 
@@ -59,21 +62,22 @@ impl RateMeter {
     }
 }
 
-/// The median of the latest values, one from each account. A hostile minority cannot move it far, however fast it is.
+/// The median of the latest values. A hostile minority cannot move it far, once they come from enough accounts.
 #[derive(Default)]
 pub(crate) struct RecentMedian<T> {
     values: VecDeque<(Option<AccountId>, T)>,
     median: Option<T>,
+    accounts: usize,
 }
 
 impl<T: Copy + Ord> RecentMedian<T> {
     /// A notary's value has no account.
     pub fn push(&mut self, account: Option<AccountId>, value: T) {
-        self.values.retain(|&(from, _)| from != account);
         if self.values.len() == SAMPLES {
             self.values.pop_front();
         }
         self.values.push_back((account, value));
+        self.accounts = self.values.iter().map(|&(from, _)| from).collect::<BTreeSet<_>>().len();
         let mut values: Vec<_> = self.values.iter().map(|&(_, value)| value).collect();
         // Of two middle values the lesser is taken, since it is easier for a worker to be slow, or an output long.
         self.median = Some(*values.select_nth_unstable((self.values.len() - 1) / 2).1);
@@ -83,8 +87,9 @@ impl<T: Copy + Ord> RecentMedian<T> {
         self.median
     }
 
-    pub fn len(&self) -> usize {
-        self.values.len()
+    /// How many accounts the values come from.
+    pub fn accounts(&self) -> usize {
+        self.accounts
     }
 }
 
