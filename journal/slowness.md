@@ -32,7 +32,7 @@ This is LATE (Zaharia et al., OSDI 2008) and Mantri (Ananthanarayanan et al., OS
 An attempt's clock starts when others' reports show that nothing holds it up: its inputs exist, and the job's bytes have stopped flowing, or reducers that started later have finished. Nothing that it says moves that moment.
 
 **Redoing cannot feed itself** (Bronson et al., HotOS 2021, call the alternative a metastable failure). A copy needs a worker whose uplink is idle. None is made while
-a stage's bytes flow at three quarters of their best rate. And each time that a tenth of a stage has been redone, making a copy is reckoned dearer by its own cost again.
+a stage's bytes flow at three quarters of their best rate. And each time that a sixteenth of a stage has been redone, making a copy is reckoned dearer by its own cost again.
 
 We chose that rising price over a hard cap. With a cap, attackers spend it and then stall for ever. With a cap on copies under way, their stalled copies fill it, which was already an attack on the old scheduler.
 

@@ -18,7 +18,7 @@ const fn millis(millis: u64) -> Duration {
 /// Work is redone when waiting for it is expected to take this many times as long as a fresh attempt.
 pub const SPECULATION_MARGIN: f64 = 2.0;
 /// Each time that one in this many of a stage's tasks has been redone, the margin grows by its first value again.
-pub const SPECULATION_BUDGET_ONE_IN: u32 = 10;
+pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
 /// The same budget for a small stage, in tasks. It covers all the slots of one worker.
 pub const SPECULATION_BUDGET_MIN: u32 = 4;
 /// No fresh attempt is expected to be quicker than this, so that a busy machine's hiccup is not taken for a stall.
