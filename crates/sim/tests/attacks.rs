@@ -829,7 +829,7 @@ mod two_accounts {
             }
             5 => {
                 let (junk, signer) = (Hash([7; 32]), grid.id_of(who));
-                let table = PieceTable(vec![PieceRef { hash: junk, bytes: u64::MAX }; 3].into());
+                let table = PieceTable(vec![PieceRef { hash: junk, bytes: u64::MAX }; 3]);
                 let body =
                     Commitment { job, task, attempt, program: junk, manifest: junk, root: table.root() };
                 let commitment = Signed { body, signer, signature: [junk; 2] };
