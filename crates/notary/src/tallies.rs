@@ -142,6 +142,7 @@ impl Notary {
     }
 
     /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
+    /// Below an audited stage there may be several, so those seals read their inputs instead ([`Seal::reads_inputs`]).
     pub async fn save_implied(
         &self,
         job: &Job,

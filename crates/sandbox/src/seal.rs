@@ -65,9 +65,10 @@ impl Seal for Modules {
         self.examine(key, |run| run.implied_by(task, piece))
     }
 
+    /// What a sealed output implies is saved once for its task, so it must be final. Anywhere below an audited stage
+    /// it is not: that stage can be overturned, and then another output passes the same seal.
     fn reads_inputs(&self, stage: u8) -> bool {
-        let producer = self.pipeline.producer_stage(stage);
-        self.is_checked(stage) || producer.is_some_and(|producer| self.pipeline.feeds_seal_unsealed(producer))
+        self.is_checked(stage) || self.pipeline.descends_from_audits(stage)
     }
 
     fn check(

@@ -147,3 +147,26 @@ fn a_pipeline_can_neither_hide_its_seal_nor_claim_one_that_it_lacks() {
     let lacking = read(&format!("{ONE_STAGE}seal = 'check'"), &module("", "")).err().unwrap();
     assert!(lacking.cause.contains("exports no function run_check("), "{lacking}");
 }
+
+/// Notaries save what a sealed output implies once for each task. If an audited stage above it is overturned, a second
+/// output passes that task's seal, and the saved tallies would go on vouching for what was made from the first.
+#[test]
+fn no_seal_below_an_audited_stage_relies_on_saved_tallies() {
+    let reads_inputs = |first_seal: &str| {
+        let stage = |name, keys| {
+            format!("[[stage]]\nname = '{name}'\nmodule = 'm.wasm'\nfunction = 'run'\ntasks = 1\n{keys}\n")
+        };
+        let stages = [
+            stage("a", first_seal),
+            stage("b", "seal = 'tally'"),
+            stage("c", "seal = 'tally'\nfiles = ['out']"),
+        ];
+        let seal = r#"(func (export "run_implies") (export "run_tally") (param i32 i32 i32 i32))"#;
+        let program = load(
+            &read(&format!("[input]\nsplit = 'lines'\n{}", stages.concat()), &module("", seal)).unwrap(),
+        );
+        [1, 2].map(|stage| program.seal().unwrap().reads_inputs(stage))
+    };
+    assert_eq!(reads_inputs(""), [true, true]);
+    assert_eq!(reads_inputs("seal = 'tally'"), [false, false]);
+}
