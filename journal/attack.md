@@ -295,3 +295,32 @@ A last reviewer read what the rounds above had changed. It found no deadlock amo
 | The headers of an honest reply added up as "unasked", so a holder was cut off every 4 to 8 GB. | 0.4 to 0.9% on loopback; the cut-off is by arithmetic. | [An allowance for them](buffers.md). |
 | Producers announce long tables, send nothing, and every reducer's question waits behind them all at the notary. | In the budget alone: 250 s behind 100 of them. | Only one long frame waits for the pool at a time: 5 s. |
 | While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers give up. | In the lane alone: 21 s for 1,500 readers, 15 s for 600. | [Notaries go first only while turns are on time](tail.md). |
+
+## An independent attack on the new seals (2027-01-05)
+
+Somebody who had written none of it attacked the new k-mer formats, the parallel reader and users' seals. **No way was found to a wrong
+k-mer result, or to an honest worker's conviction.** One was found to a wrong result of a user's pipeline.
+
+**What worked: tallies that outlive their input.** Take an audited stage, and two stages with `seal = "tally"` after it. Colluders fill one audit, so
+both seals hold on their lie. They are then convicted, and all three tasks are redone. But what the second stage implies was saved, and cached, under the
+task's name alone, on the ground that only one output can pass. So the third stage's seal still went by the lie. On a real notary, with the tests' toy
+program, **the false output passed again and the true one was refused.** A full audit must fail first, so this lay within the receipt's stated risk, but
+it undid a repair that the ledger had made. Now every seal below an audited stage reads its inputs, as the first one always did, and the same attack
+fails. That costs storing those inputs. Naming tallies by their output's root would save that, but would add a question to the ledger for every seal.
+`no_seal_below_an_audited_stage_relies_on_saved_tallies` failed before the fix.
+
+**What did not.** These ran once, from scripts that are not kept.
+
+| Tried | Cases | Found |
+|---|---|---|
+| Segments that no read has, at every k, up to 150,000 in one bucket. Reducer and graph task ran at four sizes of memory and each width of vector. | 3,742 | No two runs differed, and no honest output was refused. |
+| Their tables and shards with bits flipped, or frames dropped, doubled, swapped, emptied or relabelled | Up to 30 each | None passed, and nothing panicked. Graph tasks made the same shard of a false table in every run. |
+| Poly-A, palindromes, tandem repeats, runs of N, and reads of 0 to 300,000 bases, at every k. Each as FASTA, FASTQ, bgzip and a gzip pipe, on 1 to 4 threads. | 179 | One root each, and the same counts as KMC. |
+| Such reads on a grid of real processes, half of them through a pipe, with every task audited | 172 | The reference's root each time. No seal or spot check failed. |
+| `assay pipeline check --mutations 20000` on the word count and on kinship, and a reading of their seals | 101,936 lies | All were refused. |
+
+**Open.** Both need a submitter's token, and neither changes a result.
+
+- A seal earns fuel for each piece, even an empty one. One output of 2,000 empty pieces held a notary's core for 4.0 s. By arithmetic, a
+  shuffle of 2,000 by 2,000 then buys 2.2 core-hours with one byte of input, and nothing limits a job's total.
+- By reading: a seal's run is not stopped when its job is cancelled, as a kernel's is. It holds its core until its fuel ends.
