@@ -78,7 +78,9 @@ async fn stopped_after_a_write(members: usize) -> Cluster {
 #[tokio::test(start_paused = true)]
 async fn five_that_stopped_together_need_all_five() {
     let cluster = stopped_after_a_write(5).await;
-    for (started, absent, can_force) in [(0..2, vec![2, 3, 4], false), (2..4, vec![4], true)] {
+    for (started, absent, can_force) in
+        [(0..2, vec![2, 3, 4], false), (2..3, vec![3, 4], true), (3..4, vec![4], true)]
+    {
         cluster.start(started).await;
         wait(30).await;
         assert_eq!(cluster.at(0).health(), Health::Waiting { absent, can_force });
@@ -87,6 +89,16 @@ async fn five_that_stopped_together_need_all_five() {
     cluster.start([4]).await;
     cluster.settle(0..5).await;
     assert_eq!(cluster.at(4).read(values).await, Ok(vec![7]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_of_five_keep_a_write_when_forced_though_one_of_them_is_wiped() {
+    let cluster = stopped_after_a_write(5).await;
+    cluster.wipe(3);
+    cluster.start(0..4).await;
+    cluster.at(0).force_recovery();
+    cluster.settle(0..4).await;
+    assert_eq!(cluster.at(3).read(values).await, Ok(vec![7]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -227,6 +227,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn only_a_notary_interrupts_a_piece_that_has_begun() {
+        for (class, expected) in [(Class::Ordinary, [1, 2]), (Class::Notary, [2, 1])] {
+            let (link, start) = (uplink(), Instant::now());
+            let serve = async |class, attempt, delay_ms| {
+                tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+                send(&link, 1, class, attempt, tokio::io::sink()).await;
+                start.elapsed().as_secs_f64().round() as u32
+            };
+            let both = join_all([serve(Class::Background, 2, 0), serve(class, 1, 200)]);
+            assert_eq!(dispatching(&link, both).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_small_job_shares_the_link_evenly_with_a_large_one() {
         let replies: Vec<_> = (0..=20).map(|attempt| (attempt / 20, Class::Ordinary, attempt)).collect();
         assert_eq!(endings(&uplink(), &replies).await[19..], [21, 2]);
@@ -245,7 +259,7 @@ mod tests {
         tokio::select! {
             biased;
             _ = endings(&link, &replies) => panic!("the pieces went first"),
-            () = link.limiter.take(40_000) => assert!(link.limiter.bytes() < 100_000),
+            () = link.limiter.take(20_000) => assert!(link.limiter.bytes() < 50_000),
         }
     }
 

@@ -1,12 +1,16 @@
 //! Holders, roots and coordinators that change under a running attempt.
 
 use assay_protocol::{Duty, Finding, Holding, Report, ToRunner, manifest};
+use tokio::time::timeout;
 
 use super::{
-    grid::{JOB, bind, eventually, new_key},
+    grid::{HANG, JOB, bind, eventually, new_key},
     *,
 };
-use crate::{Refusal, peer::ALPN};
+use crate::{
+    Refusal,
+    peer::{ALPN, REQUEST_QUEUED},
+};
 
 const PIECE_BYTES: u64 = (PART_BYTES / toy::REDUCERS as usize) as u64;
 
@@ -64,6 +68,28 @@ async fn a_silent_holder_is_got_around() {
         notary.report().await,
         Report::Finding { attempt, finding: Finding::Kept { root: source.root } }
     );
+}
+
+/// A request that its holder has queued has no deadline, so only the news of the move can end it.
+#[tokio::test]
+async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
+    let mut source = grid.map(&mut mapper, 0, &part(0)).await;
+    let old_address = bind(&mapper.key).await;
+    let mut callers = old_address.listen(ALPN, 8);
+    source.holders = vec![old_address.peer()];
+    let attempt = grid.assign(&reader, MAPPER, Duty::Copy, std::slice::from_ref(&source));
+
+    let connection = timeout(HANG, callers.accept()).await.unwrap().unwrap();
+    let (mut reply, request) = connection.accept().await.unwrap();
+    reply.write_all(&[REQUEST_QUEUED]).await.unwrap();
+    source.holders = vec![mapper.peer()];
+    reader.tell_sources(std::slice::from_ref(&source));
+    let _ = timeout(HANG, reply.stopped()).await.expect("the old request was left open");
+    // Only now, or the broken connection would have ended the request.
+    drop((reply, request, connection, callers, old_address));
+    assert_eq!(reader.report().await, Report::Copied { attempt, root: source.root });
 }
 
 #[tokio::test]

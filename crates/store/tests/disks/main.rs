@@ -14,6 +14,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 
+/// The two ways in which objects are placed, each with its number of copies.
+const KINDS: [(Kind, usize); 2] = [(Kind::Input, 2), (Kind::Result, 3)];
+
 fn result(piece: &Piece) -> Key {
     Kind::Result.key(JOB, piece.name().hash)
 }
@@ -35,17 +38,19 @@ async fn objects_of_any_size_get_three_copies_and_any_notary_reads_them() {
 
 #[tokio::test]
 async fn one_copy_is_saved_only_where_there_is_one_notary() {
-    let piece = piece(1, 100);
-    Cluster::of(1).save_fully(Kind::Result, &piece).await;
+    for (kind, _) in KINDS {
+        let piece = piece(1, 100);
+        Cluster::of(1).save_fully(kind, &piece).await;
 
-    let mut cluster = Cluster::of(3);
-    cluster.stop(1);
-    cluster.stop(2);
-    assert!(matches!(cluster.node(0).save(JOB, Kind::Result, &piece).await, Err(Error::Unavailable(_))));
-    cluster.start(1);
-    cluster.start(2);
-    assert_eq!(cluster.holders(result(&piece)), [0]);
-    assert!(!cluster.node(1).is_saved(JOB, Kind::Result, piece.name()).await);
+        let mut cluster = Cluster::of(3);
+        cluster.stop(1);
+        cluster.stop(2);
+        assert!(matches!(cluster.node(0).save(JOB, kind, &piece).await, Err(Error::Unavailable(_))));
+        cluster.start(1);
+        cluster.start(2);
+        assert_eq!(cluster.holders(kind.key(JOB, piece.name().hash)), [0]);
+        assert!(!cluster.node(1).is_saved(JOB, kind, piece.name()).await);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -55,69 +60,90 @@ async fn a_notary_lost_with_its_disk_in_mid_upload_loses_nothing_and_is_refilled
 }
 
 async fn lose_a_notary_amid_objects_of(bytes: usize) {
-    let mut cluster = Cluster::of(4);
-    let pieces: Vec<_> = (0..200).map(|seed| piece(seed, bytes)).collect();
-    let store = &cluster.node(0).clone();
-    let save = |piece| async move { store.save(JOB, Kind::Result, piece).await.map(|()| result(piece)) };
-    let mut saves = stream::iter(&pieces).map(save).buffer_unordered(16).enumerate();
-    while let Some((done, saved)) = saves.next().await {
-        saved.unwrap();
-        if done == 100 {
-            cluster.destroy(2);
+    for (kind, copies) in KINDS {
+        let mut cluster = Cluster::of(4);
+        let pieces: Vec<_> = (0..200).map(|seed| piece(seed, bytes)).collect();
+        let store = &cluster.node(0).clone();
+        let save = |piece| async move {
+            store.save(JOB, kind, piece).await.map(|()| kind.key(JOB, piece.name().hash))
+        };
+        let mut saves = stream::iter(&pieces).map(save).buffer_unordered(16).enumerate();
+        while let Some((done, saved)) = saves.next().await {
+            saved.unwrap();
+            if done == 100 {
+                cluster.destroy(2);
+            }
         }
+        cluster.start(2);
+        for piece in &pieces {
+            assert_eq!(
+                cluster.node(2).load(kind.key(JOB, piece.name().hash)).await.unwrap(),
+                piece.to_bytes().unwrap()
+            );
+        }
+        cluster.maintain(2);
+        until(|| {
+            pieces.iter().all(|piece| cluster.holders(kind.key(JOB, piece.name().hash)).len() >= copies)
+        })
+        .await;
     }
-    cluster.start(2);
-    for piece in &pieces {
-        assert_eq!(cluster.node(2).load(result(piece)).await.unwrap(), piece.to_bytes().unwrap());
-    }
-    cluster.maintain(2);
-    until(|| pieces.iter().all(|piece| cluster.holders(result(piece)).len() >= 3)).await;
 }
 
 #[tokio::test]
 async fn a_frozen_notary_is_passed_over_and_catches_up_when_it_thaws() {
-    let mut cluster = Cluster::of(3);
-    (0..3).for_each(|at| cluster.maintain(at));
-    cluster.freeze(1);
-    until(|| cluster.node(0).reach() == (2, 2)).await;
-    let pieces: Vec<_> = (0..300).map(|seed| piece(seed, 100)).collect();
-    for piece in &pieces {
-        assert!(!cluster.node(0).is_saved(JOB, Kind::Result, piece.name()).await);
-        cluster.node(0).save(JOB, Kind::Result, piece).await.unwrap();
+    for (kind, copies) in KINDS {
+        let mut cluster = Cluster::of(3);
+        (0..3).for_each(|at| cluster.maintain(at));
+        cluster.freeze(1);
+        until(|| cluster.node(0).reach() == (2, 2)).await;
+        let pieces: Vec<_> = (0..300).map(|seed| piece(seed, 100)).collect();
+        for piece in &pieces {
+            assert!(!cluster.node(0).is_saved(JOB, kind, piece.name()).await);
+            cluster.node(0).save(JOB, kind, piece).await.unwrap();
+        }
+        let tried = cluster.world.frozen_streams.lock().unwrap().len();
+        assert!(tried < pieces.len(), "it was tried {tried} times, though only pings should reach it");
+        cluster.thaw(1);
+        until(|| {
+            pieces.iter().all(|piece| cluster.holders(kind.key(JOB, piece.name().hash)).len() >= copies)
+        })
+        .await;
     }
-    let tried = cluster.world.frozen_streams.lock().unwrap().len();
-    assert!(tried < pieces.len(), "it was tried {tried} times, though only pings should reach it");
-    cluster.thaw(1);
-    until(|| pieces.iter().all(|piece| cluster.holders(result(piece)).len() == 3)).await;
 }
 
 #[tokio::test]
 async fn a_notary_that_is_back_unnoticed_stands_in_for_one_that_died_unnoticed() {
-    let mut cluster = Cluster::of(3);
-    cluster.stop(1);
-    cluster.maintain(0);
-    until(|| cluster.node(0).reach() == (2, 2)).await;
-    cluster.start(1);
-    cluster.stop(2);
-    cluster.node(0).save(JOB, Kind::Result, &piece(1, 100)).await.unwrap();
+    for (kind, _) in KINDS {
+        let mut cluster = Cluster::of(3);
+        cluster.stop(1);
+        cluster.maintain(0);
+        until(|| cluster.node(0).reach() == (2, 2)).await;
+        cluster.start(1);
+        cluster.stop(2);
+        cluster.node(0).save(JOB, kind, &piece(1, 100)).await.unwrap();
+    }
 }
 
 #[tokio::test]
 async fn stand_ins_are_tried_beside_owners_that_froze_unnoticed() {
-    let cluster = Cluster::of(5);
-    (1..4).for_each(|at| cluster.freeze(at));
-    let piece = piece(1, 100);
-    cluster.node(0).save(JOB, Kind::Result, &piece).await.unwrap();
-    assert_eq!(cluster.holders(result(&piece)), [0, 4]);
+    for (kind, _) in KINDS {
+        let cluster = Cluster::of(5);
+        (1..4).for_each(|at| cluster.freeze(at));
+        let piece = piece(1, 100);
+        cluster.node(0).save(JOB, kind, &piece).await.unwrap();
+        assert_eq!(cluster.holders(kind.key(JOB, piece.name().hash)), [0, 4]);
+    }
 }
 
 #[tokio::test]
 async fn missing_is_said_only_when_every_notary_says_so() {
-    let mut cluster = Cluster::of(3);
-    let key = result(&piece(1, 100));
-    assert_eq!(cluster.node(0).load(key).await, Err(Error::Missing(key)));
-    cluster.stop(2);
-    assert!(matches!(cluster.node(0).load(key).await, Err(Error::Unavailable(_))));
+    for (kind, _) in KINDS {
+        let mut cluster = Cluster::of(3);
+        let key = kind.key(JOB, piece(1, 100).name().hash);
+        assert_eq!(cluster.node(0).load(key).await, Err(Error::Missing(key)));
+        cluster.stop(2);
+        assert!(matches!(cluster.node(0).load(key).await, Err(Error::Unavailable(_))));
+    }
 }
 
 #[tokio::test]
