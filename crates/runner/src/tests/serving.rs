@@ -37,6 +37,21 @@ async fn a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_
 }
 
 #[tokio::test]
+async fn a_notary_does_not_wait_for_a_workers_long_transfer() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let mut holder = grid.worker_with_upload(PART_BYTES as u64 / 60).await;
+    let sources =
+        [grid.map(&mut holder, 0, &part(0)).await, grid.map(&mut holder, 1, &noise(1, 10_000)).await];
+    let reader = grid.worker().await;
+    grid.assign(&reader, MAPPER, Duty::Copy, &sources[..1]);
+    eventually(|| reader.runner.status().received_bytes > 4000).await;
+
+    grid.assign(&notary, TaskId::new(0, 1), Duty::Keep, &sources[1..]);
+    assert!(matches!(notary.report().await, Report::Finding { .. }));
+    assert!(holder.runner.status().sent_bytes < PART_BYTES as u64);
+}
+
+#[tokio::test]
 async fn what_is_missing_is_reported_as_it_changes_and_again_to_a_new_coordinator() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
