@@ -39,8 +39,10 @@ use crate::{
 
 /// A side input's pieces are 64 MiB each.
 const ATTACHMENTS_AT_ONCE: usize = 4;
-/// Below this size, asking whether a part is saved costs about as much as sending it.
-const ASK_FIRST_BYTES: u64 = 256 << 10;
+/// Below this size a part is sent in about one round trip, which is what it costs to ask whether it is saved.
+const ASK_FIRST_BYTES: u64 = 16 << 10;
+// A pipe begins with many small parts, however long it is, and a resumed upload must not send those again.
+const _: () = assert!(2 * ASK_FIRST_BYTES <= assay_tidewater::plan::PIPE_PART_BYTES_MIN as u64);
 /// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 

@@ -29,7 +29,8 @@ use axum::{
 use tokio::net::TcpListener;
 
 pub const JOB: JobId = JobId(0xa55a);
-pub const PART_BYTES: usize = 256 << 10;
+/// As small as a pipe's first parts, which a resumed upload must skip like any others.
+pub const PART_BYTES: usize = assay_tidewater::plan::PIPE_PART_BYTES_MIN;
 
 pub fn grid_key() -> SecretKey {
     SecretKey::from_bytes([1; 32])
