@@ -37,6 +37,15 @@ of a few minutes would have left every waiting table to the notaries.
 
 The price is that a task too large for every notary's memory now waits for an operator, where it used to fail. `job explain` says that.
 
+## Saying so at once
+At first `job explain` learned of an outage only from a failed attempt. An independent check killed two notaries of three just after a
+submission. The mappers kept asking for their input, so nothing failed for 166 s, and all that time the job was said to wait "for a free worker". With
+the input lost on every notary, it waited for ever and said nothing. Our test had missed this, because it spared the notary that held the input.
+
+Failing attempts sooner would trade a slow message for wasted work. The coordinators already know which notaries are connected, which are not
+ready and which jobs have lost files, so a job's status now carries that, and `status`, `wait` and `explain` print the same warnings from it.
+They appear even when the job is not held up, as with one notary down of three.
+
 ## Uploads
 An upload gave up after 7 s without a notary, and a full store made the client delete it. Files could be resumed with `--key`, but a pipe
 could not, and nobody watches an upload of hours. Now an upload that has saved one part waits, and says so. One that has saved nothing

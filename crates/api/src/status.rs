@@ -87,6 +87,9 @@ pub struct Activity {
     /// The notaries say that no copy is left of some file of this job's input or result. A backup may bring it back.
     #[serde(default)]
     pub data_lost: bool,
+    /// The names of the roster's notaries that are offline or not ready. It is empty once the job has ended.
+    #[serde(default)]
+    pub notaries_absent: Vec<String>,
     /// By the leader's latest word, like the figures for attempts.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
@@ -95,6 +98,31 @@ pub struct Activity {
     pub queued_for_workers: u32,
     pub queued_for_notaries: u32,
     pub stages: Vec<StageActivity>,
+}
+
+impl Activity {
+    /// What is wrong with the grid under a running job, and what to do about it, the gravest first.
+    ///
+    /// These rest on the state of the notaries, not on failed attempts: a worker that cannot get its input keeps
+    /// trying for minutes before it reports anything.
+    pub fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.data_lost {
+            warnings.push(
+                "DATA IS LOST: no notary has a copy of some of this job's files, and it will wait for any that it \
+                 still needs. Restore a notary from a backup, or cancel the job and submit it again under a new key."
+                    .into(),
+            );
+        }
+        if !self.notaries_absent.is_empty() {
+            warnings.push(format!(
+                "Notaries are offline or not ready: {}. Work that needs them waits, and the job will not fail. \
+                 `assay cluster status` says more.",
+                self.notaries_absent.join(", ")
+            ));
+        }
+        warnings
+    }
 }
 
 /// How many of a stage's tasks are in each state just now.

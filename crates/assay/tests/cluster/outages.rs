@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_api::Acknowledged;
-use assay_lab::{Metrics, Role, Run, waiting::until};
+use assay_lab::{Cluster, Metrics, Role, Run, waiting::until};
 
 use crate::{Reads, cluster};
 
@@ -47,6 +47,45 @@ fn a_job_waits_out_the_loss_of_two_notaries_and_says_so() {
 
     victims.iter().for_each(|name| cluster.restart(name).unwrap());
     assert_eq!(reads.expect_result(&cluster, job).progress.notary_runs, 1, "only summarize is theirs to run");
+}
+
+/// Waits until `job status`, `job explain` and `job wait` have each said `words`.
+#[track_caller]
+fn await_warning(cluster: &Cluster, job: &str, words: &str) {
+    for verb in ["status", "explain"] {
+        let says = || Ok(cluster.command(["job", verb, job]).succeed()?.contains(words).then_some(()));
+        until(&format!("`job {verb}` to say \"{words}\""), PATIENCE, says).unwrap();
+    }
+    let mut wait = cluster.command(["job", "wait", job, "--timeout", "5m"]);
+    let mut wait = wait.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    await_words(&mut wait, words);
+    wait.kill().unwrap();
+    wait.wait().unwrap();
+}
+
+/// There are no workers, so no failed attempt can be what tells of the outage.
+#[test]
+fn absent_notaries_are_named_before_any_attempt_fails() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --workers 0"), Reads::new("100K", 4));
+    let job = reads.submit(&cluster, "");
+    let victims = ["notary-0", "notary-2"];
+    victims.iter().for_each(|name| cluster.kill(name));
+    // The survivor may be named as well, since it can save nothing alone.
+    await_warning(&cluster, &job.to_string(), "offline or not ready: notary-0, ");
+
+    victims.iter().for_each(|name| cluster.restart(name).unwrap());
+    let is_over = || Ok(cluster.status(job)?.activity.warnings().is_empty().then_some(()));
+    until("the warning to end", PATIENCE, is_over).unwrap();
+}
+
+#[test]
+fn a_running_job_says_that_its_input_is_lost() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --workers 0"), Reads::new("100K", 5));
+    let job = reads.submit(&cluster, "").to_string();
+    let notaries = cluster.names(Role::Notary);
+    notaries.iter().for_each(|name| cluster.destroy(name).unwrap());
+    notaries.iter().for_each(|name| cluster.restart(name).unwrap());
+    await_warning(&cluster, &job, "DATA IS LOST");
 }
 
 /// The input is a pipe, which could not be read a second time.

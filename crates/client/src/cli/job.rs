@@ -121,12 +121,18 @@ struct StageBars {
     bars: Vec<ProgressBar>,
     in_outage: bool,
     told_of_no_workers: bool,
+    /// The warnings of the previous status, and whether they have been printed.
+    warnings: Vec<String>,
+    told_of_warnings: bool,
 }
 
 impl StageBars {
     fn show(&mut self, news: Result<&JobStatus, &Error>) {
         match news {
-            Ok(status) => self.draw(status),
+            Ok(status) => {
+                self.draw(status);
+                self.warn(status.activity.warnings());
+            }
             Err(_) if self.in_outage => {}
             Err(outage) => {
                 self.screen.suspend(|| eprintln!("{outage}\nAn outage costs a job only time. Still waiting."))
@@ -137,6 +143,15 @@ impl StageBars {
         let is_deserted = |job: &JobStatus| job.phase == Phase::Accepted && job.activity.workers_online == 0;
         if news.is_ok_and(is_deserted) && !std::mem::replace(&mut self.told_of_no_workers, true) {
             self.screen.suspend(|| eprintln!("No worker is online. The job will start when one joins."));
+        }
+    }
+
+    /// Prints warnings once, when two statuses in a row agree: every notary is absent for a moment after a failover.
+    fn warn(&mut self, warnings: Vec<String>) {
+        if warnings != self.warnings {
+            (self.warnings, self.told_of_warnings) = (warnings, false);
+        } else if !std::mem::replace(&mut self.told_of_warnings, true) {
+            self.screen.suspend(|| warnings.iter().for_each(|warning| eprintln!("{warning}")));
         }
     }
 

@@ -35,7 +35,10 @@ pub fn headline(status: &JobStatus) -> String {
         ),
         (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
         (_, Some(why)) => format!("Job {id} failed: {why}"),
-        _ => format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status)),
+        _ => {
+            let state = format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status));
+            [vec![state], status.activity.warnings()].concat().join("\n")
+        }
     }
 }
 

@@ -12,9 +12,9 @@ use assay_protocol::FailureKind;
 use assay_schedule::Outage;
 
 use super::report;
-use crate::shared::View;
+use crate::shared::Shared;
 
-pub fn explain(ledger: &Ledger, job: &Job, view: &View) -> Explanation {
+pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
     let id = job.id;
     let (headline, waiting_for) = match &job.ending {
         Some(Ending::Finalized { root, .. }) => (
@@ -24,14 +24,16 @@ pub fn explain(ledger: &Ledger, job: &Job, view: &View) -> Explanation {
         Some(Ending::Failed { reason, .. }) => {
             (format!("Job {id} failed, and has no result: {reason}"), vec![])
         }
-        None => (format!("Job {id} is not final yet."), obstacles(job, view)),
+        None => (format!("Job {id} is not final yet."), obstacles(job, shared)),
     };
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
     Explanation { headline, waiting_for, convictions }
 }
 
-fn obstacles(job: &Job, view: &View) -> Vec<String> {
-    let activity = report::activity(job, view);
+fn obstacles(job: &Job, shared: &Shared) -> Vec<String> {
+    let view = shared.view();
+    let activity = report::activity(job, shared, &view);
+    let warnings = activity.warnings();
     let stages = job.pipeline.stages.iter().zip(&job.stages).zip(activity.stages);
     let mut reasons: Vec<String> =
         stages.flat_map(|((stage, counts), now)| stage_obstacles(stage, counts.committed, now)).collect();
@@ -50,6 +52,7 @@ fn obstacles(job: &Job, view: &View) -> Vec<String> {
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage));
     }
+    reasons.splice(..0, warnings);
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
     }

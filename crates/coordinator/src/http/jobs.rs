@@ -26,9 +26,9 @@ const WAIT_MAX: Duration = Duration::from_secs(30);
 /// List every job, oldest first.
 #[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = OK, body = Vec<JobStatus>)))]
 pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobStatus>> {
-    let (view, mut jobs) = (shared.view(), ledger.jobs().collect::<Vec<_>>());
+    let mut jobs: Vec<_> = ledger.jobs().collect();
     jobs.sort_by_key(|job| job.number);
-    Json(jobs.into_iter().map(|job| with_losses(&shared, report::status(job, &view))).collect())
+    Json(jobs.into_iter().map(|job| report::status(job, &shared)).collect())
 }
 
 /// Show how far a job has come.
@@ -46,12 +46,7 @@ pub async fn status(
             timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
         ledger = auth::read(&shared).await?;
     }
-    Ok(Json(with_losses(&shared, report::status(find(&ledger, &id)?, &shared.view()))))
-}
-
-fn with_losses(shared: &Shared, mut status: JobStatus) -> JobStatus {
-    status.activity.data_lost = shared.troubles.has_lost_data(status.id);
-    status
+    Ok(Json(report::status(find(&ledger, &id)?, &shared)))
 }
 
 async fn ended(shared: &Shared, job: JobId) {
@@ -69,7 +64,7 @@ pub async fn cancel(State(shared): Api, submitter: Submitter, Path(id): Path<Str
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
         _cancelled_or_already_over => {}
     }
-    let status = report::status(find(&auth::read(&shared).await?, &id)?, &shared.view());
+    let status = report::status(find(&auth::read(&shared).await?, &id)?, &shared);
     match status.root {
         Some(_) => {
             Err(Cause::Conflict.because(format!("job {id} is already finalized, and that is for good")))
@@ -86,7 +81,7 @@ pub async fn explanation(
     Reader(ledger): Reader,
     Path(id): Path<String>,
 ) -> Reply<Explanation> {
-    Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared.view())))
+    Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared)))
 }
 
 /// Get a finalized job's signed receipt. It is the same from every coordinator, for ever.

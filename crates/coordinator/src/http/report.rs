@@ -11,9 +11,9 @@ use assay_api::{
 use assay_commit::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 
-use crate::shared::View;
+use crate::shared::{Shared, View};
 
-pub fn status(job: &Job, view: &View) -> JobStatus {
+pub fn status(job: &Job, shared: &Shared) -> JobStatus {
     let (root, failure) = match &job.ending {
         Some(Ending::Finalized { root, .. }) => (Some(*root), None),
         Some(Ending::Failed { reason, .. }) => (None, Some(reason.clone())),
@@ -42,7 +42,7 @@ pub fn status(job: &Job, view: &View) -> JobStatus {
             .map(|taint| taint.worker)
             .filter(|&worker| seen.insert(worker))
             .collect(),
-        activity: activity(job, view),
+        activity: activity(job, shared, &shared.view()),
     }
 }
 
@@ -61,17 +61,26 @@ fn progress(progress: ledger::Progress) -> Progress {
     Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
 }
 
-pub fn activity(job: &Job, view: &View) -> Activity {
+pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
-        data_lost: false,
+        data_lost: shared.troubles.has_lost_data(job.id),
+        notaries_absent: if job.ending.is_none() { absent_notaries(shared, view) } else { vec![] },
         workers_online: view.fleet.workers,
         running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
         queued_for_workers: soft.queued_for_workers,
         queued_for_notaries: soft.queued_for_notaries,
         stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
     }
+}
+
+fn absent_notaries(shared: &Shared, view: &View) -> Vec<String> {
+    let roster = shared.config.roster.notaries.iter().enumerate();
+    let absent = roster.filter(|(place, notary)| {
+        !view.notaries.contains(place) || shared.troubles.why_not_ready(notary.peer.id).is_some()
+    });
+    absent.map(|(_, notary)| notary.name.clone()).collect()
 }
 
 fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
