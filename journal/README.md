@@ -35,6 +35,7 @@ Entries record what was true when they were written. Start with the first three.
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
+| [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
 | [gateway](gateway.md) | Sessions, beats and false alarms. |
 | [client-failover](client-failover.md) | How a client finds a node that works. |

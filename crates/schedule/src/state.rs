@@ -22,7 +22,7 @@ pub(crate) use self::{
     attempt::{Attempt, Cost},
     demand::{Credence, Demand, Reading},
     fleet::{Fleet, Rank, Uplinks},
-    job::{JobState, Queued, StageState, StageSummary, TaskState},
+    job::{JobState, Queued, StageState, StageSummary, TaskState, Turns},
     meter::RateSample,
     runner::{POOLS, Party, Pool, Runner, Uplink},
     takeover::Takeover,

@@ -591,9 +591,8 @@ mod two_accounts {
         with_keys(Profile::ten_minutes(), Conduct::Starves(20));
     }
 
-    /// A holder's rate is one figure for all jobs, so serving a large job covers for withholding from a small one.
+    /// If a holder's rate were one figure for all jobs, serving a large job would cover for withholding from a small one.
     #[test]
-    #[ignore = "an open weakness: see journal/slowness.md"]
     fn serving_one_job_does_not_cover_for_withholding_from_another() {
         let profile = Profile::ten_minutes();
         let time = |conduct| {

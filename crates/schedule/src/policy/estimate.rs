@@ -13,7 +13,7 @@ use crate::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
         FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED,
     },
-    state::{Cost, Runner, StageState, State},
+    state::{Cost, JobState, Runner, StageState, State},
 };
 
 /// What one task of a stage reads.
@@ -129,7 +129,9 @@ pub(crate) fn is_congested(state: &State, job: &Job, stage: u8) -> bool {
 
 /// The seconds for which the job's transfers will go on anyway, even at the best pace that each stage has shown.
 pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
-    let left_s =
+    let JobState { stages, turns, .. } = &state.jobs[&job.id];
+    let alone_s =
         |stage: &StageState| stage.traffic.unsent_bytes / stage.traffic.peak_rate.max(fresh_uplink(state));
-    state.jobs[&job.id].stages.iter().map(left_s).fold(state.fleet.uplinks.unsent_s, f64::max)
+    let fleet_s = state.fleet.uplinks.unsent_s * turns.share_of_backlog;
+    stages.iter().map(|stage| turns.jobs * alone_s(stage)).fold(fleet_s, f64::max)
 }

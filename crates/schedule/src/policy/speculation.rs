@@ -6,7 +6,7 @@
 //!
 //! Neither estimate rests on the word of the worker in question:
 //!
-//! - A *holder* is expected to need what it owes over its rate, both as its readers report them.
+//! - A *holder* is expected to need what it owes a job over its rate for that job, both as its readers report them.
 //! - Nobody else can see an *attempt's* progress. So it is expected to need as long again as it is already overdue,
 //!   which is the break-even rule of the ski-rental problem.
 //!
@@ -82,17 +82,20 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     {
         return false;
     }
-    let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / estimate::fresh_uplink(state);
-    let make_s = estimate::quickest_attempt_s(state, job, id.stage);
-    let is_slow = |Runner { uplink, .. }: &Runner| {
+    // A copy would have to take turns with other jobs, just as the output does.
+    let soft = &state.jobs[&job.id];
+    let fresh_rate = estimate::fresh_uplink(state) / soft.turns.jobs;
+    let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
+    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.turns.jobs;
+    let is_slow = |holder: &Runner| {
+        let Some(debt) = soft.debts.get(&holder.id()) else { return false };
         let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
-        let Some(rate) = uplink.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
+        let Some(rate) = debt.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
             return false;
         };
         // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
-        let delay_s =
-            uplink.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
-        is_worth_redoing(state, job, id.stage, (uplink.owed_bytes / rate).min(delay_s), make_s, send_s)
+        let delay_s = debt.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
+        is_worth_redoing(state, job, id.stage, (debt.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     state.holders(job, id).all(is_slow)
 }
@@ -100,6 +103,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
 /// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
 /// task of many minutes, so they get as long as making the copy would take, and longer while there is no hurry.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
-    let make_s = estimate::quickest_attempt_s(state, job, stage) * reluctance(state, job, stage);
+    let price = reluctance(state, job, stage) * state.jobs[&job.id].turns.jobs;
+    let make_s = estimate::quickest_attempt_s(state, job, stage) * price;
     waited.as_secs_f64() >= make_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
 }

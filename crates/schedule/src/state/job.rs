@@ -9,7 +9,7 @@ use assay_protocol::{AttemptId, Duty, Source};
 
 use super::{
     Attempt, Demand, POOLS, Party, Pool,
-    meter::{RateMeter, RecentMedian},
+    meter::{RateMeter, RateSample, RecentMedian},
 };
 use crate::Outage;
 
@@ -29,6 +29,44 @@ pub(crate) struct JobState {
     pub notaries_out_at: Duration,
     /// The last moment at which its outputs were flowing to readers that can be believed. Until then, waiting was normal.
     pub flowing_at: Duration,
+    /// The workers that have some of its bytes to send.
+    pub debts: BTreeMap<NodeId, Debt>,
+    pub turns: Turns,
+}
+
+/// What it means for a job that holders serve all jobs in turns, until its last byte is sent. Both figures are 1 when it is alone.
+#[derive(Clone, Copy)]
+pub(crate) struct Turns {
+    /// How many jobs send in that time, on average, and so how much slower each one goes.
+    pub jobs: f64,
+    /// The share of all jobs' unsent bytes that goes in that time.
+    pub share_of_backlog: f64,
+}
+
+impl Turns {
+    const ALONE: Self = Self { jobs: 1.0, share_of_backlog: 1.0 };
+
+    /// For a job with `own` bytes unsent, among `all` jobs, itself included. No other gets more bytes sent than it does.
+    pub fn among(own: f64, all: &[f64]) -> Self {
+        if own <= 0.0 {
+            return Self::ALONE;
+        }
+        let meanwhile: f64 = all.iter().map(|bytes| bytes.min(own)).sum();
+        Self { jobs: meanwhile / own, share_of_backlog: meanwhile / all.iter().sum::<f64>() }
+    }
+}
+
+/// What one worker has to send for one job, and how fast it does. Jobs take turns on an uplink, so what it owes to
+/// another job does not stand in this one's way, and what it sends to another is of no use to this one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Debt {
+    pub meter: RateMeter,
+    /// The latest window, if the worker had a backlog all through it.
+    pub latest: Option<RateSample>,
+    /// The bytes that running attempts can be believed to wait for.
+    pub owed_bytes: f64,
+    /// All that it has yet to send, to readers that have not started too.
+    pub unsent_bytes: f64,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
@@ -153,6 +191,8 @@ impl JobState {
             outage: None,
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,
+            debts: BTreeMap::new(),
+            turns: Turns::ALONE,
         }
     }
 

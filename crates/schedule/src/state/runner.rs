@@ -10,10 +10,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, Duty, Peer};
 
-use super::{
-    attempt::Cost,
-    meter::{RateMeter, RateSample},
-};
+use super::{attempt::Cost, meter::RateMeter};
 use crate::params::{
     ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, REDUCERS_PER_CORE,
 };
@@ -92,11 +89,8 @@ pub(crate) struct Uplink {
     /// Its long-run rate, and when that was last measured.
     pub record: Option<(f64, Duration)>,
     pub meter: RateMeter,
-    /// The latest window, if the worker had a backlog all through it.
-    pub latest: Option<RateSample>,
-    /// The bytes that running attempts say they wait for, and how many of those can be believed.
+    /// The bytes that running attempts say they wait for.
     pub claimed_bytes: f64,
-    pub owed_bytes: f64,
     /// All that it has yet to send of what it holds, to readers that have not started too.
     pub unsent_bytes: f64,
 }

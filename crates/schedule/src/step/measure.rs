@@ -13,10 +13,10 @@ use assay_protocol::Duty;
 use crate::{
     params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
     policy::estimate,
-    state::{Pool, Runner, State, Uplink, Uplinks},
+    state::{JobState, Pool, Runner, State, Turns, Uplink, Uplinks},
 };
 
-/// One worker's bytes, over all jobs.
+/// One worker's bytes, for one job or for all.
 #[derive(Clone, Copy, Default)]
 struct Sums {
     claimed: f64,
@@ -27,15 +27,28 @@ struct Sums {
     delivered: f64,
 }
 
+impl Sums {
+    fn add(&mut self, other: Self) {
+        self.claimed += other.claimed;
+        self.owed += other.owed;
+        self.owed_alone += other.owed_alone;
+        self.unsent += other.unsent;
+        self.delivered += other.delivered;
+    }
+}
+
 /// Returns how many outputs it looked at.
 pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
-    let (mut sums, mut outputs) = (BTreeMap::new(), 0);
+    let (mut sums, mut outputs) = (BTreeMap::<NodeId, Sums>::new(), 0);
     for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+        let mut of_job = BTreeMap::new();
         for stage in 0..job.stages.len() as u8 {
-            outputs += measure_stage(state, job, stage, &mut sums);
+            outputs += measure_stage(state, job, stage, &mut of_job);
             count_unsent_mappers(state, job, stage);
             state.stage_mut(job.id, stage).demand.settle();
         }
+        measure_debts(state, job, &of_job);
+        of_job.into_iter().for_each(|(worker, part)| sums.entry(worker).or_default().add(part));
     }
     let measured =
         |worker: &Runner| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
@@ -43,7 +56,14 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
         state.fleet.set_uplink(worker, uplink);
     }
     state.fleet.uplinks = summarize_uplinks(state);
+    divide_turns(state);
     outputs
+}
+
+fn divide_turns(state: &mut State) {
+    let unsent = |job: &JobState| job.stages.iter().map(|stage| stage.traffic.unsent_bytes).sum();
+    let all: Vec<f64> = state.jobs.values().map(unsent).collect();
+    state.jobs.values_mut().zip(&all).for_each(|(job, &own)| job.turns = Turns::among(own, &all));
 }
 
 fn workers(state: &State) -> impl Iterator<Item = &Runner> {
@@ -104,6 +124,21 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     outputs.len()
 }
 
+/// Meters each worker's service of this job alone, which is what decides whether it is too slow for the job.
+fn measure_debts(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, Sums>) {
+    let (now, window) = (state.now, state.rate_window());
+    let debts = &mut state.job_mut(job.id).debts;
+    sums.keys().for_each(|&worker| _ = debts.entry(worker).or_default());
+    debts.retain(|worker, debt| {
+        let Sums { owed, unsent, delivered, .. } = sums.get(worker).copied().unwrap_or_default();
+        (debt.owed_bytes, debt.unsent_bytes) = (owed, unsent);
+        if let Some(sample) = debt.meter.observe(now, window, delivered, owed) {
+            debt.latest = sample.is_backlogged.then_some(sample);
+        }
+        sums.contains_key(worker) || !debt.meter.is_idle()
+    });
+}
+
 /// Counts, for each worker, the mappers that it is making or that most running reducers still lack.
 fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
     let soft = state.stage(job.id, stage);
@@ -127,12 +162,9 @@ fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
 fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option<Uplink> {
     let (before, Sums { claimed, owed, owed_alone, unsent, delivered }) =
         (worker.uplink, sums.copied().unwrap_or_default());
-    let (mut uplink, fleet) = (
-        Uplink { claimed_bytes: claimed, owed_bytes: owed, unsent_bytes: unsent, ..before },
-        state.fleet.uplinks,
-    );
+    let (mut uplink, fleet) =
+        (Uplink { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
     if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
-        uplink.latest = sample.is_backlogged.then_some(sample);
         // What a shared output yields is only attributed by the records, and says nothing new about them.
         if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
             let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);

@@ -22,6 +22,7 @@ pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
     }
     for job in state.jobs.values_mut() {
         job.shuffle_workers_lost += usize::from(job.shuffle_group.remove(&id));
+        job.debts.remove(&id);
     }
     state.fleet.remove(id);
 }

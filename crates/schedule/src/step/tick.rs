@@ -90,8 +90,11 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
         state.avoid(job.id, id, holder);
         state.fleet.penalize(holder, state.now, waited);
         // Its other outputs are judged by what it still owes, so that no more of them are copied than it takes.
+        state.job_mut(job.id).debts.entry(holder).and_modify(|debt| {
+            debt.owed_bytes = (debt.owed_bytes - share * bytes).max(0.0);
+            debt.unsent_bytes = (debt.unsent_bytes - unsent * bytes).max(0.0);
+        });
         state.fleet.update(holder, |Runner { uplink, .. }| {
-            uplink.owed_bytes = (uplink.owed_bytes - share * bytes).max(0.0);
             uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
         });
     }
