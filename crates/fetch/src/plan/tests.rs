@@ -18,11 +18,6 @@ enum Conduct {
         wait: u32,
         rate: u64,
     },
-    /// Sends at an ordinary rate once this many steps have passed since it was first asked. Like a real holder, which
-    /// serves by attempt, it keeps the place of a reader that cancels and asks again.
-    KeepsPlace {
-        wait: u32,
-    },
     Silent,
     Refuses,
     /// Sends at a good rate, and hangs up just before the end of the first piece.
@@ -49,7 +44,6 @@ struct World {
     conduct: BTreeMap<u32, Conduct>,
     transfers: BTreeMap<u32, Transfer>,
     requests: Vec<(u32, Vec<u32>)>,
-    first_asked: BTreeMap<u32, Duration>,
     sent_bytes: u64,
 }
 
@@ -63,7 +57,6 @@ impl World {
             conduct: conduct.into_iter().collect(),
             transfers: BTreeMap::new(),
             requests: Vec::new(),
-            first_asked: BTreeMap::new(),
             sent_bytes: 0,
         }
     }
@@ -81,7 +74,6 @@ impl World {
             match action {
                 Action::Request { holder, pieces } => {
                     self.requests.push((holder, pieces.clone()));
-                    self.first_asked.entry(holder).or_insert(self.now);
                     let transfer = Transfer { pieces: pieces.into(), steps: 0, bytes: 0 };
                     assert!(self.transfers.insert(holder, transfer).is_none(), "two requests to one holder");
                 }
@@ -114,10 +106,6 @@ impl World {
                 return self.plan.queued(self.now, holder);
             }
             Conduct::Serves { rate, .. } => rate / 10,
-            Conduct::KeepsPlace { wait } if self.now <= self.first_asked[&holder] + STEP * wait => {
-                return self.plan.queued(self.now, holder);
-            }
-            Conduct::KeepsPlace { .. } => ORDINARY_UPLINK / 10,
             Conduct::HangsUp if left > 1 => (ORDINARY_UPLINK / 10).min(left - 1),
             Conduct::SlowsDown => left / 80,
             Conduct::Refuses | Conduct::HangsUp => {
@@ -328,15 +316,12 @@ proptest! {
         seconds_listed in 1..20u64,
         pieces in 1..4u32,
         wait in 0..100u32,
-        keeps_place: bool,
     ) {
-        let honest = (9, if keeps_place { Conduct::KeepsPlace { wait } } else { Conduct::Serves { wait, rate: ORDINARY_UPLINK } });
+        let honest = (9, Conduct::Serves { wait, rate: ORDINARY_UPLINK });
         let mut world = World::new(pieces, MB, (0..).zip(hostile.iter().copied()).chain([honest]));
-        // Each hostile holder may waste four times what an ordinary transfer takes, once. Its first byte also cancels the
-        // request to the honest holder, once, which costs another wait if that does not keep the reader's place.
+        // Each hostile holder may waste four times what an ordinary transfer takes, once.
         let ordinary = 1 + u64::from(pieces) * MB / ORDINARY_UPLINK;
-        let waits = u64::from(wait) * if keeps_place { 1 } else { hostile.len() as u64 + 1 };
-        let deadline = (hostile.len() as u64 * 5 + 1) * ordinary + waits / 10 + 2 + seconds_listed;
+        let deadline = (hostile.len() as u64 * 5 + 1) * ordinary + u64::from(wait) / 10 + 2 + seconds_listed;
         for mask in listed.iter().cycle().take((deadline / seconds_listed) as usize) {
             let holders: Vec<_> = (0..hostile.len() as u32).filter(|id| mask >> id & 1 == 1).chain([9]).collect();
             (0..pieces).for_each(|piece| world.list(piece, &holders));
