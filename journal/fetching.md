@@ -90,6 +90,23 @@ The timers that bound a caller's stay and its buffers ([buffers.md](buffers.md))
 - A worker keeps a task's input parts only until it needs their memory or disk, and serves no attachments.
 - Sample audits and copies wait for as long as a holder has other readers.
 
+## Requests behind the uplink's debt
+
+An independent check of the changed tests found a case that the first design's tests had covered. A request's ten seconds for an
+acknowledgement include its wait at the reader's own upload limit. When dials or a flood have put that limit in debt, each request
+repays two turns of it, 75 ms at 2 Mbit/s. Hundreds then queue, and each times out just as it is sent.
+
+So while the uplink is over a second in debt, an attempt opens no request until its last has passed the limit. These figures are
+**simulated**: the real plan and limiter in virtual time, four attempts that each read 2,000 holders at 2 Mbit/s, with 3 kB for a dial.
+
+| Debt at the start | No pacing | Always one at a time | One at a time in debt (kept) |
+|---|---|---|---|
+| None | 33 s | 63 s | 33 s |
+| 14 MB, from 2,000 callers | 202 s, 17,000 timeouts | 115 s | 89 s |
+| An endless flood | 3% fetched in 900 s | 598 s | 598 s |
+
+Neither kind of pacing had a timeout. No test in the suite guards this yet, and the simulator has no limiter.
+
 ## History: the first design
 
 Every figure here comes from one 32-core machine with a load average of 80 to 270. Counts of packets and bytes are sound.

@@ -54,6 +54,9 @@ pub struct Download<'a> {
     peers: HashMap<NodeId, Peer>,
     requests: HashMap<NodeId, Request>,
     next_request_id: u64,
+    /// The holder whose request waits for our uplink while that is deep in debt. No other is opened meanwhile: a
+    /// request's deadline runs from its opening, so hundreds in that queue would each time out just as they were sent.
+    unpaid: Option<NodeId>,
     pulls: FuturesUnordered<BoxFuture<'a, ()>>,
     events: mpsc::UnboundedReceiver<(NodeId, u64, Event)>,
     event_sender: mpsc::UnboundedSender<(NodeId, u64, Event)>,
@@ -92,6 +95,7 @@ impl<'a> Download<'a> {
             peers: HashMap::new(),
             requests: HashMap::new(),
             next_request_id: 0,
+            unpaid: None,
             pulls: FuturesUnordered::new(),
             events,
             event_sender,
@@ -141,8 +145,8 @@ impl<'a> Download<'a> {
             let (now, load) = (self.now(), downlink.load());
             let held_until = Some(downlink.next_request_at()).filter(|&at| at > now);
             let action = match held_until {
-                None => self.plan.poll(now, load),
-                Some(_) => self.plan.poll_without_requests(now, load),
+                None if self.unpaid.is_none() => self.plan.poll(now, load),
+                _ => self.plan.poll_without_requests(now, load),
             };
             let Some(action) = action else { break held_until };
             match action {
@@ -227,7 +231,9 @@ impl<'a> Download<'a> {
         let (Fetcher { errand, stash }, peer) = (self.fetcher, self.peers[&holder].clone());
         if holder != errand.node.key.id() {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
-            errand.node.link_with(holder).down.charge_request(self.now(), bytes);
+            let link = errand.node.link_with(holder);
+            link.down.charge_request(self.now(), bytes);
+            self.unpaid = link.up.is_deep_in_debt().then_some(holder);
         }
         let (id, events) = (self.next_request_id, self.event_sender.clone());
         self.next_request_id += 1;
@@ -246,6 +252,7 @@ impl<'a> Download<'a> {
     fn close(&mut self, holder: NodeId) -> Option<Connection> {
         let request = self.requests.remove(&holder)?;
         request.pull.abort();
+        self.unpaid.take_if(|unpaid| *unpaid == holder);
         if !request.is_answered && self.now() >= request.sent + PATIENCE {
             self.doubt(holder);
         }
@@ -261,8 +268,9 @@ impl<'a> Download<'a> {
     fn handle(&mut self, holder: NodeId, event: Event) -> io::Result<()> {
         let now = self.now();
         let request = self.requests.get_mut(&holder).expect("the event is of an open request");
-        request.is_answered |= !matches!(event, Event::Pull(PullEvent::Connected(_)));
+        request.is_answered |= !matches!(event, Event::Pull(PullEvent::Paid | PullEvent::Connected(_)));
         match event {
+            Event::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
             Event::Pull(PullEvent::Connected(connection)) => request.connection = Some(connection),
             Event::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
             Event::Pull(PullEvent::Receiving { at, bytes }) => {

@@ -82,6 +82,11 @@ impl Uplink {
         Reply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
     }
 
+    /// Whether over a second's worth of bytes has left unpaid. Even a short request then takes a long turn, to repay some.
+    pub fn is_deep_in_debt(&self) -> bool {
+        self.limiter.bytes_per_second().is_some_and(|rate| self.limiter.debt_bytes() > rate)
+    }
+
     fn is_limited(&self) -> bool {
         self.limiter.bytes_per_second().is_some()
     }

@@ -29,6 +29,8 @@ pub enum PullError {
 
 /// What happens to a request. Pieces are named by their position in it.
 pub enum PullEvent {
+    /// It has passed our own upload limit.
+    Paid,
     /// It goes over this connection.
     Connected(Connection),
     /// The holder will serve it in its turn.
@@ -55,6 +57,7 @@ impl Errand<'_> {
         // Paying first paces our dials too, since each turn at the limiter repays some of their cost.
         let request = self.with_ticket(&encode_frame(&Query::Pieces(wants.to_vec())));
         link.up.limiter.take(request.len()).await;
+        tell(PullEvent::Paid);
         let connection = self.node.peers.pool.connection(holder).await?;
         tell(PullEvent::Connected(connection.clone()));
         let pulled = async {
