@@ -1,5 +1,7 @@
 # 20 TB on 25,000 PCs, simulated
 
+This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](slowness.md#figures) has the present figure, 2.55 hours in all.
+
 **Every figure here is simulated,** except real time and the ledger's stall. The ledger and the scheduler are the real
 ones; runners, links and bytes are a model.
 

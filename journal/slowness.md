@@ -4,7 +4,8 @@
   again. Meanwhile two hostile workers could stretch a job of a quarter of a second to 53 minutes.
 - **Decision.** Readers only report what they lack. The scheduler redoes work when waiting for it is expected to take twice as long
   as a fresh attempt, and deals work as uplinks drain.
-- **Result.** See [the figures](#figures).
+- **Result.** The 40 honest workers now regenerate 13 outputs where they did 566, and a terabyte 166 where it did 6,109. `pilot` takes about half the time, but
+  misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, graph shards are still copied by the ten thousand.
 - **Status.** Current. It replaces the timers of [scheduler.md](scheduler.md) and the spare copies of [tail.md](tail.md).
   [fetching.md](fetching.md) has the readers' and holders' side.
 
@@ -93,7 +94,7 @@ They are `two_accounts` in `crates/sim/tests/attacks.rs`. All figures are **simu
 | Send every reducer 98% of its piece | Up to 4,312 s | The quorum counted bytes. | It counts readers. |
 | Finish first, and claim to have taken no time | The attackers got 189 of 196 reducers | The first sample was the median, so every honest mapper ran late. | A stage's time is a guess until several accounts have given it. |
 | Answer with junk just before running late | 39 s for a job of 1 s | A stale answer was forgiven, and its author got a fresh clock. | It costs probation, unless the inputs had changed. |
-| Serve a large job, and withhold from a small one | Up to 406 s for a job of 5 s | A holder had one rate for all jobs. | See [two-jobs.md](two-jobs.md). |
+| Serve a large job, and withhold from a small one | Up to 406 s for a job of 5 s | A holder had one rate for all jobs. | [Each job measures its holders](two-jobs.md). |
 | Stall, where a stage is one long task for each core | 5,856 s for a job of 1,429 s | Nothing: a rival starts after three times a task, and one account follows the other. | **Open.** It would take backup tasks on idle cores, as in MapReduce. Its test is kept, and ignored. |
 
 After these mends one seed of `saturated` made 16 copies in its last half minute, against its test's limit of 14. The price of redoing now rises after each sixteenth of a stage, where it was a tenth:
@@ -110,10 +111,35 @@ After these mends one seed of `saturated` made 16 copies in its last half minute
 So there are somewhat fewer rules, but more numbers, and the crate is longer than it was.
 
 ## Figures
-FIGURES
+Real processes, as the median and the worst. Every root was the reference's. **The two sides were not run alternately:** 658607a had two seeds of `pilot` and one of `saturated`, on a busy machine.
+9e6a3aa had three seeds on a machine of its own, whose host took CPU away during two of them, so the last column gives the undisturbed one.
+
+| | 658607a | 9e6a3aa | Its undisturbed seed | Aim |
+|---|---|---|---|---|
+| `pilot`, unchecked, s | 362, 435 | 290 (363) | 265 | |
+| calm, s | 475, 596 | 320 (413) | 290 | |
+| calm, over the floor | 2.3, 3.2 | **1.60 (1.93)** | **1.47** | 1.4 |
+| calm, regenerated | 33%, 24% | **6.4% (9.7%)** | **6.4%** | 5% |
+| liars and churn, s | 565, 716 | 359 (471) | 332 | |
+| liars and churn, over the floor | 2.7, 3.8 | **1.83 (2.24)** | **1.68** | 1.65 |
+| price of trust | 1.56, 1.65 | 1.25 (1.30) | 1.25 | 1.4 |
+| a job of 1 MB beside it, s | 35 to 181 | 2.9 (**10.6**) | 2.0 | 10 |
+| `miniature`, liars and churn, over the floor | | **1.65 (2.53)** | 1.40 | 1.55 |
+| times that its input was sent | | **1.47 (1.66)** | 1.13 | 1.25 |
+| `saturated`, s | 750 | 463 (503) | 451 | |
+| regenerated | 566 | 13 (17) | 17 | nearly 0 |
+
+- **Disks of twice the need** on `saturated`: no attempt was given up, and no task went to a notary.
+- **Failing lines,** one run of aa80d72: 352 s, which is 1.76 times the floor, with 70 regenerated. Before a reducer's clock started on being overtaken, one ran alone for the last 80 s.
+- **Our own liars** ([long-jobs.md](long-jobs.md)), before the independent attack. On a job of a second, the worst of ten attacks took 10.5, 17.4 and 10.7 s on three seeds, against a bound of about 31.
+  On a job of 660 s, six attacks took 700 to 892 s against a bound of 1,020, on one seed.
+- **`dispatch`,** alternately with 658607a: 24,500 tasks a second (worst 24,400), against 25,100 (21,100).
+  The swarm has been run again only with 750 workers. Its time was about the same, but its shuffle of tiny pieces took 3.9 s where it took 2.1.
+- **The simulator** is 5 to 13% faster than real runs of `pilot`, and 2 to 4% on `saturated`. It regenerates too little on calm lines: 17 where real processes did 36 to 61. See [simulated-network.md](simulated-network.md).
+- **Full size, simulated,** one seed of 49b9169: 2.55 hours, of which the upload is 0.53. The input is sent 1.49 times, and 66,614 of 400,388 outputs are regenerated.
 
 ## What is left
 - **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
-- **At full size the copies are many.** A reducer's table and its 200 shards leave through one uplink while nine tenths of the fleet idle, and the rule then spreads shards by making them again.
+- **At full size the copies are many,** nearly all of them after the shuffle. A reducer's table and its 200 shards leave through one uplink while nine tenths of the fleet idle, and the rule then spreads shards by making them again.
   That does not feed itself, but placing those tasks elsewhere to begin with would be better.
 - Records are the leader's soft state, so a failover forgets them.
