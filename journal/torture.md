@@ -210,3 +210,24 @@ never got to lie. On the 30 machines the relay ran as root, and not as its own u
 
 One test of restarts failed twice under load, because its liar had not yet rejoined when the other worker did every mapper. It now pauses that worker
 until the lie is told. An independent replay found the race in 8 of 36 trials before, and in none after.
+
+## After the new scheduler and store
+
+An independent check of a development build of 296997a, on 8 cores of a very busy machine. Each run was made once.
+
+| | Coordinators | Faults | Jobs | Slowest end after a calm | Violations |
+|---|---|---|---|---|---|
+| `lab torture --seconds 210 --seed 1411` | 5 | 273 | 180 | 18 s | 0 |
+| The same, seed 1412 | 3 | 253 | 187 | 59 s | 0 |
+| `--seconds 120 --seed 1413 --link 10/2 --bases 20000000 --clients 4` | 5 | 157 | 66 | 67 s | 0 |
+| A script, on `lab up --link 10/2 --link-spread 0.5` with two liars | 3 and 5 | 105 | 75 | | 0 |
+| A script, for uploads, disks and outages | 3 and 5 | 40 | 182 | | 0 |
+
+The scripts are not in the repository. On the capped links, nine of the jobs had 240 or 450 Mbases and took 53 to 135 s, while the leader
+failed 21 times in mid-shuffle, workers were paused, and notaries lost their disks. Every root was the reference's. The other script replaced
+every notary's disk in turn during an upload, and hid the only coordinator of five that knew of a job. A notary that was hung, cut off, paused
+or dead made a job of under a second take up to 6.3 s. The two slow ends were not traced.
+
+On a917b0b the scripts had found three faults that the torture does not look for, all mended in acb76df and checked again: `job explain` took 166 s to name
+an outage that kept mappers from their input; a *running* job whose input was lost waited without a word; and a killed upload from a
+pipe sent its small parts again. Also on a917b0b, and not repeated, jobs outlasted 14 minutes without two notaries, and 11 without any trusted node.
