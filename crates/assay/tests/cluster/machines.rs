@@ -137,12 +137,18 @@ fn a_notary_is_lost_with_its_disk_during_an_upload() {
 
 #[test]
 fn a_notary_is_lost_with_its_disk_amid_seals_and_disputes() {
-    let (mut cluster, reads, job) = in_mid_shuffle("--liars once@shuffle=1,once@graph=1");
-    let status = cluster.wait_until(job, |status| status.stages[1].committed >= 5).unwrap();
-    assert!(!status.phase.is_final());
-    cluster.destroy("notary-1").unwrap();
-    assert!(!reads.expect_result(&cluster, job).convicted.is_empty());
-    fetch(&cluster, job);
+    // Work is dealt by measured bandwidth, so the liars may get no task to lie about. Such a run must be right too.
+    let has_met_a_lie = |_| {
+        let (mut cluster, reads, job) = in_mid_shuffle("--liars once@shuffle=1,once@graph=1");
+        let status = cluster.wait_until(job, |status| status.stages[1].committed >= 5).unwrap();
+        assert!(!status.phase.is_final());
+        cluster.destroy("notary-1").unwrap();
+        let (status, lies) = (reads.expect_result(&cluster, job), cluster.lies().unwrap());
+        assert_eq!(status.convicted.is_empty(), lies.is_empty(), "{lies:?}");
+        fetch(&cluster, job);
+        !lies.is_empty()
+    };
+    assert!((0..10).any(has_met_a_lie), "no liar was given a task");
 }
 
 #[test]
