@@ -134,6 +134,8 @@ Real processes, as the median and the worst. Every root was the reference's. **T
 - **Our own liars** ([long-jobs.md](long-jobs.md)), before the independent attack. On a job of a second, the worst of ten attacks took 10.5, 17.4 and 10.7 s on three seeds, against a bound of about 31.
   On a job of 660 s, six attacks took 700 to 892 s against a bound of 1,020, on one seed.
 - **`dispatch`,** alternately with 658607a: 24,500 tasks a second (worst 24,400), against 25,100 (21,100).
+  **`home` has become slower where cores are short.** Its 350,000 pieces are of 2 kB. On 8 busy cores, in one run each, the sealed leg took 97 s against 64, and the unchecked
+  one 89 against 45. The workers used 517 CPU-seconds where they had used 385. We have not found why.
   The swarm has been run again only with 750 workers. Its time was about the same, but its shuffle of tiny pieces took 3.9 s where it took 2.1.
 - **The simulator** is 5 to 13% faster than real runs of `pilot`, and 2 to 4% on `saturated`. It regenerates too little on calm lines: 17 where real processes did 36 to 61. See [simulated-network.md](simulated-network.md).
 - **Full size, simulated,** one seed of 49b9169: 2.55 hours, of which the upload is 0.53. The input is sent 1.49 times, and 66,614 of 400,388 outputs are regenerated.
