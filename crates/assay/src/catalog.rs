@@ -13,6 +13,10 @@ pub struct Programs {
 }
 
 impl Catalog for Programs {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        [vec![(assay_tidewater::NAME, assay_tidewater::VERSION)], self.sandbox.programs()].concat()
+    }
+
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         match pipeline.program.name.as_str() {
             assay_tidewater::NAME => assay_tidewater::load(pipeline),

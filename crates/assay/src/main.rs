@@ -8,6 +8,7 @@ mod catalog;
 mod heap;
 mod logging;
 mod self_test;
+mod version;
 
 use std::{io, process::ExitCode, sync::Arc};
 
@@ -17,7 +18,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 /// A volunteer compute grid whose answers can be trusted, though its machines cannot.
 #[derive(Parser)]
-#[command(name = "assay", version)]
+#[command(name = "assay", version, long_version = version::long())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

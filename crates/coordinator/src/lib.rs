@@ -36,6 +36,7 @@ use anyhow::{anyhow, bail};
 use assay_api::server::Server;
 use assay_kernel::Catalog;
 use assay_net::Endpoint;
+use assay_protocol::Build;
 use assay_replica::Replica;
 use tokio::{sync::watch, task::JoinSet};
 
@@ -72,8 +73,17 @@ impl Coordinator {
         let replica =
             Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &council).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
-        let shared =
-            Arc::new(Shared { config, catalog, replica, view, metrics, pulse, troubles: Default::default() });
+        let build = Build::current(catalog.programs());
+        let shared = Arc::new(Shared {
+            config,
+            catalog,
+            build,
+            replica,
+            view,
+            metrics,
+            pulse,
+            troubles: Default::default(),
+        });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
         let gateway = Gateway::new(shared.clone());

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Assignment, Inventory, Report, Ticket};
+use assay_protocol::{Assignment, Build, Inventory, Report, Ticket};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -38,7 +38,7 @@ pub(crate) struct SessionId(pub u64);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     /// The first word from a session on any link.
-    Inventory(SessionId, Box<Inventory>),
+    Inventory(SessionId, Box<Inventory>, Arc<Build>),
     Report(SessionId, Report),
     /// The runner fell silent, or hung up.
     Gone(SessionId),

@@ -11,6 +11,7 @@ use assay_api::Fleet;
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
+use assay_protocol::Build;
 use assay_replica::{Machine, Replica};
 use assay_schedule::JobActivity;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ const READERS_GONE: Duration = Duration::from_secs(1);
 pub(crate) struct Shared {
     pub config: Config,
     pub catalog: Arc<dyn Catalog>,
+    /// This binary's release, and the versions that it supports.
+    pub build: Build,
     pub replica: Replica<Replicated>,
     /// The leader's latest word, or the default while this node has no link to one.
     pub view: watch::Sender<Arc<View>>,

@@ -5,13 +5,16 @@ mod harness;
 use assay_commit::Hash;
 use assay_ledger::{Admin, Command};
 use assay_net::{Asker, loiter};
-use assay_protocol::{Ask, Inventory, JobState, Join, Reply, Ticket, ToCoordinator, ToRunner, VERSION, alpn};
-use harness::{Grid, JOB, PATIENCE, answer, fresh_key, until};
+use assay_protocol::{
+    Ask, Build, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, Ticket, ToCoordinator, ToRunner,
+    Versions, alpn,
+};
+use harness::{Grid, JOB, PATIENCE, answer, build, fresh_key, until};
 
 use crate::{beat::beat_for, shared::unix_time};
 
-async fn refusal(grid: &Grid, version: u32, invitation: Option<Hash>) -> String {
-    match grid.dial(grid.follower(), fresh_key(), Join { version, invitation }).await.hear().await {
+async fn refusal(grid: &Grid, invitation: Option<Hash>) -> String {
+    match grid.dial(grid.follower(), fresh_key(), Join { build: build(), invitation }).await.hear().await {
         Some(ToRunner::Refused(why)) => why,
         other => panic!("expected a refusal, but heard {other:?}"),
     }
@@ -22,13 +25,30 @@ fn committed(grid: &Grid, seat: usize) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_runner_of_another_release_is_admitted_if_it_shares_a_protocol_and_is_otherwise_told_why() {
+    let grid = Grid::start().await;
+    let (invitation, ours) = (Some(grid.invite(None).await), PROTOCOLS.newest);
+    let answer_to = async |oldest, newest| {
+        let build = Build { protocols: Versions { newest, oldest }, ..build() };
+        grid.dial(grid.follower(), fresh_key(), Join { build, invitation }).await.hear().await.unwrap()
+    };
+    assert!(matches!(answer_to(ours, ours + 1).await, ToRunner::Welcome(it) if it.protocol == ours));
+    assert!(matches!(
+        answer_to(ours + 1, ours + 1).await,
+        ToRunner::Incompatible(Incompatible::TooNew { .. })
+    ));
+    assert!(
+        matches!(answer_to(4, 4).await, ToRunner::Refused(why) if why.contains("the oldest supported is 0."))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn whoever_is_turned_away_is_told_why() {
     let grid = Grid::start().await;
     let (good, expired) = (grid.invite(None).await, grid.invite(Some(1)).await);
-    assert!(refusal(&grid, VERSION + 1, Some(good)).await.contains("protocol"));
-    assert!(refusal(&grid, VERSION, None).await.contains("not a notary"));
-    assert!(refusal(&grid, VERSION, Some(Hash([0; 32]))).await.contains("does not know the invitation"));
-    assert!(refusal(&grid, VERSION, Some(expired)).await.contains("expired"));
+    assert!(refusal(&grid, None).await.contains("not a notary"));
+    assert!(refusal(&grid, Some(Hash([0; 32]))).await.contains("does not know the invitation"));
+    assert!(refusal(&grid, Some(expired)).await.contains("expired"));
 
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(good)).await;
     grid.commit(Command::Admin(Admin::RevokeInvitation(Hash::of(&good.0)))).await;
@@ -38,7 +58,7 @@ async fn whoever_is_turned_away_is_told_why() {
         assert_eq!(worker.hear().await, None);
     }
     let mut again =
-        grid.dial(grid.follower(), worker.key, Join { version: VERSION, invitation: Some(good) }).await;
+        grid.dial(grid.follower(), worker.key, Join { build: build(), invitation: Some(good) }).await;
     assert!(matches!(again.hear().await, Some(ToRunner::Refused(why)) if why.contains("revoked")));
 }
 
@@ -93,7 +113,7 @@ async fn a_crowd_at_the_door_stretches_the_beat_and_keeps_no_other_address_out()
     until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
     let welcomed_with_a_long_beat = async {
         loop {
-            let mut worker = grid.dial(seat, fresh_key(), Join { version: VERSION, invitation }).await;
+            let mut worker = grid.dial(seat, fresh_key(), Join { build: build(), invitation }).await;
             let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
             if welcome.beat > beat_for(1) {
                 return;
@@ -140,7 +160,7 @@ async fn a_coordinator_without_a_majority_lets_its_runners_go_and_refuses_none()
     grid.crash(1);
     grid.crash(2);
     assert_eq!(worker.hear().await, None);
-    let unknown = Join { version: VERSION, invitation: Some(Hash([0; 32])) };
+    let unknown = Join { build: build(), invitation: Some(Hash([0; 32])) };
     assert_eq!(grid.dial(0, fresh_key(), unknown).await.hear().await, None);
 }
 

@@ -25,6 +25,10 @@ fn notary() -> SecretKey {
 struct NoPrograms;
 
 impl Catalog for NoPrograms {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Err(io::Error::other("this build has no such program").into())
     }

@@ -9,6 +9,9 @@ use crate::{CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
+    /// The name and version of each program that [`load`](Self::load) accepts. A runner is given tasks of no other.
+    fn programs(&self) -> Vec<(&'static str, u32)>;
+
     /// Loads the program that `pipeline` names, bound to that pipeline's widths. A name or version that this
     /// build lacks is a [`Fault::Local`]: it says nothing about the job.
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;

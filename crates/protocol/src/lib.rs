@@ -12,6 +12,7 @@ mod grid;
 pub mod placement;
 mod progress;
 mod session;
+mod version;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
 pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved, Trouble};
@@ -20,9 +21,10 @@ pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use progress::{Missing, Progress};
 pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
-
-/// Raised whenever a message changes meaning. A coordinator tells a runner of another version to upgrade.
-pub const VERSION: u32 = 4;
+pub use version::{
+    Build, FIRST_NEGOTIATED_PROTOCOL, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS,
+    ProgramVersion, RELEASE, Versions,
+};
 
 /// Names of the protocols that a coordinator accepts.
 pub mod alpn {

@@ -9,11 +9,14 @@ use assay_commit::{Hash, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Assignment, AttemptError, AttemptId, Finding, Peer, Progress, Roster, Source, Ticket};
+use crate::{
+    Answer, Assignment, AttemptError, AttemptId, Build, Finding, Incompatible, Peer, Progress, Roster,
+    Source, Ticket,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// The first message, answered by `Welcome` or `Refused`.
+    /// The first message, answered by `Welcome`, `Refused` or `Incompatible`.
     Join(Join),
     /// Sent when nothing else was for one beat.
     Beat,
@@ -21,10 +24,11 @@ pub enum ToCoordinator {
     Report(Report),
 }
 
+/// A runner's first message. It is sent before a protocol is agreed, so every release must be able to read it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Join {
-    /// First, so that every future version can read it.
-    pub version: u32,
+    /// The runner's release and platform, and the versions that it supports.
+    pub build: Build,
     /// The secret of a worker's invitation. Notaries are known from the roster.
     pub invitation: Option<Hash>,
 }
@@ -83,6 +87,8 @@ pub enum Report {
 pub enum ToRunner {
     /// Retrying will not help, and the text says what will. First, so that every version can read it.
     Refused(String),
+    /// The two releases cannot work together. The runner waits, and tries again. Second, for the same reason.
+    Incompatible(Incompatible),
     Welcome(Welcome),
     /// Sent when nothing else was for one beat. It carries the beat, which lengthens as the fleet grows.
     Beat(Duration),
@@ -115,6 +121,10 @@ pub enum ToRunner {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
+    /// The version of the protocol for the rest of this session.
+    pub protocol: u32,
+    /// The coordinator's own build, from which a runner can tell that it is out of date.
+    pub build: Build,
     pub roster: Roster,
     pub beat: Duration,
     /// In seconds since 1970. Tickets expire by this, since a volunteer's own clock may say anything.

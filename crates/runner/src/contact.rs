@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use assay_commit::NodeId;
+use assay_protocol::{Build, Incompatible};
 
 /// Why retrying will not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +22,10 @@ pub struct Contact {
     pub beat: Duration,
     pub released: bool,
     pub refusal: Option<Refusal>,
+    /// Why the coordinators cannot work with this release, from their saying so until a welcome.
+    pub incompatible: Option<Incompatible>,
+    /// The build of the coordinator that gave the last welcome.
+    pub coordinator: Option<Build>,
     /// The grid's time at the last welcome, and when that was.
     pub clock: Option<(u64, Instant)>,
 }
@@ -36,6 +41,14 @@ impl Contact {
 impl Default for Contact {
     fn default() -> Self {
         let offline = Some("still dialling".to_owned());
-        Self { offline, beat: Duration::from_secs(1), released: false, refusal: None, clock: None }
+        Self {
+            offline,
+            beat: Duration::from_secs(1),
+            released: false,
+            refusal: None,
+            incompatible: None,
+            coordinator: None,
+            clock: None,
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use assay_commit::{NodeId, SecretKey};
-use assay_protocol::{Report, Roster};
+use assay_protocol::{Build, Report, Roster};
 use tokio::sync::watch;
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
 pub(crate) struct Node {
     pub key: SecretKey,
     pub role: Role,
+    pub build: Build,
     pub limits: Limits,
     pub roster: RwLock<Arc<Roster>>,
     pub contact: watch::Sender<Contact>,

@@ -6,6 +6,7 @@ use std::{
     time::Instant,
 };
 
+use assay_protocol::{Build, Incompatible, ProgramVersion};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +27,12 @@ pub struct Runner {
 pub struct Status {
     /// Why it has no session with a coordinator, if it has none.
     pub offline: Option<String>,
+    /// Set while the grid cannot work with this release. `offline` then says the same in words.
+    pub incompatible: Option<Incompatible>,
+    /// The release of the coordinator that last admitted it.
+    pub grid_release: Option<String>,
+    /// The programs that this coordinator has and this runner lacks. It gets no tasks of jobs that use them.
+    pub missing_programs: Vec<ProgramVersion>,
     pub attempts: Vec<Activity>,
     /// Attempts finished since it started, whether or not they have been proven.
     pub finished: u64,
@@ -48,6 +55,7 @@ impl Runner {
             key: setup.key,
             roster: RwLock::new(Arc::new(setup.role.first_roster())),
             role: setup.role,
+            build: Build::current(setup.catalog.programs()),
             contact: watch::Sender::new(Contact::default()),
             agenda: Agenda::new(limits.cores, started),
             shelf,
@@ -82,6 +90,16 @@ impl Runner {
         self.wait_for(|contact| contact.refusal.clone()).await
     }
 
+    /// Waits until the grid says that this release is too old to join, and returns the oldest that it supports. The
+    /// runner goes on trying meanwhile.
+    pub async fn too_old(&self) -> String {
+        self.wait_for(|contact| match &contact.incompatible {
+            Some(Incompatible::TooOld { oldest_release, .. }) => Some(oldest_release.clone()),
+            _ => None,
+        })
+        .await
+    }
+
     /// While paused it runs no kernel, and gives up those that were under way. It still serves its shelf.
     pub fn set_paused(&self, paused: bool) {
         self.node.agenda.set_cores(if paused { 0 } else { self.node.limits.cores });
@@ -97,9 +115,21 @@ impl Runner {
         let node = &self.node;
         let (attempts, finished) = node.agenda.activity();
         let (sent_bytes, received_bytes) = node.peers.traffic();
-        let offline = node.contact.borrow().offline.clone();
         let (outputs, disk_bytes) = node.shelf.usage();
-        Status { offline, attempts, finished, outputs, disk_bytes, sent_bytes, received_bytes }
+        let contact = node.contact.borrow();
+        let grid_programs = contact.coordinator.iter().flat_map(|build| &build.programs);
+        Status {
+            offline: contact.offline.clone(),
+            incompatible: contact.incompatible.clone(),
+            grid_release: contact.coordinator.as_ref().map(|build| build.release.clone()),
+            missing_programs: grid_programs.filter(|it| !node.build.programs.contains(it)).cloned().collect(),
+            attempts,
+            finished,
+            outputs,
+            disk_bytes,
+            sent_bytes,
+            received_bytes,
+        }
     }
 
     async fn wait_for<T>(&self, found: impl Fn(&Contact) -> Option<T>) -> T {

@@ -11,7 +11,7 @@ use std::{
 
 use assay_commit::NodeId;
 use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Join, Member, ToCoordinator, ToRunner, VERSION, Welcome, alpn};
+use assay_protocol::{Incompatible, Join, Member, ToCoordinator, ToRunner, Welcome, alpn};
 use rand::seq::SliceRandom;
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -31,11 +31,15 @@ const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 /// The pause between rounds doubles too. 25,000 workers that find nobody dial once in 4 s on average.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const DOUBLINGS_MAX: u32 = 4;
+/// A runner of the wrong release may wait for months, so its pause grows this many times longer, to about a minute.
+const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
 
 #[derive(Debug, thiserror::Error)]
 enum Break {
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
     #[error(transparent)]
     Lost(#[from] Error),
 }
@@ -78,10 +82,13 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
         let mut coordinators = node.roster().coordinators.clone();
         coordinators.shuffle(&mut rand::rng());
         coordinators.sort_by_key(|member| Some(member.peer.id) == lost);
+        let mut incompatible = None;
         for coordinator in coordinators {
             match Box::pin(join(node, endpoint, &coordinator, first_dial * (1 << round))).await {
                 Ok(streams) => return Ok((coordinator, streams)),
                 Err(Break::Refused(refusal)) => return Err(refusal),
+                // While the hosts are being upgraded, another coordinator may have another answer.
+                Err(Break::Incompatible(why)) => incompatible = Some(why),
                 Err(Break::Lost(why)) => {
                     tracing::debug!(coordinator = coordinator.name, %why, "no session");
                     let why = format!("coordinator {}: {why}", coordinator.name);
@@ -89,12 +96,24 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
                 }
             }
         }
-        if round == 0 {
+        let mut pause = FIRST_PAUSE * (1 << round);
+        if let Some(why) = incompatible {
+            note_incompatible(node, why);
+            pause *= if round == DOUBLINGS_MAX { INCOMPATIBLE_PAUSE_FACTOR } else { 1 };
+        } else if round == 0 {
             tracing::warn!("no coordinator answers; still trying");
         }
-        sleep(jitter(FIRST_PAUSE * (1 << round))).await;
+        sleep(jitter(pause)).await;
         round = DOUBLINGS_MAX.min(round + 1);
     }
+}
+
+fn note_incompatible(node: &Node, why: Incompatible) {
+    if node.contact.borrow().incompatible.as_ref() != Some(&why) {
+        tracing::warn!("{why}. Waiting, and trying again from time to time");
+    }
+    node.contact
+        .send_modify(|contact| (contact.offline, contact.incompatible) = (Some(why.to_string()), Some(why)));
 }
 
 async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -110,25 +129,28 @@ async fn join(
     let connection = within(dial, endpoint.connect(&coordinator.peer, alpn::SESSION)).await?;
     let (mut send, receive) = connection.open().await?;
     let mut receive = BufReader::new(receive);
-    let join = Join { version: VERSION, invitation: node.role.invitation() };
+    let join = Join { build: node.build.clone(), invitation: node.role.invitation() };
     write_frame(&mut send, &ToCoordinator::Join(join)).await?;
     loop {
         match within(WELCOME_TIMEOUT, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await? {
             ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+            ToRunner::Incompatible(why) => return Err(why.into()),
             ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| (send, receive)),
             _ => {}
         }
     }
 }
 
-fn accept(node: &Node, Welcome { roster, beat, time }: Welcome) -> Result<(), Break> {
+fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome) -> Result<(), Break> {
     let (expected, found) = (node.roster().grid_key, roster.grid_key);
     if expected != found {
         return Err(Refusal::WrongGrid { expected, found }.into());
     }
+    tracing::debug!(protocol, release = build.release, "welcomed");
     *node.roster.write().unwrap() = Arc::new(roster);
     node.contact.send_modify(|contact| {
-        (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())))
+        (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())));
+        (contact.incompatible, contact.coordinator) = (None, Some(build));
     });
     Ok(())
 }
@@ -159,6 +181,7 @@ fn obey(
 ) -> Result<(), Break> {
     match message {
         ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+        ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => accept(node, welcome)?,
         ToRunner::Beat(beat) => node.contact.send_modify(|contact| contact.beat = beat),
         ToRunner::TakeInventory => {

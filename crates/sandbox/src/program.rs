@@ -41,6 +41,10 @@ impl Sandbox {
 }
 
 impl Catalog for Sandbox {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![(NAME, VERSION)]
+    }
+
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         let params = params_of(pipeline)?;
         if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {

@@ -16,8 +16,8 @@ use crate::{
 
 pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, event: Event) {
     match event {
-        Event::Present { runner, notary, inventory } => {
-            inventory::take(state, rng, ledger, runner, notary, inventory)
+        Event::Present { runner, notary, build, inventory } => {
+            inventory::take(state, rng, ledger, runner, notary, build, inventory)
         }
         Event::Report { runner, report } => reports::take(state, ledger, runner, report),
         Event::Away(runner) => {

@@ -1,11 +1,11 @@
 //! What goes into the scheduler, and what comes out.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use assay_commit::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Change, Command, Outcome, UnixTime};
-use assay_protocol::{Assignment, AttemptError, AttemptId, Inventory, Report, Ticket, ToRunner};
+use assay_protocol::{Assignment, AttemptError, AttemptId, Build, Inventory, Report, Ticket, ToRunner};
 use serde::{Deserialize, Serialize};
 
 /// Something that happened. Every signature in it has been checked, and the ledger passed with it is at least as new.
@@ -17,6 +17,8 @@ pub enum Event {
         runner: NodeId,
         /// Whether the roster lists it as a notary.
         notary: bool,
+        /// Its release, and the programs that it can run.
+        build: Arc<Build>,
         /// All that it runs and holds.
         inventory: Inventory,
     },

@@ -95,6 +95,7 @@ impl Sim {
             self.leader.tell(Event::Present {
                 runner: node.id,
                 notary: node.is_notary,
+                build: node.build.clone(),
                 inventory: node.inventory(),
             });
             self.totals.messages_to_coordinators += 1;
@@ -177,7 +178,7 @@ impl Sim {
             ToRunner::End(attempt) => self.end(who, *attempt),
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
             ToRunner::Forget(job) => node.disk.forget(*job),
-            ToRunner::Refused(_) | ToRunner::Released => self.kill(who, true),
+            ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),
         }
     }

@@ -1,9 +1,9 @@
 //! A modelled runner.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commit::{Hash, NodeId, Signed};
-use assay_protocol::{Assignment, AttemptId, Inventory, Peer, Report};
+use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Report};
 
 use crate::{
     Conduct, Machine,
@@ -21,6 +21,7 @@ pub(crate) struct Node {
     /// Keys its pseudo-random order of holders.
     pub seed: u64,
     pub is_notary: bool,
+    pub build: Arc<Build>,
     pub machine: Machine,
     pub conduct: Conduct,
     pub has_lied: bool,
@@ -73,6 +74,7 @@ impl Node {
             id: NodeId::from_bytes(id),
             seed,
             is_notary,
+            build: Arc::new(Build::current([("model", 1)])),
             machine,
             conduct,
             has_lied: false,

@@ -17,7 +17,8 @@ impl Sim {
 
     /// The worker shows any inventory that it likes, unasked.
     pub fn show(&mut self, who: NodeIndex, inventory: Inventory) {
-        self.leader.tell(Event::Present { runner: self.nodes[who].id, notary: false, inventory });
+        let (runner, build) = (self.nodes[who].id, self.nodes[who].build.clone());
+        self.leader.tell(Event::Present { runner, notary: false, build, inventory });
     }
 
     pub fn say(&mut self, who: NodeIndex, report: Report) {

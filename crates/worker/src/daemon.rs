@@ -118,7 +118,7 @@ impl Daemon {
         if self.state() == State::Paused {
             tracing::info!("it is paused; `assay worker resume` lets it work");
         }
-        if timeout(JOIN_PATIENCE, runner.joined()).await.is_err() {
+        if timeout(JOIN_PATIENCE, runner.joined()).await.is_err() && runner.status().incompatible.is_none() {
             tracing::warn!(
                 "cannot reach the grid ({}). Still trying. If your connection works, the grid may be down or \
                  the invitation out of date: ask its operator",

@@ -37,6 +37,7 @@ impl fmt::Display for Report {
             (State::Paused, _) => "paused; `assay worker resume` goes on".into(),
             (State::OutOfHours, _) => "resting until its hours begin".into(),
             (State::Leaving, _) => "handing over what it holds".into(),
+            (State::Running, Some(why)) if status.incompatible.is_some() => format!("waiting, because {why}"),
             (State::Running, Some(why)) => format!("looking for a coordinator ({why})"),
             (State::Running, None) if status.attempts.is_empty() => "waiting for work".into(),
             (State::Running, None) => "working".to_owned(),
@@ -48,6 +49,12 @@ impl fmt::Display for Report {
         }
         if status.attempts.len() > ATTEMPTS_SHOWN_MAX {
             writeln!(f, "         and {} more", status.attempts.len() - ATTEMPTS_SHOWN_MAX)?;
+        }
+        if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
+            writeln!(
+                f,
+                "release  the grid runs assay {release}; this one cannot take its jobs of {program}"
+            )?;
         }
         writeln!(f, "holding  {} outputs, {}", status.outputs, size(status.disk_bytes))?;
         let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));

@@ -252,6 +252,10 @@ impl Plan for Verbatim {
 }
 
 impl Catalog for Verbatim {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![("verbatim", 1)]
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Ok(Arc::new(Self))
     }

@@ -5,13 +5,15 @@
 
 use assay_commit::{Hash, NodeId};
 use assay_ledger::{Command, Ledger, Outcome, Refusal};
-use assay_protocol::{Join, VERSION};
+use assay_protocol::{Incompatible, Join};
 
 use crate::shared::{Replicated, Shared, unix_time};
 
 #[derive(Debug)]
 pub(super) enum Denial {
     Refused(String),
+    /// Not final: the runner waits for itself or the grid to be upgraded.
+    Incompatible(Incompatible),
     /// This coordinator cannot tell just now. The runner should try another.
     Undecided,
 }
@@ -37,17 +39,6 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
         Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
         Ok(_) | Err(_) => Err(Denial::Undecided),
     }
-}
-
-pub(super) fn check_version(version: u32) -> Result<(), Denial> {
-    if version == VERSION {
-        return Ok(());
-    }
-    let advice =
-        if version < VERSION { "install a newer assay" } else { "install the grid's version of assay" };
-    Err(Denial::Refused(format!(
-        "this grid speaks protocol {VERSION}, and this node speaks {version}: {advice}"
-    )))
 }
 
 /// Whether the worker is a member, or could become one with this invitation's secret.

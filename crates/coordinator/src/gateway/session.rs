@@ -17,7 +17,10 @@ use assay_net::{
     Connection, Error, RecvStream, SendStream, decode, encode_frame, read_content, read_frame_bytes,
     read_length, write_frame,
 };
-use assay_protocol::{Assignment, Join, Ticket, ToCoordinator, ToRunner, Welcome};
+use assay_protocol::{
+    Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, Incompatible, Join, OLDEST_SUPPORTED_RELEASE, RELEASE,
+    Ticket, ToCoordinator, ToRunner, Welcome,
+};
 use bytes::Bytes;
 use tokio::{
     sync::{Notify, mpsc},
@@ -59,6 +62,7 @@ const BATCH_MESSAGES_MAX: usize = 64;
 pub(super) struct Session {
     pub runner: NodeId,
     pub is_notary: bool,
+    handshake: Handshake,
     outbox: mpsc::Sender<Outgoing>,
     /// The beat that the runner was last told.
     beat: Mutex<Duration>,
@@ -67,6 +71,12 @@ pub(super) struct Session {
     allowance: Arc<Mutex<Allowance>>,
     ending: OnceLock<Ending>,
     ended: Notify,
+}
+
+/// What a runner said of itself in its `Join`, and the version of the protocol that follows from it.
+struct Handshake {
+    protocol: u32,
+    build: Arc<Build>,
 }
 
 pub(super) enum Outgoing {
@@ -93,10 +103,11 @@ pub(super) enum Ending {
 }
 
 pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
-    let Ok(Some((to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await else {
+    let Ok(Some((handshake, to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await
+    else {
         return connection.close("no session was opened");
     };
-    let (session, outbox) = Session::new(&gateway, connection.remote());
+    let (session, outbox) = Session::new(&gateway, connection.remote(), handshake);
     let id = gateway.register(session.clone());
     let mut uplink = None;
     tokio::select! {
@@ -125,48 +136,54 @@ async fn take_leave(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_b
     *uplink = None;
 }
 
-/// Reads the `Join`, and returns the streams of a runner that is admitted.
-async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SendStream, RecvStream)> {
+/// Reads the `Join`, and returns the terms and the streams of a runner that is admitted.
+async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(Handshake, SendStream, RecvStream)> {
     let (mut to, mut from) = connection.accept().await.ok()?;
     let frame = read_frame_bytes(&mut from, JOIN_BYTES_MAX).await.ok()?;
     gateway.shared.metrics.runner_messages.inc();
     let runner = connection.remote();
     let verdict = async {
         let join = parse_join(&frame)?;
+        let protocol = Incompatible::negotiate(join.build.protocols).map_err(Denial::Incompatible)?;
         gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| Denial::Undecided)?;
-        admission::admit(&gateway.shared, runner, &join).await
+        admission::admit(&gateway.shared, runner, &join).await?;
+        Ok(Handshake { protocol, build: Arc::new(join.build) })
     };
-    match verdict.await {
-        Ok(()) => return Some((to, from)),
-        Err(Denial::Undecided) => {}
-        Err(Denial::Refused(why)) => {
-            tracing::debug!(%runner, why, "refused a runner");
-            gateway.shared.metrics.refusals.inc();
-            write_frame(&mut to, &ToRunner::Refused(why)).await.ok()?;
-            // Closing first could discard the refusal unread.
-            connection.closed().await;
-        }
-    }
+    let refusal = match verdict.await {
+        Ok(handshake) => return Some((handshake, to, from)),
+        Err(Denial::Undecided) => return None,
+        Err(Denial::Refused(why)) => ToRunner::Refused(why),
+        Err(Denial::Incompatible(why)) => ToRunner::Incompatible(why),
+    };
+    tracing::debug!(%runner, ?refusal, "refused a runner");
+    gateway.shared.metrics.refusals.inc();
+    write_frame(&mut to, &refusal).await.ok()?;
+    // Closing first could discard the refusal unread.
+    connection.closed().await;
     None
 }
 
-/// The version is read by itself, since all that follows it may have changed.
+/// The first number is read by itself, since releases before 0.2.0 sent another `Join`, and understand only `Refused`.
 fn parse_join(frame: &[u8]) -> Result<Join, Denial> {
-    if let Ok((0u32, version)) = decode(frame) {
-        admission::check_version(version)?;
+    if let Ok((0u32, ..FIRST_NEGOTIATED_PROTOCOL)) = decode(frame) {
+        return Err(Denial::Refused(format!(
+            "this release of assay is too old for the grid: the oldest supported is {OLDEST_SUPPORTED_RELEASE}, \
+             and the grid runs {RELEASE}. Install a newer one"
+        )));
     }
     match decode(frame) {
-        Ok(ToCoordinator::Join(join)) => Ok(join),
-        _ => Err(Denial::Refused("a session must begin with a Join".to_owned())),
+        Ok(ToCoordinator::Join(join)) if join.build.is_well_formed() => Ok(join),
+        _ => Err(Denial::Refused("a session must begin with a well-formed Join".to_owned())),
     }
 }
 
 impl Session {
-    fn new(gateway: &Gateway, runner: NodeId) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
+    fn new(gateway: &Gateway, runner: NodeId, handshake: Handshake) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MAX);
         let session = Self {
             runner,
             is_notary: gateway.shared.config.roster.is_notary(runner),
+            handshake,
             outbox,
             beat: Mutex::new(gateway.beat()),
             slack: AtomicU32::new(1),
@@ -239,7 +256,7 @@ impl Session {
                 ToCoordinator::Inventory(mut inventory) => {
                     vet_inventory(roster, self.runner, &mut inventory).await?;
                     uplink.clone_from(&gateway.uplink.borrow());
-                    Some(Up::Inventory(id, Box::new(inventory)))
+                    Some(Up::Inventory(id, Box::new(inventory), self.handshake.build.clone()))
                 }
                 ToCoordinator::Report(mut report) => {
                     vet_report(roster, self.runner, &mut report)?;
@@ -305,8 +322,13 @@ impl Session {
         mut to: SendStream,
         mut outbox: mpsc::Receiver<Outgoing>,
     ) -> Result<(), Ending> {
-        let welcome =
-            Welcome { roster: gateway.shared.config.roster.clone(), beat: self.beat(), time: unix_time() };
+        let welcome = Welcome {
+            protocol: self.handshake.protocol,
+            build: gateway.shared.build.clone(),
+            roster: gateway.shared.config.roster.clone(),
+            beat: self.beat(),
+            time: unix_time(),
+        };
         write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
         loop {
             let mut batch = Vec::new();

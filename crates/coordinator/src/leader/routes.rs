@@ -13,7 +13,7 @@ use std::{
 
 use assay_commit::NodeId;
 use assay_net::encode_frame;
-use assay_protocol::{Assignment, Inventory, Report, Ticket, ToRunner};
+use assay_protocol::{Assignment, Build, Inventory, Report, Ticket, ToRunner};
 
 use crate::{
     link::{Down, LeaderEnd, SessionId, Up},
@@ -25,7 +25,7 @@ const BATCH_MAX: usize = 1024;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum News {
-    Inventory(Box<Inventory>),
+    Inventory(Box<Inventory>, Arc<Build>),
     Report(NodeId, Report),
     Gone(NodeId),
     Away(NodeId),
@@ -144,10 +144,10 @@ impl Routes {
             Up::Gone(session) => end(session).map(News::Gone),
             Up::Away(session) => end(session).map(News::Away),
             Up::Report(session, report) => Some(News::Report(*runners.get(&session)?, report)),
-            Up::Inventory(session, inventory) => {
+            Up::Inventory(session, inventory, build) => {
                 runners.insert(session, inventory.peer.id);
                 self.reroute(inventory.peer.id, Route { seat, session });
-                Some(News::Inventory(inventory))
+                Some(News::Inventory(inventory, build))
             }
         }
     }
@@ -197,6 +197,7 @@ mod tests {
         Up::Inventory(
             SESSION,
             Box::new(Inventory { peer, cores: 1, disk_bytes: u64::MAX, running: vec![], holding: vec![] }),
+            Arc::new(Build::current([])),
         )
     }
 

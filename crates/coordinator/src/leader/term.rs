@@ -127,11 +127,12 @@ impl Term {
 
     fn events_of(&self, news: Vec<News>) -> Vec<Event> {
         let event = |news| match news {
-            News::Inventory(inventory) => {
+            News::Inventory(inventory, build) => {
                 let runner = inventory.peer.id;
                 Event::Present {
                     runner,
                     notary: self.shared.config.roster.is_notary(runner),
+                    build,
                     inventory: *inventory,
                 }
             }

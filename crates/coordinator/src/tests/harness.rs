@@ -15,8 +15,8 @@ use assay_kernel::{Catalog, Fault, Program};
 use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, Upload};
 use assay_net::{Endpoint, RecvStream, read_frame, write_frame};
 use assay_protocol::{
-    Answer, Assignment, Commitment, Inventory, Join, Member, Peer, Report, Roster, Table, ToCoordinator,
-    ToRunner, VERSION, alpn, manifest,
+    Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, Table,
+    ToCoordinator, ToRunner, alpn, manifest,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -53,6 +53,10 @@ pub struct Grid {
 struct NoPrograms;
 
 impl Catalog for NoPrograms {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Err(std::io::Error::other("these tests run nothing").into())
     }
@@ -165,12 +169,17 @@ impl Grid {
 
     /// A runner that has been welcomed, and has given an empty inventory.
     pub async fn join(&self, seat: usize, key: SecretKey, invitation: Option<Hash>) -> Runner {
-        let mut runner = self.dial(seat, key, Join { version: VERSION, invitation }).await;
+        let mut runner = self.dial(seat, key, Join { build: build(), invitation }).await;
         assert!(matches!(runner.hear().await, Some(ToRunner::Welcome(_))));
         assert_eq!(runner.hear().await, Some(ToRunner::TakeInventory));
         runner.say(ToCoordinator::Inventory(runner.inventory()));
         runner
     }
+}
+
+/// The build of a runner that has the program of [`JOB`].
+pub fn build() -> Build {
+    Build::current([("none", 1)])
 }
 
 fn member(key: &SecretKey) -> Member {

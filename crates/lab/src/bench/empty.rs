@@ -14,6 +14,10 @@ const FAN_IN: u32 = 1_000;
 pub struct WithEmpty<C>(pub C);
 
 impl<C: Catalog> Catalog for WithEmpty<C> {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        [self.0.programs(), vec![(NAME, 1)]].concat()
+    }
+
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         if pipeline.program.name == NAME { Ok(Arc::new(Empty)) } else { self.0.load(pipeline, attachments) }
     }

@@ -77,8 +77,17 @@ async fn converse(
 ) -> Result<(), Error> {
     let (mut send, mut receive) = connection.accept().await?;
     let (outbox, mut outgoing) = mpsc::unbounded_channel();
-    write_frame(&mut send, &ToRunner::Welcome(Welcome { roster, beat: Duration::from_secs(600), time: 0 }))
-        .await?;
+    write_frame(
+        &mut send,
+        &ToRunner::Welcome(Welcome {
+            protocol: assay_protocol::PROTOCOLS.newest,
+            build: assay_protocol::Build::current([]),
+            roster,
+            beat: Duration::from_secs(600),
+            time: 0,
+        }),
+    )
+    .await?;
     write_frame(&mut send, &ToRunner::TakeInventory).await?;
     tokio::spawn(async move {
         while let Some(message) = outgoing.recv().await {

@@ -55,6 +55,10 @@ pub type Lie = fn(&mut [Vec<u8>]);
 pub struct Toy(pub Option<Lie>);
 
 impl Catalog for Toy {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![("toy", 1)]
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Ok(Arc::new(*self))
     }

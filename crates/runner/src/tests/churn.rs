@@ -157,6 +157,8 @@ async fn a_coordinator_of_another_grid_is_refused() {
     let roster = assay_protocol::Roster { grid_key: new_key().id(), ..grid.roster.clone() };
     let expected = Refusal::WrongGrid { expected: grid.key.id(), found: roster.grid_key };
     worker.tell(ToRunner::Welcome(assay_protocol::Welcome {
+        protocol: assay_protocol::PROTOCOLS.newest,
+        build: assay_protocol::Build::current([]),
         roster,
         beat: std::time::Duration::from_secs(1),
         time: 0,

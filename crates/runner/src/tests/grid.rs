@@ -162,6 +162,8 @@ impl Grid {
             };
             let mut session = Session::over(connection);
             let _ = session.down.send(ToRunner::Welcome(Welcome {
+                protocol: assay_protocol::PROTOCOLS.newest,
+                build: assay_protocol::Build::current([]),
                 roster: self.roster.clone(),
                 beat: BEAT,
                 time: TIME,

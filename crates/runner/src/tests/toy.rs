@@ -57,6 +57,10 @@ pub fn hand(part: &[u8], reducer: u32) -> Vec<u8> {
 pub struct Toy(pub Arc<AtomicUsize>);
 
 impl Catalog for Toy {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![("toy", 1)]
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Ok(Arc::new(self.clone()))
     }

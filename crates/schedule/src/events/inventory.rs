@@ -1,10 +1,10 @@
 //! A runner's inventory: all that it runs and holds. It is how a runner joins, and how a new leader finds out who is there.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commit::NodeId;
 use assay_ledger::{Ledger, Refusal};
-use assay_protocol::{Holding, Inventory, Ticket, ToRunner};
+use assay_protocol::{Build, Holding, Inventory, Ticket, ToRunner};
 use rand::{Rng, RngExt};
 
 use crate::{params::FORGETTINGS_MAX, policy::claims, state::State, step::attempts};
@@ -15,6 +15,7 @@ pub(super) fn take(
     ledger: &Ledger,
     id: NodeId,
     is_notary: bool,
+    build: Arc<Build>,
     inventory: Inventory,
 ) {
     let account = match ledger.members().admit(id) {
@@ -26,12 +27,12 @@ pub(super) fn take(
     };
     state.takeover.hear_inventory(state.now);
     if state.fleet.get(id).is_none() {
-        state.fleet.insert(inventory.peer.clone(), account, rng.random(), state.now);
+        state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
     }
     state.fleet.update(id, |runner| {
         (runner.peer, runner.cores, runner.disk_bytes) =
             (inventory.peer, inventory.cores, inventory.disk_bytes);
-        (runner.away_until, runner.leaving) = (None, false);
+        (runner.build, runner.away_until, runner.leaving) = (build, None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
     take_attempts(state, ledger, id, inventory.running.into_iter().map(|ticket| ticket.body));

@@ -5,13 +5,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use assay_commit::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::AccountId;
-use assay_protocol::{AttemptId, Peer};
+use assay_protocol::{AttemptId, Build, Peer};
 
 use super::{POOLS, Pool, Runner, Uplink, attempt::Cost};
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
@@ -124,11 +125,12 @@ impl Fleet {
     pub fn insert(
         &mut self,
         peer: Peer,
+        build: Arc<Build>,
         account: Option<AccountId>,
         lots: [u32; POOLS.len()],
         now: Duration,
     ) {
-        let mut runner = Runner::new(peer, account);
+        let mut runner = Runner::new(peer, build, account);
         (runner.turn, runner.uplink.rate) = (lots.map(u64::from), self.uplinks.typical_rate);
         self.arrivals += 1;
         runner.arrival = self.arrivals;

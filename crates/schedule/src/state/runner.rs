@@ -2,13 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use assay_commit::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, Duty, Peer};
+use assay_protocol::{AttemptId, Build, Duty, Peer};
 
 use super::{attempt::Cost, meter::RateMeter};
 use crate::params::{
@@ -51,6 +52,8 @@ pub(crate) enum Party {
 
 pub(crate) struct Runner {
     pub peer: Peer,
+    /// Its release, and the programs that it can run.
+    pub build: Arc<Build>,
     /// `None` for a notary.
     pub account: Option<AccountId>,
     pub cores: u32,
@@ -103,9 +106,10 @@ impl Uplink {
 }
 
 impl Runner {
-    pub(super) fn new(peer: Peer, account: Option<AccountId>) -> Self {
+    pub(super) fn new(peer: Peer, build: Arc<Build>, account: Option<AccountId>) -> Self {
         Self {
             peer,
+            build,
             account,
             cores: 0,
             disk_bytes: 0,
