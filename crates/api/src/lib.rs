@@ -22,5 +22,7 @@ pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState, StoreHealth};
 pub use problem::{Cause, Problem};
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
-pub use status::{Activity, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery};
+pub use status::{
+    Activity, JobInput, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery, numeric_params,
+};
 pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

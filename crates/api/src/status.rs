@@ -2,8 +2,10 @@
 //!
 //! All but [`Activity`] is read linearizably from the ledger and only ever moves forward.
 
+use std::collections::BTreeMap;
+
 use assay_commit::{Hash, NodeId};
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, ProgramRef};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -11,12 +13,23 @@ use utoipa::{IntoParams, ToSchema};
 pub struct JobStatus {
     #[schema(value_type = String)]
     pub id: JobId,
+    /// What its submitter calls it, if anything.
+    #[serde(default)]
+    pub name: Option<String>,
+    /// The name of the token that submitted it.
+    #[serde(default)]
+    pub owner: String,
     pub phase: Phase,
     /// Null until the job is finalized, and then fixed.
     #[schema(value_type = Option<String>)]
     pub root: Option<Hash>,
     pub failure: Option<String>,
     pub program: String,
+    /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
+    #[serde(default)]
+    pub params: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub input: JobInput,
     /// Unix time.
     pub submitted_at: u64,
     pub progress: Progress,
@@ -25,6 +38,26 @@ pub struct JobStatus {
     #[schema(value_type = Vec<String>)]
     pub convicted: Vec<NodeId>,
     pub activity: Activity,
+}
+
+impl JobStatus {
+    /// The `failure` of a job that its owner or an operator stopped.
+    pub const CANCELLED: &str = "cancelled";
+}
+
+/// Enough about a job's input to recognise it. The receipt lists every file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JobInput {
+    /// How many files there were.
+    pub files: u64,
+    /// The name of the first one.
+    pub first_file: Option<String>,
+}
+
+/// The parameters of a program that are whole numbers. They are short enough to show beside a job's name.
+pub fn numeric_params(program: &ProgramRef) -> BTreeMap<String, u64> {
+    let all: BTreeMap<String, serde_json::Value> = serde_json::from_str(&program.params).unwrap_or_default();
+    all.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
 }
 
 /// A job only moves down this list, and stops at either of the last two.

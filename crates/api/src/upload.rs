@@ -60,6 +60,14 @@ pub struct Submission {
     /// The files that the parts were cut from, for the receipt.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
+    /// What to call the job. Everybody with a token sees it, and so do the volunteers who work on the job.
+    #[serde(default)]
+    pub name: Option<String>,
+}
+
+impl Submission {
+    /// The longest name of a job.
+    pub const NAME_BYTES_MAX: usize = 100;
 }
 
 /// The job and its input now outlive the client, and any minority of the grid's own machines.

@@ -54,7 +54,7 @@ fn bad_requests_are_refused_before_the_network_is_touched() {
         "job submit GRID reads.fa missing.fq",
         "job submit GRID .",
         "job submit GRID reads.fa s3://bucket/reads.fq",
-        "job status GRID my-job",
+        "job fetch GRID my-job --out result --only [",
         "reference --k 9 --out result reads.fa",
         "reference --out result missing.fq",
         "result verify .",

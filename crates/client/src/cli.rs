@@ -13,7 +13,6 @@ mod submit;
 
 use std::sync::Arc;
 
-use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use connect::Remote;
 
@@ -21,7 +20,7 @@ use connect::Remote;
 pub enum Command {
     /// Submit jobs, watch them, and fetch their results
     Job(Remote<job::Command>),
-    /// Verify or export a fetched result, offline
+    /// Verify, query or export a fetched result, offline
     #[command(subcommand)]
     Result(result::Command),
     /// Compute a job's result in one process, with no grid
@@ -49,7 +48,7 @@ pub struct Usage(pub String);
 /// `job wait --timeout` ran out before the job ended. The exit code is 3.
 #[derive(Debug, thiserror::Error)]
 #[error("job {0} has not ended yet. To go on waiting: assay job wait {0}")]
-pub struct TimedOut(JobId);
+pub struct TimedOut(String);
 
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
-    Account, Acknowledged, Admission, Cluster, Conviction, Explanation, Fleet, InvitationInfo,
+    Account, Acknowledged, Admission, Cause, Cluster, Conviction, Explanation, Fleet, InvitationInfo,
     IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
     Pardon, Scope, SignedReceipt, StoreHealth, Submission, TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
@@ -12,6 +12,7 @@ use assay_commit::Hash;
 use assay_dataflow::JobId;
 use bytes::Bytes;
 use futures::future::join_all;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -62,6 +63,19 @@ impl Client {
 
     pub async fn status(&self, job: JobId) -> Result<JobStatus, Error> {
         self.get(&format!("/v1/jobs/{job}")).await
+    }
+
+    /// The id of the job that `text` names: by its id, a unique prefix of its id, or a unique name.
+    pub async fn resolve(&self, text: &str) -> Result<JobId, Error> {
+        if let Some(id) = JobId::parse_whole(text) {
+            return Ok(id);
+        }
+        // A URL cannot have "", "." or ".." as a segment of its path.
+        if text.trim_matches('.').is_empty() {
+            return Err(Cause::NotFound.because(format!("there is no job \"{text}\"")).into());
+        }
+        let path = format!("/v1/jobs/{}", utf8_percent_encode(text, NON_ALPHANUMERIC));
+        Ok(self.get::<JobStatus>(&path).await?.id)
     }
 
     /// Every job, oldest first.

@@ -4,9 +4,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use assay_commit::NodeId;
-use assay_dataflow::JobId;
 use indicatif::ProgressBar;
 
 use crate::{Client, Input, LocalFile};
@@ -38,7 +37,7 @@ impl Client {
                 files.extend(local);
                 continue;
             };
-            let job: JobId = job.parse().with_context(|| format!("{} names no job", name.display()))?;
+            let job = self.resolve(job).await?;
             let fetched = folder.join(job.to_string());
             let receipt = self.fetch(job, &fetched, pinned, progress).await?;
             let before = files.len();

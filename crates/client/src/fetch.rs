@@ -22,7 +22,7 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 
 use self::staging::{Staging, is_vacant};
 use crate::{
-    Client,
+    Client, Selection,
     error::{Miss, send},
     notaries::{Direction, Notaries, Notary},
     verify::verify_files,
@@ -41,26 +41,39 @@ impl Client {
         pinned: Option<NodeId>,
         progress: &ProgressBar,
     ) -> anyhow::Result<SignedReceipt> {
+        self.fetch_selection(job, &Selection::default(), out, pinned, progress).await
+    }
+
+    /// As [`Client::fetch`], but downloads only some files. The receipt still lists them all.
+    pub async fn fetch_selection(
+        &self,
+        job: JobId,
+        selection: &Selection,
+        out: &Path,
+        pinned: Option<NodeId>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<SignedReceipt> {
         let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_pass(job))?;
         signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
         if !is_vacant(out).with_context(|| format!("cannot write to {}", out.display()))? {
-            return match verify_files(out, pinned) {
-                Ok(present) if present.signature == signed.signature => Ok(present),
+            return match verify_files(out, selection, pinned) {
+                Ok(present) if present.receipt.signature == signed.signature => Ok(present.receipt),
                 _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
             };
         }
 
         let notaries = Notaries::new(self, job, Direction::Download, admission);
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
-        progress.set_length(listing.files().iter().map(|file| file.piece.bytes).sum());
+        let selected = selection.apply(listing.files())?;
+        progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());
         let cannot_write = || format!("cannot write the result to {}", out.display());
-        let staging = Staging::create(out, &listing).with_context(cannot_write)?;
+        let staging = Staging::create(out, &selected).with_context(cannot_write)?;
         let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
             let written = notaries.run(|notary| get_files(notary, job, files, &staging.dir, progress));
             written.await?.with_context(cannot_write)
         };
-        let downloads: Vec<_> = batches(listing.files()).map(download).collect();
+        let downloads: Vec<_> = batches(&selected).map(download).collect();
         stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
 
         signed.files = listing.files().to_vec();

@@ -1,6 +1,7 @@
 //! A job's input, looked at before anything is asked of the grid.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Read},
     path::{Path, PathBuf},
@@ -40,12 +41,23 @@ impl Input {
         );
         let urls = names.iter().flat_map(|name| name.to_str()).filter(|name| name.starts_with(BUCKET_SCHEME));
         let urls: Vec<String> = urls.map(String::from).collect();
+        warn_of_repeats(&names);
         match urls.len() {
             0 => names.iter().map(|path| LocalFile::inspect(path)).collect::<Result<_, _>>().map(Self::Files),
             all if all == names.len() => Ok(Self::Bucket(urls)),
             _ => {
                 bail!("a job reads either local files or {BUCKET_SCHEME} URLs; copy the files to the bucket")
             }
+        }
+    }
+}
+
+/// Naming a file twice doubles its counts. That is seldom meant, but it is allowed.
+fn warn_of_repeats(names: &[PathBuf]) {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        if !seen.insert(fs::canonicalize(name).unwrap_or_else(|_| name.clone())) {
+            eprintln!("warning: {} is given more than once, and will be counted each time", name.display());
         }
     }
 }
@@ -69,6 +81,11 @@ impl LocalFile {
         if path == STDIN {
             let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));
             return Ok(Self { file, bytes: None, head: Vec::new() });
+        }
+        if !path.exists()
+            && let Some(advice) = path.to_str().and_then(advice_on_remote)
+        {
+            bail!("cannot read {}: {advice}", path.display());
         }
         let unreadable = || format!("cannot read {}", path.display());
         ensure!(!path.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
@@ -94,6 +111,18 @@ impl LocalFile {
             .on_progress(move |bytes| reading.inc(bytes))
             .on_warning(move |text| warn(&warning, &text))
     }
+}
+
+/// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
+fn advice_on_remote(name: &str) -> Option<String> {
+    if ["http://", "https://", "ftp://"].iter().any(|scheme| name.starts_with(scheme)) {
+        return Some(format!("assay does not download. Use a pipe: <(curl -fsSL {name})"));
+    }
+    let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
+    let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
+    is_run.then(|| {
+        format!("there is no such file. For an SRA run, use a pipe: <(fasterq-dump --split-spot -Z {name})")
+    })
 }
 
 /// Gives a bar the size of the input, or has it count without one if there is a pipe.

@@ -12,6 +12,7 @@ mod fetch;
 mod input;
 mod notaries;
 mod plan;
+mod selection;
 mod submit;
 mod upload;
 mod verify;
@@ -21,8 +22,9 @@ pub use error::{Error, Outage};
 pub use indicatif::ProgressBar;
 pub use input::{Input, LocalFile};
 pub use plan::{Plan, Sample, TidewaterPlan};
+pub use selection::{BadSelection, Selection};
 pub use submit::JobRequest;
-pub use verify::{Rejection, verify};
+pub use verify::{Rejection, Verified, verify, verify_selection};
 
 /// Callers run jobs side by side on a threaded runtime, and a stray borrow in a closure would quietly forbid it.
 const _: () = {

@@ -27,6 +27,8 @@ pub struct JobRequest {
     pub key: String,
     /// How many threads read local files. The parts do not depend on it.
     pub threads: usize,
+    /// What to call the job. A retry under the same key keeps the name that was acknowledged first.
+    pub name: Option<String>,
 }
 
 impl JobRequest {
@@ -74,7 +76,7 @@ impl Client {
 
     async fn complete(
         &self,
-        JobRequest { plan, input, key, threads }: &JobRequest,
+        JobRequest { plan, input, key, threads, name }: &JobRequest,
         upload: &Upload,
         samples: &[Sample],
         fleet: Fleet,
@@ -102,7 +104,8 @@ impl Client {
         let parts = names.iter().map(|name| slips[name].clone()).collect();
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
-        let submission = Submission { id: upload.id, pipeline, parts, attachments, inputs };
+        let submission =
+            Submission { id: upload.id, pipeline, parts, attachments, inputs, name: name.clone() };
         // Files can be read again, to resume. What came through a pipe may not come again.
         let acknowledged = match pipes(samples) {
             0 => self.submit_upload(&submission).await,

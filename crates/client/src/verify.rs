@@ -1,8 +1,8 @@
 //! Checking a fetched result, with no network.
 //!
 //! The grid key signs the receipt, the receipt pins the listing, and the listing pins every file. The folder must
-//! hold those files and nothing else. The root is then worked out again from the files themselves, so it means
-//! the same as one from `assay reference`.
+//! hold those files, and nothing that could be taken for one of them. The root is then worked out again from the files
+//! themselves, so it means the same as one from `assay reference`.
 
 use std::{
     collections::BTreeSet,
@@ -15,6 +15,19 @@ use assay_api::{BadReceipt, RECEIPT_FILE, SignedReceipt};
 use assay_commit::{Hash, NodeId, PieceRef};
 use assay_dataflow::ResultFile;
 use walkdir::WalkDir;
+
+use crate::{BadSelection, Selection};
+
+/// What a check of a folder found.
+#[derive(Debug)]
+pub struct Verified {
+    /// The genuine receipt, which lists every file of the result.
+    pub receipt: SignedReceipt,
+    /// How many of those files were checked: all, unless a [`Selection`] said otherwise.
+    pub files: usize,
+    /// What else is at the top of the folder, such as an export. Nothing vouches for it.
+    pub unrelated: Vec<PathBuf>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Rejection {
@@ -34,53 +47,93 @@ pub enum Rejection {
     Rootless(assay_tidewater::Error),
     #[error("cannot read {}: {}", .0.display(), .1)]
     Unreadable(PathBuf, io::Error),
+    #[error(transparent)]
+    Selection(#[from] BadSelection),
 }
 
-/// Returns the receipt of the result in `dir`, if not one byte has been changed, removed or added.
+/// Returns the receipt of the result in `dir`, if not one byte of the result has been changed, removed or added.
 pub fn verify(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
-    let signed = verify_files(dir, pinned)?;
-    // Any other program's root is the listing's hash, which has just been worked out again.
-    let found = match signed.receipt.program.name.as_str() {
-        assay_tidewater::NAME => assay_tidewater::root_of(dir).map_err(Rejection::Rootless)?,
-        _ => signed.receipt.listing.hash,
-    };
-    if found == signed.receipt.root {
-        Ok(signed)
-    } else {
-        Err(Rejection::Root { found, signed: signed.receipt.root })
-    }
+    verify_selection(dir, &Selection::default(), pinned).map(|verified| verified.receipt)
 }
 
-pub(crate) fn verify_files(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
+/// As [`verify`], but only the selected files must be there. Any others of the result that are there must be right too.
+pub fn verify_selection(
+    dir: &Path,
+    selection: &Selection,
+    pinned: Option<NodeId>,
+) -> Result<Verified, Rejection> {
+    let verified = verify_files(dir, selection, pinned)?;
+    let SignedReceipt { receipt, files, .. } = &verified.receipt;
+    let found = match receipt.program.name.as_str() {
+        // The k-mer root needs every shard. The files of a selection rest on the signed listing alone.
+        assay_tidewater::NAME if verified.files < files.len() => return Ok(verified),
+        assay_tidewater::NAME => assay_tidewater::root_of(dir).map_err(Rejection::Rootless)?,
+        // Any other program's root is the listing's hash, which has just been worked out again.
+        _ => receipt.listing.hash,
+    };
+    if found == receipt.root { Ok(verified) } else { Err(Rejection::Root { found, signed: receipt.root }) }
+}
+
+pub(crate) fn verify_files(
+    dir: &Path,
+    selection: &Selection,
+    pinned: Option<NodeId>,
+) -> Result<Verified, Rejection> {
     let bytes = fs::read(dir.join(RECEIPT_FILE)).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => Rejection::NoReceipt(dir.into()),
         _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
     })?;
-    let signed = SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)?;
-    check_names(dir, &signed.files)?;
-    for file in &signed.files {
+    let receipt = SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)?;
+    let Contents { absent, unrelated } = Contents::of(dir, &receipt)?;
+    let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
+    if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
+        return Err(Rejection::Missing(file.path.clone().into()));
+    }
+    let present: Vec<_> = receipt.files.iter().filter(|file| !is_absent(file)).collect();
+    for file in &present {
         let path = dir.join(&file.path);
         if name_of(&path).map_err(|error| Rejection::Unreadable(path, error))? != file.piece {
             return Err(Rejection::Changed(file.path.clone().into()));
         }
     }
-    Ok(signed)
+    Ok(Verified { files: present.len(), unrelated, receipt })
 }
 
-/// Links are refused too: what one points to can change after the check, or on the way to a reader.
-fn check_names(dir: &Path, files: &[ResultFile]) -> Result<(), Rejection> {
-    let mut unseen: BTreeSet<&Path> = files.iter().map(|file| Path::new(&file.path)).collect();
-    unseen.insert(Path::new(RECEIPT_FILE));
-    let folders: BTreeSet<&Path> = unseen.iter().flat_map(|path| path.ancestors().skip(1)).collect();
-    for entry in WalkDir::new(dir).min_depth(1) {
-        let entry = entry.map_err(|error| Rejection::Unreadable(dir.into(), error.into()))?;
-        let path = entry.path().strip_prefix(dir).expect("the walk stays in its folder");
-        let kind = entry.file_type();
-        if !(kind.is_file() && unseen.remove(path) || kind.is_dir() && folders.contains(path)) {
-            return Err(Rejection::Added(path.into()));
+/// How the names in a folder differ from those in its receipt.
+struct Contents {
+    absent: BTreeSet<PathBuf>,
+    unrelated: Vec<PathBuf>,
+}
+
+impl Contents {
+    /// Links are refused: what one points to can change after the check, or on the way to a reader.
+    ///
+    /// A k-mer result has three fixed names at its top, so its owner may keep other things beside them. A pipeline's
+    /// files may be numbered there, and one more would be read along with them by `cat out-*`, so it gets no such leave.
+    fn of(dir: &Path, signed: &SignedReceipt) -> Result<Self, Rejection> {
+        let listed = signed.files.iter().map(|file| Path::new(&file.path));
+        let files: BTreeSet<&Path> = listed.chain([Path::new(RECEIPT_FILE)]).collect();
+        let folders: BTreeSet<&Path> = files.iter().flat_map(|path| path.ancestors().skip(1)).collect();
+        let has_fixed_names = signed.receipt.program.name == assay_tidewater::NAME;
+        let (mut absent, mut unrelated) = (files.clone(), Vec::new());
+        let mut walk = WalkDir::new(dir).min_depth(1).sort_by_file_name().into_iter();
+        while let Some(entry) = walk.next() {
+            let entry = entry.map_err(|error| Rejection::Unreadable(dir.into(), error.into()))?;
+            let path = entry.path().strip_prefix(dir).expect("the walk stays in its folder");
+            let kind = entry.file_type();
+            if kind.is_file() && absent.remove(path) || kind.is_dir() && folders.contains(path) {
+                continue;
+            }
+            if !has_fixed_names || entry.depth() > 1 || files.contains(path) || folders.contains(path) {
+                return Err(Rejection::Added(path.into()));
+            }
+            unrelated.push(path.into());
+            if kind.is_dir() {
+                walk.skip_current_dir();
+            }
         }
+        Ok(Self { absent: absent.into_iter().map(PathBuf::from).collect(), unrelated })
     }
-    unseen.first().map_or(Ok(()), |path| Err(Rejection::Missing(path.into())))
 }
 
 fn name_of(path: &Path) -> io::Result<PieceRef> {

@@ -108,7 +108,14 @@ fn pipeline() -> Pipeline {
 
 fn submission(id: JobId, part: &[u8]) -> Submission {
     let slip = |bytes| vec![notary().sign(Saved { job: id, piece: PieceRef::of(bytes) })];
-    Submission { id, pipeline: pipeline(), parts: slip(part), attachments: slip(b"module"), inputs: vec![] }
+    Submission {
+        id,
+        pipeline: pipeline(),
+        parts: slip(part),
+        attachments: slip(b"module"),
+        inputs: vec![],
+        name: None,
+    }
 }
 
 fn cause<T>(outcome: Result<T, Error>) -> Option<Cause> {

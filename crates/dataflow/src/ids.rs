@@ -26,6 +26,13 @@ impl fmt::Debug for TaskId {
     }
 }
 
+impl JobId {
+    /// Reads an id that is written out with all its digits. Anything shorter may be a prefix or a name.
+    pub fn parse_whole(text: &str) -> Option<Self> {
+        text.parse().ok().filter(|id: &Self| id.to_string().eq_ignore_ascii_case(text))
+    }
+}
+
 impl fmt::Display for JobId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:016x}", self.0)

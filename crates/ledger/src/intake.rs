@@ -35,6 +35,8 @@ pub struct Submission {
     pub inputs: Vec<InputSummary>,
     pub audits: AuditPolicy,
     pub at: UnixTime,
+    /// What the submitter calls the job. Names need not be unique.
+    pub name: Option<String>,
 }
 
 impl Ledger {

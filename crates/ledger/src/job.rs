@@ -16,6 +16,8 @@ pub struct Job {
     pub id: JobId,
     /// Its place in the order of submission.
     pub number: u64,
+    /// What its submitter calls it. Names need not be unique.
+    pub name: Option<String>,
     pub(crate) owner: String,
     pub fingerprint: Hash,
     /// What its upload was cut by. A retry under the same key must cut alike to recognise its input.
@@ -133,12 +135,13 @@ impl StageCounts {
 
 impl Job {
     pub(crate) fn new(number: u64, upload: &Upload, submission: Submission) -> Self {
-        let Submission { job: id, pipeline, parts, inputs, audits, at } = submission;
+        let Submission { job: id, pipeline, parts, inputs, audits, at, name } = submission;
         let blank = Arc::new(Task::default());
         let parts = PieceTable(parts);
         Self {
             id,
             number,
+            name,
             owner: upload.owner.clone(),
             fingerprint: upload.fingerprint,
             draft: upload.draft.clone(),
@@ -164,6 +167,11 @@ impl Job {
             earnings: OrdMap::new(),
             pipeline: Arc::new(pipeline),
         }
+    }
+
+    /// The name of the token that submitted it, for people to read. The root token has no name, and is shown as "root".
+    pub fn owner_name(&self) -> &str {
+        if self.owner.is_empty() { "root" } else { &self.owner }
     }
 
     /// A task of a job that is still running.

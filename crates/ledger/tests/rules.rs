@@ -95,7 +95,8 @@ impl Grid {
         ));
         let audits = AuditPolicy::Weighted;
         grid.apply(Command::Submit(
-            Submission { job: JOB, pipeline, parts: vec![], inputs: vec![], audits, at: 0 }.into(),
+            Submission { job: JOB, pipeline, parts: vec![], inputs: vec![], audits, at: 0, name: None }
+                .into(),
         ));
         grid
     }

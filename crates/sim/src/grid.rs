@@ -151,7 +151,8 @@ impl Sim {
             opened: 0,
         };
         self.leader.append(Command::Open(upload.into()));
-        let submission = Submission { job, pipeline, parts, inputs: Vec::new(), audits: model.audits, at: 0 };
+        let submission =
+            Submission { job, pipeline, parts, inputs: Vec::new(), audits: model.audits, at: 0, name: None };
         self.leader.append(Command::Submit(submission.into()));
         assert!(
             self.ledger().job(job).is_some(),

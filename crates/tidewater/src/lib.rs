@@ -33,7 +33,7 @@ use assay_dataflow::Pipeline;
 use assay_kernel::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
 pub use reference::{Machine, reference};
-pub use result::{Export, export, root_of};
+pub use result::{Export, export, query, root_of};
 
 pub const NAME: &str = "tidewater";
 /// Changes whenever any output byte could.
@@ -54,7 +54,7 @@ pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
     )
 }
 
-/// Why [`reference()`], [`root_of`] or [`export`] failed.
+/// Why [`reference()`], [`root_of`], [`export`] or [`query`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -68,4 +68,10 @@ pub enum Error {
     /// The writer that an export was given failed, as when a pipe is closed.
     #[error(transparent)]
     Output(io::Error),
+    /// A query named something other than a k-mer of the result.
+    #[error("\"{text}\" is not a k-mer of this result: give {k} letters, each A, C, G or T")]
+    NotAKmer { text: String, k: u32 },
+    /// A query needs a shard that is not in this folder.
+    #[error("{} lacks a shard that the query needs; fetch the whole graph", .0.display())]
+    ShardAbsent(PathBuf),
 }

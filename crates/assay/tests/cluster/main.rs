@@ -19,6 +19,7 @@ mod machines;
 mod memory;
 mod outages;
 mod pipelines;
+mod scientist;
 mod user_seals;
 mod volunteer;
 

@@ -7,46 +7,71 @@ use std::{
 
 use anyhow::anyhow;
 use assay_api::{JobStatus, Phase};
-use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use indicatif::{HumanBytes, MultiProgress, ProgressBar};
 use serde_json::json;
 
 use super::{
-    TimedOut,
+    TimedOut, Usage,
     connect::Grid,
     output::{Output, bar, bytes_bar, interruptible},
-    show::{self, count},
+    show,
     submit::Submit,
 };
-use crate::{Client, Error};
+use crate::{Client, Error, Selection};
+
+const JOB: &str = "A job's id, the first few digits of its id, or its name";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Upload reads, and print the job's id once the grid has acknowledged it
     Submit(Submit),
     /// Show how far a job has come
-    Status { job: String },
+    Status {
+        #[arg(help = JOB)]
+        job: String,
+    },
     /// Wait for a job to end: exit 0 if it is finalized, 1 if it failed. An outage of the grid is waited out
     Wait {
+        #[arg(help = JOB)]
         job: String,
         /// Exit 3 if the job has not ended after this long, as in 90s or 2h
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
         timeout: Option<Duration>,
     },
     /// List every job, oldest first
-    List,
+    List {
+        /// Only the jobs of the token with this name
+        #[arg(long, value_name = "NAME")]
+        owner: Option<String>,
+        /// Only the jobs whose names contain this text
+        #[arg(long, value_name = "TEXT")]
+        name: Option<String>,
+        /// Only the jobs that have not ended
+        #[arg(long)]
+        active: bool,
+    },
     /// Download a finalized job's result and receipt, checking every byte
     Fetch {
+        #[arg(help = JOB)]
         job: String,
         /// A new or empty folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// Fetch only this file or folder, as in spectrum.histo or 'graph/*7.*'. It may be repeated
+        #[arg(long, value_name = "PATTERN")]
+        only: Vec<String>,
     },
     /// Stop a job, and delete its input from the grid
-    Cancel { job: String },
+    Cancel {
+        #[arg(help = JOB)]
+        job: String,
+    },
     /// Say why a job is not final yet, and what each conviction cost it
-    Explain { job: String },
+    Explain {
+        #[arg(help = JOB)]
+        job: String,
+    },
 }
 
 impl Command {
@@ -54,34 +79,50 @@ impl Command {
         match self {
             Self::Submit(submit) => submit.run(grid, output, catalog).await,
             Self::Status { job } => {
-                let status = grid.connect()?.status(id(&job)?).await?;
+                let client = grid.connect()?;
+                let status = client.status(client.resolve(&job).await?).await?;
                 output.print(&status, show::status(&status))
             }
             Self::Wait { job, timeout } => {
-                let (client, job) = (grid.connect()?, id(&job)?);
-                let waiting =
-                    tokio::time::timeout(timeout.unwrap_or(Duration::MAX), wait(&client, job, output));
-                waiting.await.map_err(|_| TimedOut(job))?
+                let client = grid.connect()?;
+                let waiting = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), wait(&client, &job));
+                let status = waiting.await.map_err(|_| TimedOut(job.clone()))??;
+                if status.failure.is_none() || output.json {
+                    output.print(&status, show::headline(&status))?;
+                }
+                ensure_finalized(&status)
             }
-            Self::List => {
-                let jobs = grid.connect()?.jobs().await?;
-                output.print(&jobs, show::jobs(&jobs))
+            Self::List { owner, name, active } => {
+                let mut jobs = grid.connect()?.jobs().await?;
+                jobs.retain(|job| {
+                    owner.as_ref().is_none_or(|owner| job.owner == *owner)
+                        && name
+                            .as_ref()
+                            .is_none_or(|text| job.name.as_ref().is_some_and(|name| name.contains(text)))
+                        && !(active && job.phase.is_final())
+                });
+                let is_filtered_out = jobs.is_empty() && (owner.is_some() || name.is_some() || active);
+                output
+                    .print(&jobs, if is_filtered_out { "No job matches.".into() } else { show::jobs(&jobs) })
             }
-            Self::Fetch { job, out } => fetch(grid, id(&job)?, &out, output).await,
+            Self::Fetch { job, out, only } => fetch(grid, &job, &selection(&only)?, &out, output).await,
             Self::Cancel { job } => {
-                let status = grid.connect()?.cancel(id(&job)?).await?;
+                let client = grid.connect()?;
+                let status = client.cancel(client.resolve(&job).await?).await?;
                 output.print(&status, show::headline(&status))
             }
             Self::Explain { job } => {
-                let explanation = grid.connect()?.explain(id(&job)?).await?;
+                let client = grid.connect()?;
+                let explanation = client.explain(client.resolve(&job).await?).await?;
                 output.print(&explanation, show::explanation(&explanation))
             }
         }
     }
 }
 
-fn id(text: &str) -> anyhow::Result<JobId> {
-    text.parse().map_err(|_| anyhow!("there is no job \"{text}\"; `assay job list` shows those there are"))
+/// The files that the `--only` flags name.
+pub(super) fn selection(patterns: &[String]) -> Result<Selection, Usage> {
+    Selection::of(patterns).map_err(|bad| Usage(format!("--only: {bad}")))
 }
 
 /// A bare number is in seconds.
@@ -89,29 +130,42 @@ fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
-async fn wait(client: &Client, job: JobId, output: Output) -> anyhow::Result<()> {
+/// Shows the job's progress until it ends, and returns its last status.
+pub(super) async fn wait(client: &Client, job: &str) -> anyhow::Result<JobStatus> {
     let mut bars = StageBars::default();
-    let waiting = async { Ok(client.wait(job, |news| bars.show(news)).await?) };
-    let advice = format!("The job is still running. To stop it: assay job cancel {job}");
-    let status = interruptible(waiting, advice).await?;
-    drop(bars);
-    if status.failure.is_none() || output.json {
-        output.print(&status, show::headline(&status))?;
-    }
-    status.failure.map_or(Ok(()), |why| Err(anyhow!("job {job} failed: {why}")))
+    let waiting = async {
+        // Looking up a name or a prefix waits out an outage too.
+        let id = loop {
+            match client.resolve(job).await {
+                Err(outage @ Error::Unavailable(_)) => bars.show(Err(&outage)),
+                resolved => break resolved?,
+            }
+        };
+        Ok(client.wait(id, |news| bars.show(news)).await?)
+    };
+    interruptible(waiting, format!("The job is still running. To stop it: assay job cancel {job}")).await
 }
 
-async fn fetch(grid: &Grid, job: JobId, out: &Path, output: Output) -> anyhow::Result<()> {
-    let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
-    let fetching = client.fetch(job, out, grid.pin.grid_key()?, &bar);
+/// The error that a command ends with if the job that it waited for has no result.
+pub(super) fn ensure_finalized(JobStatus { id, failure, .. }: &JobStatus) -> anyhow::Result<()> {
+    failure.as_ref().map_or(Ok(()), |why| Err(anyhow!("job {id} {}", show::failure(why))))
+}
+
+async fn fetch(grid: &Grid, job: &str, only: &Selection, out: &Path, output: Output) -> anyhow::Result<()> {
+    let client = grid.connect()?;
+    let (job, bar) = (client.resolve(job).await?, bytes_bar("fetching"));
+    let fetching = client.fetch_selection(job, only, out, grid.pin.grid_key()?, &bar);
     let fetched = interruptible(fetching, "Nothing was written.").await;
     bar.finish_and_clear();
     let signed = fetched?;
-    let (root, files) = (signed.receipt.root, signed.files.len());
-    let bytes = signed.files.iter().map(|file| file.piece.bytes).sum();
-    let (amount, place) = (count(files as u64, "file"), out.display());
-    let text = format!("Fetched {amount} ({}) and their receipt to {place}\nroot {root}", HumanBytes(bytes));
-    output.print(&json!({ "id": job, "root": root, "files": files, "bytes": bytes }), text)
+    let (root, files) = (signed.receipt.root, only.apply(&signed.files)?);
+    let bytes = files.iter().map(|file| file.piece.bytes).sum();
+    let (amount, place) = (show::share_of_files(files.len(), &signed), out.display());
+    let text = format!(
+        "Fetched and checked {amount} ({}) and the receipt, in {place}\nroot {root}",
+        HumanBytes(bytes)
+    );
+    output.print(&json!({ "id": job, "root": root, "files": files.len(), "bytes": bytes }), text)
 }
 
 /// A bar for each stage, and a line for the job as a whole.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use assay_api::numeric_params;
 use assay_dataflow::Risk;
 use assay_tidewater::{Export, Machine};
 use bytesize::ByteSize;
@@ -15,22 +16,35 @@ use serde_json::json;
 
 use super::{
     connect::Pin,
+    job::selection,
     output::{Output, bytes_bar},
     pipeline::{PipelineFile, authors_sandbox},
     show,
     submit::Counting,
 };
-use crate::{Input, input::set_length, verify};
+use crate::{Input, Rejection, Selection, input::set_length, verify_selection};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Check every byte of a fetched result against its root, and the signature on its receipt
     Verify {
         dir: PathBuf,
+        /// Only these files need be there: the patterns that `job fetch --only` was given
+        #[arg(long, value_name = "PATTERN")]
+        only: Vec<String>,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
         pin: Pin,
+    },
+    /// Print the count of each k-mer, or 0 for one that is not solid (seen at least --min-count times)
+    Query {
+        dir: PathBuf,
+        /// Either strand will do. Or - for the k-mers on the standard input, one a line
+        #[arg(required = true, value_name = "KMER")]
+        kmers: Vec<String>,
+        #[command(flatten)]
+        output: Output,
     },
     /// Print a result as text that other tools read
     Export {
@@ -55,16 +69,25 @@ pub enum Format {
 impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Verify { dir, output, pin } => check(dir, &pin, output),
+            Self::Verify { dir, only, output, pin } => check(dir, &selection(&only)?, &pin, output),
+            Self::Query { dir, kmers, output } => query(dir, kmers, output),
             Self::Export { format, dir, memory } => export(format, dir, memory),
         }
     }
 }
 
-fn check(dir: PathBuf, pin: &Pin, output: Output) -> anyhow::Result<()> {
+fn check(dir: PathBuf, only: &Selection, pin: &Pin, output: Output) -> anyhow::Result<()> {
     let pinned = pin.grid_key()?;
-    let signed =
-        verify(&dir, pinned).with_context(|| format!("{} is not a verified result", dir.display()))?;
+    let verified = verify_selection(&dir, only, pinned).inspect_err(|rejection| {
+        if let Rejection::Missing(_) = rejection {
+            eprintln!("If this folder was fetched with --only, give `result verify` the same --only.");
+        }
+    });
+    let verified = verified.with_context(|| format!("{} is not a verified result", dir.display()))?;
+    for path in &verified.unrelated {
+        eprintln!("warning: {path:?} is not part of the result, and was not checked");
+    }
+    let signed = &verified.receipt;
     if pinned.is_none() {
         eprintln!(
             "warning: no grid key is pinned, and anybody can sign a receipt with a key of their own.\n\
@@ -75,8 +98,26 @@ fn check(dir: PathBuf, pin: &Pin, output: Output) -> anyhow::Result<()> {
     let verdict = json!({
         "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.risk,
         "grid_key": grid_key, "pinned": pinned.is_some(),
+        "params": numeric_params(&signed.receipt.program), "inputs": signed.receipt.inputs,
+        "files": verified.files, "complete": verified.files == signed.files.len(),
     });
-    output.print(&verdict, show::receipt(&signed))
+    output.print(&verdict, show::receipt(&verified))
+}
+
+fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result<()> {
+    ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
+    if kmers == ["-"] {
+        kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
+    }
+    let mut answers = kmers.iter().zip(assay_tidewater::query(&dir, &kmers)?);
+    if output.json {
+        let answers: Vec<_> = answers.map(|(kmer, count)| json!({ "kmer": kmer, "count": count })).collect();
+        return output.print(&answers, "");
+    }
+    // Programs read these lines, so their tabs are not turned into aligned columns.
+    let mut stdout = BufWriter::new(io::stdout().lock());
+    answers.try_for_each(|(kmer, count)| writeln!(stdout, "{kmer}\t{count}"))?;
+    Ok(stdout.flush()?)
 }
 
 fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
@@ -91,9 +132,9 @@ fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> 
         // Unwrapped, so that a closed pipe is seen for what it is.
         Err(assay_tidewater::Error::Output(error)) => Err(error)?,
         Err(assay_tidewater::Error::TooLarge { bytes }) => bail!(
-            "this graph needs about {0}GB of memory as GFA. Give --memory {0}GB if you have that much, or export it \
+            "this graph needs about {0}MB of memory as GFA. Give --memory {0}MB if you have that much, or export it \
              as `graph` or `kmers`, which stream",
-            bytes.div_ceil(bytesize::GB)
+            bytes.div_ceil(bytesize::MB)
         ),
         exported => exported?,
     }

@@ -1,13 +1,21 @@
 //! Replies as text for people. Tabs separate the cells of a table.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use assay_api::{
-    Account, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobStatus, NodeHealth,
-    NodeState, SignedReceipt, StoreHealth, TokenInfo,
+    Account, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobInput, JobStatus,
+    NodeHealth, NodeState, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
+use assay_kernel::InputSummary;
 use indicatif::{HumanBytes, HumanCount};
 
+use crate::Verified;
+
+/// `result verify` names this many of a job's input files. The receipt has them all.
+const INPUTS_SHOWN_MAX: usize = 10;
 /// The last second that can be written as a date: the end of the year 9999.
 const UNIX_TIME_MAX: u64 = 253_402_300_799;
 
@@ -27,19 +35,46 @@ fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> Str
 }
 
 pub fn headline(status: &JobStatus) -> String {
-    let JobStatus { id, phase, root, failure, .. } = status;
-    match (root, failure) {
+    let JobStatus { id, phase, .. } = status;
+    match (status.root, &status.failure) {
         (Some(root), _) if status.activity.data_lost => format!(
             "Job {id} is finalized, but its DATA IS LOST: no notary has a copy of some of its files. Restore a \
              notary from a backup, or submit the job again.\nroot {root}"
         ),
         (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
-        (_, Some(why)) => format!("Job {id} failed: {why}"),
+        (_, Some(why)) => format!("Job {id} {}", failure(why)),
         _ => {
             let state = format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status));
             [vec![state], status.activity.warnings()].concat().join("\n")
         }
     }
+}
+
+/// What became of a job without a result, to follow its id in a sentence.
+pub fn failure(why: &str) -> String {
+    if why == JobStatus::CANCELLED { "was cancelled.".into() } else { format!("failed: {why}") }
+}
+
+/// A program as its users know it: "k-mer count, k=31 min_count=2".
+fn program(name: &str, params: &BTreeMap<String, u64>) -> String {
+    let params: Vec<_> = params.iter().map(|(name, value)| format!("{name}={value}")).collect();
+    match name {
+        assay_tidewater::NAME => format!("k-mer count, {}", params.join(" ")),
+        assay_sandbox::NAME => "own pipeline".into(),
+        other => other.into(),
+    }
+}
+
+/// "a.fq.gz and 7 more", without the folder.
+fn input(JobInput { files, first_file }: &JobInput) -> String {
+    let first = first_file.as_deref().and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or("-");
+    if *files > 1 { format!("{first} and {} more", HumanCount(files - 1)) } else { first.into() }
+}
+
+/// "73 files", or "1 of 73 files".
+pub fn share_of_files(files: usize, signed: &SignedReceipt) -> String {
+    let all = count(signed.files.len() as u64, "file");
+    if files < signed.files.len() { format!("{} of {all}", HumanCount(files as u64)) } else { all }
 }
 
 pub fn fleet_at_work(JobStatus { activity, .. }: &JobStatus) -> String {
@@ -64,21 +99,36 @@ pub fn status(status: &JobStatus) -> String {
     let progress = status.progress;
     let (runs, notary_runs) = (count(progress.runs, "run"), count(progress.notary_runs, "notary run"));
     let (checks, regenerated) = (checks(status), HumanCount(progress.regenerated));
-    format!("{}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated", headline(status))
+    let about = format!(
+        "name\t{}\nowner\t{}\nprogram\t{}\ninput\t{}",
+        status.name.as_deref().unwrap_or("-"),
+        status.owner,
+        program(&status.program, &status.params),
+        input(&status.input)
+    );
+    format!(
+        "{}\n\n{about}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated",
+        headline(status)
+    )
 }
 
 pub fn jobs(jobs: &[JobStatus]) -> String {
     let none = "There are no jobs yet. Start one with: assay job submit READS...";
-    table("JOB\tSUBMITTED\tPROGRAM\tPHASE\tCOMMITTED\tCONVICTED\tROOT", jobs, none, |job| {
-        let JobStatus { id, program, progress, .. } = job;
+    table("JOB\tNAME\tOWNER\tSUBMITTED\tPROGRAM\tINPUT\tPHASE\tROOT", jobs, none, |job| {
+        let JobStatus { id, owner, .. } = job;
         let root = job.root.map_or("-".into(), |root| format!("{root:.12}"));
         let root = if job.activity.data_lost { root + " (DATA IS LOST)" } else { root };
-        let (when, phase, convicted) = (time(job.submitted_at), job.phase.name(), job.convicted.len());
-        format!(
-            "{id}\t{when}\t{program}\t{phase}\t{}/{}\t{convicted}\t{root}",
-            progress.committed, progress.tasks
-        )
+        let (name, when) = (job.name.as_deref().unwrap_or("-"), time(job.submitted_at));
+        let (program, input) = (program(&job.program, &job.params), input(&job.input));
+        format!("{id}\t{name}\t{owner}\t{when}\t{program}\t{input}\t{}\t{root}", phase(job))
     })
+}
+
+fn phase(job: &JobStatus) -> String {
+    match job.failure.as_deref() {
+        Some(JobStatus::CANCELLED) => JobStatus::CANCELLED.into(),
+        _ => job.phase.name().into(),
+    }
 }
 
 pub fn explanation(explanation: &Explanation) -> String {
@@ -88,24 +138,42 @@ pub fn explanation(explanation: &Explanation) -> String {
 }
 
 /// It names the program and the risk, since a pipeline of one's own can write files that look like any other's.
-pub fn receipt(SignedReceipt { receipt, grid_key, files, .. }: &SignedReceipt) -> String {
+pub fn receipt(verified: &Verified) -> String {
+    let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
-    let (program, risk) = (&receipt.program, &receipt.risk);
+    let risk = &receipt.risk;
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root\t{}\nprogram\t{} {}\ngrid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}\
+         root (result checksum)\t{}\nprogram\t{} ({} version {})\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}\
          risk of collusion\t{}\nassuming that\n{}",
-        count(files.len() as u64, "file"),
+        share_of_files(verified.files, &verified.receipt),
         receipt.job,
         receipt.root,
-        program.name,
-        program.version,
+        program(&receipt.program.name, &numeric_params(&receipt.program)),
+        receipt.program.name,
+        receipt.program.version,
+        input_files(&receipt.inputs),
         receipt.convictions.len(),
         stages.collect::<String>(),
         if risk.collusion > 0.0 { format!("{:.1e}", risk.collusion) } else { "none".into() },
         assumptions.collect::<String>(),
     )
+}
+
+/// A line for each file. A path has no tab after it, so that a long one does not widen the table.
+fn input_files(inputs: &[InputSummary]) -> String {
+    let line = |file: &InputSummary| {
+        format!("  \t{}: {}, {}\n", file.name, count(file.bytes, "byte"), count(file.records, "record"))
+    };
+    let mut lines: String = inputs.iter().take(INPUTS_SHOWN_MAX).map(line).collect();
+    if inputs.len() > INPUTS_SHOWN_MAX {
+        lines += &format!(
+            "  \tand {}, named in receipt.json\n",
+            count((inputs.len() - INPUTS_SHOWN_MAX) as u64, "more file")
+        );
+    }
+    lines.trim_start().into()
 }
 
 pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet, store }: &Cluster) -> String {
@@ -202,6 +270,8 @@ mod tests {
         let stage = |name, tasks, committed| json!({ "name": name, "tasks": tasks, "committed": committed, "recomputed": 3, "convictions": 0 });
         let now = |proven| assay_api::StageActivity { proven, ..Default::default() };
         let status = json!({
+            "name": "Estuary survey", "owner": "marine-lab", "params": { "k": 31, "min_count": 2 },
+            "input": { "files": 8, "first_file": "reads/run7-1.fq.gz" },
             "id": "00000000000a55a7", "phase": "running", "program": "tidewater", "submitted_at": 1_800_000_000,
             "progress": {
                 "tasks": 396_000, "committed": 123_456, "runs": 130_000, "audits": 6_538,

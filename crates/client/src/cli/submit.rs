@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::anyhow;
-use assay_api::Acknowledged;
+use assay_api::{Acknowledged, Submission};
+use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use assay_tidewater::{Params, plan::Overrides};
 use clap::value_parser;
@@ -15,12 +16,15 @@ use clap::value_parser;
 use super::{
     Usage,
     connect::Grid,
+    job,
     output::{Output, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, Terms},
+    show,
 };
-use crate::{Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
+use crate::{Client, Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
 
-const WIDTHS: &str = "Widths (planned from the input and the fleet; they never change the result)";
+const WIDTHS: &str =
+    "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
 
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
@@ -29,6 +33,12 @@ pub struct Submit {
     /// @LIST for the names in a file, job:ID/PATH for an earlier result, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// What to call the job. Other users see it, and so do the volunteers who work on it
+    #[arg(long, value_name = "TEXT", value_parser = parse_name)]
+    name: Option<String>,
+    /// After printing the id, wait for the job to end: exit 0 if it is finalized, 1 if it failed. With --json, print its last status instead
+    #[arg(long)]
+    wait: bool,
     #[command(flatten)]
     counting: Counting,
     #[command(flatten)]
@@ -88,11 +98,15 @@ impl Submit {
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        let (request, bar) = (JobRequest { plan, input, key, threads }, bytes_bar("uploading"));
+        let (request, bar) =
+            (JobRequest { plan, input, key, threads, name: self.name }, bytes_bar("uploading"));
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
         let id = submitted
             .map_err(|error| if is_outage(&error) { anyhow!("{error:#}\n{resume}") } else { error })?;
+        if self.wait {
+            return wait_for(&client, id, output).await;
+        }
         eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
         output.print(&Acknowledged { id }, id.to_string())
     }
@@ -102,6 +116,28 @@ impl Submit {
             Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
         Ok(TidewaterPlan { params: self.counting.params()?, widths })
     }
+}
+
+/// The grid would refuse a bad name too, but only after the whole upload.
+fn parse_name(text: &str) -> Result<String, String> {
+    let bytes_max = Submission::NAME_BYTES_MAX;
+    let is_fit = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
+    is_fit.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
+}
+
+/// As text, stdout gets the id alone, as it does without `--wait`, so that a script can capture it either way.
+async fn wait_for(client: &Client, id: JobId, output: Output) -> anyhow::Result<()> {
+    eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
+    if !output.json {
+        output.print(&id, id.to_string())?;
+    }
+    let status = job::wait(client, &id.to_string()).await?;
+    if output.json {
+        output.print(&status, "")?;
+    } else if status.failure.is_none() {
+        eprintln!("{}", show::headline(&status));
+    }
+    job::ensure_finalized(&status)
 }
 
 async fn fetch_results(grid: &Grid, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {

@@ -1,6 +1,6 @@
 //! The hidden folder in which a result is gathered.
 //!
-//! Its files are moved into place at the end, the receipt last: a folder with a receipt holds a whole result.
+//! Its files are moved into place at the end, the receipt last: a folder with a receipt holds all that was asked for.
 //! It is locked, since a second fetch would take what the first has gathered for a killed one's leavings.
 
 use std::{
@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_api::{RECEIPT_FILE, SignedReceipt};
-use assay_dataflow::Listing;
+use assay_dataflow::ResultFile;
 
 const STAGING: &str = ".assay-partial";
 
@@ -23,13 +23,12 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    pub fn create(out: &Path, listing: &Listing) -> io::Result<Self> {
+    pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
         let staging = Self { _lock: lock(&hidden)?, dir: hidden.join("files"), out: out.into(), made_out };
         let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
         fs::create_dir_all(&staging.dir)?;
-        let mut folders: Vec<_> =
-            listing.files().iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+        let mut folders: Vec<_> = files.iter().flat_map(|file| Path::new(&file.path).parent()).collect();
         folders.dedup();
         folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
         Ok(staging)

@@ -93,10 +93,10 @@ pub async fn submit(
             .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
-    let Submission { mut pipeline, inputs, .. } = request;
+    let Submission { mut pipeline, inputs, name, .. } = request;
     let (audits, input) = (shared.config.settle_assurance(&mut pipeline), parts.root().0);
     let submission =
-        assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time() };
+        assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time(), name };
     match propose(&shared, Command::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,
@@ -124,7 +124,8 @@ fn check_submission(
     roster: &Roster,
     catalog: &dyn Catalog,
 ) -> Result<PieceTable, Problem> {
-    let Submission { id, pipeline, parts, attachments, inputs } = request;
+    let Submission { id, pipeline, parts, attachments, inputs, name } = request;
+    name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
     check_pipeline(pipeline, catalog)?;
     if inputs.iter().map(|file| file.name.len() + size_of::<[u64; 2]>()).sum::<usize>() > INPUT_LIST_BYTES_MAX
     {

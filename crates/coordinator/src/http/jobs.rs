@@ -41,12 +41,12 @@ pub async fn status(
     Query(query): Query<StatusQuery>,
 ) -> Reply<JobStatus> {
     let job = find(&ledger, &id)?;
+    let id = job.id;
     if job.ending.is_none() && query.wait_ms > 0 {
-        let _or_not =
-            timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, job.id)).await;
+        let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, id)).await;
         ledger = auth::read(&shared).await?;
     }
-    Ok(Json(report::status(find(&ledger, &id)?, &shared)))
+    Ok(Json(report::status(find(&ledger, &id.to_string())?, &shared)))
 }
 
 async fn ended(shared: &Shared, job: JobId) {
@@ -59,15 +59,16 @@ async fn ended(shared: &Shared, job: JobId) {
 pub async fn cancel(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
     let job = find(&submitter.ledger, &id)?.id;
     submitter.may_change(job)?;
-    let cancel = Command::Fail { job, reason: "cancelled".into(), at: unix_time() };
+    let cancel = Command::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
     match propose(&shared, cancel).await {
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
         _cancelled_or_already_over => {}
     }
-    let status = report::status(find(&auth::read(&shared).await?, &id)?, &shared);
+    let status = report::status(find(&auth::read(&shared).await?, &job.to_string())?, &shared);
     match status.root {
         Some(_) => {
-            Err(Cause::Conflict.because(format!("job {id} is already finalized, and that is for good")))
+            Err(Cause::Conflict
+                .because(format!("job {job} is already finalized, so there is nothing to cancel")))
         }
         None => Ok(Json(status)),
     }
@@ -110,10 +111,25 @@ pub async fn download(
     Ok(Json(admission(&shared, job.id, Access::Download, String::new())))
 }
 
-pub fn find<'a>(ledger: &'a Ledger, id: &str) -> Result<&'a Job, Problem> {
-    let unknown =
-        || Cause::NotFound.because(format!("there is no job {id}; `assay job list` shows those there are"));
-    id.parse().ok().and_then(|id| ledger.job(id)).ok_or_else(unknown)
+/// The job with this id, or else the only one that has this name or whose id starts with this text.
+pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
+    if let Some(job) = JobId::parse_whole(text).and_then(|id| ledger.job(id)) {
+        return Ok(job);
+    }
+    let prefix = text.to_ascii_lowercase();
+    let is_meant = |job: &&Job| job.name.as_deref() == Some(text) || job.id.to_string().starts_with(&prefix);
+    let mut meant = ledger.jobs().filter(is_meant);
+    match (meant.next(), meant.next()) {
+        (Some(only), None) => Ok(only),
+        (Some(one), Some(other)) => Err(Cause::Invalid.because(format!(
+            "\"{text}\" fits {} jobs, such as {} and {}; give an id from `assay job list`",
+            2 + meant.count(),
+            one.id,
+            other.id
+        ))),
+        _ => Err(Cause::NotFound
+            .because(format!("there is no job {text}; `assay job list` shows those there are"))),
+    }
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

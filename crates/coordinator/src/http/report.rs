@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Conviction, JobStatus, Phase, Progress, Receipt, RemainingRisk, StageActivity, StageProof,
-    StageStatus,
+    Activity, Conviction, JobInput, JobStatus, Phase, Progress, Receipt, RemainingRisk, StageActivity,
+    StageProof, StageStatus, numeric_params,
 };
 use assay_commit::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -29,10 +29,17 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
     let mut seen = BTreeSet::new();
     JobStatus {
         id: job.id,
+        name: job.name.clone(),
+        owner: job.owner_name().into(),
         phase: phase(job.phase),
         root,
         failure,
         program: job.pipeline.program.name.clone(),
+        params: numeric_params(&job.pipeline.program),
+        input: JobInput {
+            files: job.inputs.len() as u64,
+            first_file: job.inputs.first().map(|file| file.name.clone()),
+        },
         submitted_at: job.submitted,
         progress: progress(job.progress),
         stages: stages.collect(),

@@ -146,7 +146,7 @@ impl Grid {
         .await;
         let (parts, audits) = (vec![PieceRef::of(b""); tasks as usize], AuditPolicy::Fixed(0.0));
         self.commit(Command::Submit(
-            Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0 }.into(),
+            Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
         ))
         .await;
     }

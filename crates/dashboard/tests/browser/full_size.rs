@@ -104,6 +104,7 @@ impl Grid {
             inputs: vec![],
             audits: Default::default(),
             at: NOW,
+            name: Some("Estuary survey".into()),
         })));
     }
 

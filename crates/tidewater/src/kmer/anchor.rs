@@ -129,6 +129,16 @@ impl Geometry {
         self.rank(upright).wrapping_mul(BUCKET_STEP) % BUCKETS
     }
 
+    /// The bucket of a k-mer's first junction, which has a copy of the k-mer.
+    pub fn bucket_of_kmer(self, kmer: u64) -> u32 {
+        let junction = kmer & mask(self.k - 1);
+        let (Anchor::At(at) | Anchor::Palindrome(at)) = self.anchor(junction);
+        let forward = junction >> (2 * at) & mask(self.m);
+        let upright =
+            if self.is_upright(forward as u32) { forward } else { reverse_complement(forward, self.m) };
+        self.bucket(upright as u32)
+    }
+
     /// The upright m-mer of a bucket.
     pub fn anchor_bases(self, bucket: u32) -> u64 {
         let rank = bucket.wrapping_mul(const { inverse(BUCKET_STEP) });

@@ -3,6 +3,7 @@
 mod export;
 mod gfa;
 pub mod junctions;
+mod query;
 pub mod tree;
 
 use std::{
@@ -16,6 +17,7 @@ use assay_kernel::{Fault, Room, Scratch};
 #[cfg(feature = "lab")]
 pub use export::export_shard;
 pub use export::{Export, export};
+pub use query::query;
 
 use self::tree::Forest;
 use crate::{
@@ -67,16 +69,21 @@ impl Folder {
         Ok(Self { params, graph: result.join(SHARD_FOLDER) })
     }
 
+    /// The shards' files, in the order of their buckets.
+    fn shards(&self) -> Result<Vec<PathBuf>, Error> {
+        let list = |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect();
+        let mut shards: Vec<PathBuf> = at(&self.graph, list)?;
+        shards.sort();
+        Ok(shards)
+    }
+
     /// Visits the shards in order, each opened past its header. Together they must hold every bucket once.
     fn each_shard(
         &self,
         mut each: impl FnMut(Header, BufReader<File>) -> Result<(), Fault>,
     ) -> Result<(), Error> {
-        let list = |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect();
-        let mut shards: Vec<PathBuf> = at(&self.graph, list)?;
-        shards.sort();
         let mut covered = 0;
-        for shard in shards {
+        for shard in self.shards()? {
             at(&shard, |path| {
                 let mut blocks = BufReader::new(File::open(path)?);
                 let header = Header::read(&mut blocks)?;

@@ -39,6 +39,16 @@ impl Naive {
         self.solid().map(|kmer| format!("{kmer}\t{}", self.counts[kmer])).collect()
     }
 
+    /// Every k-mer that was seen, on each strand, and what a query should answer for it.
+    pub fn queries(&self) -> (Vec<String>, Vec<u64>) {
+        let answer = |count: u64| if count >= self.min_count { count } else { 0 };
+        let strands = self
+            .counts
+            .iter()
+            .flat_map(|(kmer, &count)| [kmer.clone(), mirror(kmer)].map(|it| (it, answer(count))));
+        strands.unzip()
+    }
+
     pub fn graph(&self) -> Vec<String> {
         let list = |side: [u64; 4]| side.map(|count| count.to_string()).join(",");
         self.junctions()

@@ -9,7 +9,7 @@ use crate::{
     kmer::{BUCKETS, Geometry, dna},
     lab::reads::Random,
     plan::{COUNT, GRAPH},
-    reference, root_of,
+    query, reference, root_of,
 };
 
 fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
@@ -19,6 +19,12 @@ fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
     assert_eq!(grid.summary(), naive.summary());
     assert!(exported(Export::Kmers, result.path()) == naive.kmers());
     assert!(exported(Export::Graph, result.path()) == naive.graph());
+    let (kmers, counts) = naive.queries();
+    assert!(query(result.path(), &kmers).unwrap() == counts);
+    // Alone, a k-mer cannot be found in a bucket that was read for the sake of another.
+    for (kmer, count) in kmers.iter().zip(counts).step_by(kmers.len() / 16 + 1) {
+        assert_eq!(query(result.path(), &[kmer]).unwrap(), [count], "{kmer}");
+    }
     let gfa = exported(GFA, result.path());
     let segments =
         gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
