@@ -1,4 +1,4 @@
-# Sourced by ./run and ./test: installs what they need, unless it is there already.
+# Sourced by ./run, ./test and the scripts here: installs what they need, unless it is there already.
 
 as_root() {
     if [ "$(id -u)" = 0 ]; then "$@"; else command -v sudo >/dev/null && sudo "$@"; fi
@@ -10,11 +10,14 @@ need() {
     for pair in "$@"; do
         command -v "${pair%%:*}" >/dev/null || missing+=("${pair##*:}")
     done
-    [ ${#missing[@]} -gt 0 ] || return 0
-    echo "Installing ${missing[*]}" >&2
+    [ ${#missing[@]} = 0 ] || install_packages "${missing[@]}"
+}
+
+install_packages() {
+    echo "Installing $*" >&2
     if ! { as_root apt-get update -qq &&
-        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}"; }; then
-        echo "Could not install ${missing[*]}. Have an administrator do it, as with \`apt-get install\`, then run $0 again." >&2
+        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@"; }; then
+        echo "Could not install $*. Have an administrator do it, as with \`apt-get install\`, then run $0 again." >&2
         exit 1
     fi
 }
@@ -26,4 +29,23 @@ need_rust() {
         exit 1
     fi
     need cc:build-essential
+}
+
+# Debian 12 has promtool only in the package of the Prometheus server, which would start a service. So the package
+# is unpacked into the target folder, and not installed.
+need_promtool() {
+    local tools
+    tools=$(realpath -m "${CARGO_TARGET_DIR:-target}/tools")
+    PATH=$PATH:$tools/usr/bin
+    ! command -v promtool >/dev/null || return 0
+    echo "Unpacking promtool into $tools" >&2
+    mkdir -p "$tools"
+    # Later versions of Debian have a package for it alone.
+    download() { (cd "$tools" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; }); }
+    if ! download && ! { as_root apt-get update -qq && download; }; then
+        echo "Could not download promtool. Put it on your PATH, then run $0 again." >&2
+        exit 1
+    fi
+    dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -x -C "$tools" ./usr/bin/promtool
+    rm "$tools"/prom*.deb
 }

@@ -5,6 +5,8 @@
 //! knowing whether a silent node is dead or only slow. A coordinator lists its routes at `/v1/openapi.json`.
 
 mod admin;
+#[cfg(feature = "axum")]
+pub mod disk;
 mod explain;
 mod grid;
 pub mod notary;

@@ -78,7 +78,7 @@ async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     (
         [(header::CONTENT_TYPE, content_type)],
-        api.notary.metrics.render(&api.notary.store, api.notary.health()),
+        api.notary.metrics.render(&api.notary.store, api.notary.health(), &api.notary.scratch),
     )
 }
 

@@ -1,5 +1,7 @@
 //! What a notary counts. Nothing here depends on a tally's value.
 
+use std::path::Path;
+
 use assay_api::notary::{Health, Traffic};
 use assay_net::Limiter;
 use assay_store::Store;
@@ -38,7 +40,7 @@ impl Metrics {
     }
 
     /// In Prometheus's text format.
-    pub fn render(&self, store: &Store, health: Health) -> String {
+    pub fn render(&self, store: &Store, health: Health, dir: &Path) -> String {
         let mut registry = Registry::with_prefix("assay_notary");
         for (name, help, count) in [
             ("to_workers_bytes", "Payload sent to workers", self.to_workers.bytes()),
@@ -67,6 +69,9 @@ impl Metrics {
             ("volumes_needed", "Store volumes that a save needs", needed as u64),
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        for (name, help, value) in assay_api::disk::gauges(dir) {
+            registry.register(name, help, ConstGauge::new(value));
         }
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string cannot fail");

@@ -4,6 +4,7 @@
 
 #![cfg(feature = "lab")]
 
+mod alerts;
 mod client;
 mod coordinators;
 mod dashboard;

@@ -1,0 +1,25 @@
+# An example of how Prometheus watches a grid. Put in your hosts, and copy grid/ca.crt and alerts.yml beside this file.
+# The alert rules rely on the three job names, and on one Prometheus watching one grid.
+global:
+  scrape_interval: 30s
+  evaluation_interval: 30s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: assay-coordinator
+    scheme: https
+    tls_config: { ca_file: ca.crt }
+    static_configs:
+      - targets: [a.example.org:7400, b.example.org:7400, c.example.org:7400]
+
+  - job_name: assay-notary
+    scheme: https
+    tls_config: { ca_file: ca.crt }
+    static_configs:
+      - targets: [a.example.org:7401, b.example.org:7401, c.example.org:7401]
+
+  - job_name: assay-relay
+    static_configs:
+      - targets: [a.example.org:7402]
