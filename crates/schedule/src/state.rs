@@ -5,6 +5,7 @@ mod demand;
 mod fleet;
 mod job;
 mod meter;
+mod read_order;
 mod runner;
 mod takeover;
 
@@ -24,6 +25,7 @@ pub(crate) use self::{
     fleet::{Fleet, Rank, Uplinks},
     job::{JobState, Queued, StageState, StageSummary, TaskState, Turns},
     meter::RateSample,
+    read_order::is_ordered_read,
     runner::{POOLS, Party, Pool, Runner, Uplink},
     takeover::Takeover,
 };

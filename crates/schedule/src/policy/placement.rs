@@ -41,7 +41,7 @@ struct Search<'a> {
 }
 
 pub(crate) fn choose(state: &State, job: &Job, pool: Pool, queued: Queued) -> Choice {
-    let Queued { task, duty, is_routine } = queued;
+    let Queued { task, duty, is_routine, .. } = queued;
     if is_routine && pool == Pool::Gather && shuffle::has_enough_reducers(state, job, task.stage) {
         return Choice::Wait;
     }

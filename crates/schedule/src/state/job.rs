@@ -10,6 +10,7 @@ use assay_protocol::{AttemptId, Duty, Source};
 use super::{
     Attempt, Demand, POOLS, Party, Pool,
     meter::{RateMeter, RateSample, RecentMedian},
+    read_order::{ReadOrder, is_ordered_read},
 };
 use crate::Outage;
 
@@ -73,6 +74,9 @@ pub(crate) struct Debt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Queued {
     pub is_routine: bool,
+    stage: u8,
+    /// For a notary's first read of an output, its place in the [`ReadOrder`]. Zero for everything else.
+    tag: Duration,
     pub task: TaskId,
     pub duty: Duty,
 }
@@ -100,6 +104,7 @@ pub(crate) struct StageState {
     pub output_bytes: RecentMedian<u64>,
     pub demand: Demand,
     pub traffic: Traffic,
+    pub read_order: ReadOrder,
     /// If it feeds a shuffle: how many of its outputs each worker is making, or has yet to send to most readers.
     pub unsent: BTreeMap<NodeId, u32>,
     /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.
@@ -170,6 +175,8 @@ pub(crate) struct TaskState {
     pub slow_for: Duration,
     /// They have been so for long enough, and it is to get another holder.
     pub wants_copy: bool,
+    /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.
+    pub read_tag: Option<Duration>,
     /// Somebody is to run it, so its inputs must be kept available.
     pub wants_inputs: bool,
 }
@@ -213,14 +220,18 @@ impl JobState {
     }
 
     pub fn enqueue(&mut self, pool: Pool, task: TaskId, duty: Duty, is_routine: bool) {
-        let is_new = self.queues[pool as usize].insert(Queued { is_routine, task, duty });
+        let tag = self.task(task).read_tag.filter(|_| is_ordered_read(duty)).unwrap_or_default();
+        let queued = Queued { is_routine, stage: task.stage, tag, task, duty };
+        let is_new = self.queues[pool as usize].insert(queued);
         self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && duty == Duty::Produce);
     }
 
     pub fn dequeue(&mut self, pool: Pool, queued: Queued) {
         let was_first_try = queued.is_routine && queued.duty == Duty::Produce;
         let was_there = self.queues[pool as usize].remove(&queued);
-        self.stage_mut(queued.task.stage).queued -= u32::from(was_there && was_first_try);
+        let stage = self.stage_mut(queued.task.stage);
+        stage.queued -= u32::from(was_there && was_first_try);
+        stage.read_order.advance_to(queued.tag);
     }
 
     pub(super) fn count_attempt(&mut self, attempt: &Attempt) {

@@ -1,5 +1,7 @@
 //! Bringing each dirty task's attempts into line with what it needs.
 
+use std::time::Duration;
+
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, SealState};
 use assay_protocol::Duty;
@@ -8,13 +10,14 @@ use rand::Rng;
 use super::attempts;
 use crate::{
     Proposal,
-    params::TAKEOVER_TASKS_PER_STEP,
+    params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
         audits::{self, Step},
+        estimate,
         needs::{self, Needs, Start},
         shuffle,
     },
-    state::{Pool, StageSummary, State},
+    state::{Pool, StageSummary, State, is_ordered_read},
 };
 
 pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
@@ -53,12 +56,26 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
         match needs::start(state, job, id, duty) {
             Start::Now => {
                 let is_routine = needs::is_routine(state, job, id, duty);
+                tag_read(state, job, id, duty);
                 state.job_mut(job.id).enqueue(Pool::of(job, id, duty), id, duty, is_routine);
             }
             Start::Later => _ = state.parked.insert((job.id, id)),
             Start::No => {}
         }
     }
+}
+
+/// Gives an output that a notary is to read its place in the stage's order, unless it has one.
+fn tag_read(state: &mut State, job: &Job, id: TaskId, duty: Duty) {
+    if !is_ordered_read(duty) || state.task(job.id, id).read_tag.is_some() {
+        return;
+    }
+    let first = state.holders(job, id).next().map(|holder| (holder.id(), holder.uplink.rate));
+    let Some((holder, rate)) = first else { return };
+    let transfer_s = estimate::credible_bytes(state, job, id) as f64 / rate.max(TYPICAL_UPLINK_MIN);
+    let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
+    let tag = state.stage_mut(job.id, id.stage).read_order.tag(holder, transfer);
+    state.task_mut(job.id, id).read_tag = Some(tag);
 }
 
 /// Works out whether the task's output can be had, and notes any change for its readers.
