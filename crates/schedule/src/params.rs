@@ -23,6 +23,8 @@ pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
 pub const SPECULATION_BUDGET_MIN: u32 = 4;
 /// No fresh attempt is expected to be quicker than this, so that a busy machine's hiccup is not taken for a stall.
 pub const FRESH_ATTEMPT_MIN: Duration = millis(1500);
+/// At the end of a stage, a second on an idle core counts as this much waste.
+pub const IDLE_CORE_PRICE: f64 = 0.1;
 /// A holder's rate is projected over what is left of the job's transfers, so it is watched for this share of that time.
 pub const EVIDENCE_SHARE: f64 = 0.1;
 /// Links count as full while a stage's bytes flow at this share of their best rate.

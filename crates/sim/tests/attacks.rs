@@ -725,6 +725,18 @@ mod two_accounts {
         Profile { job: job.with_audit_rate(0.0), worker: pilot.worker, ..Profile::ten_minutes() }
     }
 
+    /// Without backup tasks, each stage waits three times as long as its tasks take, and the job four times in all.
+    #[test]
+    fn backup_tasks_halve_the_delay_that_stallers_cause_in_a_job_that_computes() {
+        let profile = computing();
+        let [calm, attacked] = [Conduct::Honest, Conduct::Stalls].map(|conduct| {
+            let mut plot = plot(&profile, 1, 2, conduct);
+            let job = plot.grid.submit(profile.job.clone());
+            plot.time(job, 1e5, |_, _| {})
+        });
+        assert!(attacked <= 2.5 * calm, "{attacked:.0} s against {calm:.0}");
+    }
+
     #[test]
     #[ignore = "an open weakness: see journal/slowness.md"]
     fn two_stallers_in_a_job_that_computes() {

@@ -21,7 +21,10 @@ use assay_protocol::Duty;
 
 use super::{audits, estimate};
 use crate::{
-    params::{EVIDENCE_SHARE, SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN},
+    params::{
+        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
+        SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
+    },
     state::{Attempt, Pool, RateSample, Runner, State},
 };
 
@@ -51,7 +54,22 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Du
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
     let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
-    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, fresh_s, 0.0).then_some(waited)
+    let waste_s = fresh_s - idle_compute_s(state, job, stage);
+    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0).then_some(waited)
+}
+
+/// How much of a rival's time would be spent on a core that has nothing else to do, and so is not counted as waste.
+///
+/// Once all but a few of a stage's tasks are done, the job is waiting for those few, and most cores are idle. A rival is then
+/// one of MapReduce's backup tasks (Dean and Ghemawat 2004). The bytes that it fetches still count in full.
+fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
+    let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
+    let unfinished = tasks - job.counts(stage).standing;
+    if unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
+        return 0.0;
+    }
+    let run_time = soft.run_time.get().unwrap_or_default();
+    run_time.saturating_sub(FRESH_ATTEMPT_MIN).as_secs_f64() * (1.0 - IDLE_CORE_PRICE)
 }
 
 /// Since when nothing outside the worker has kept an attempt from finishing, going by what others have reported.
