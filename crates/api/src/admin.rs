@@ -98,3 +98,19 @@ pub struct TokenInfo {
 pub struct Pardon {
     pub account: String,
 }
+
+/// Turns away every worker of an account, until a [`Pardon`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Suspension {
+    pub account: String,
+}
+
+/// Changes how an account appears on the public page. What is absent stays as it is.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AccountEdit {
+    pub account: String,
+    /// Empty to leave the team.
+    pub team: Option<String>,
+    /// Whether the page leaves out the account's name.
+    pub anonymous: Option<bool>,
+}

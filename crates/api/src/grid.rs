@@ -89,6 +89,11 @@ pub struct Account {
     /// Credit: runs whose output went into a finalized result.
     pub tasks: u64,
     pub bytes: u64,
+    #[serde(default)]
+    pub team: Option<String>,
+    /// Whether the public page leaves out its name.
+    #[serde(default)]
+    pub anonymous: bool,
 }
 
 /// Two signed answers for the same program and inputs: the worker's, and a notary's that differs.

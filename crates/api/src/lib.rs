@@ -11,6 +11,7 @@ mod explain;
 mod grid;
 pub mod notary;
 mod problem;
+mod public;
 mod receipt;
 #[cfg(feature = "axum")]
 pub mod server;
@@ -18,11 +19,16 @@ mod status;
 mod upload;
 
 pub use admin::{
-    InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope, TokenInfo,
+    AccountEdit, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope,
+    Suspension, TokenInfo,
 };
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{Account, Cluster, Conviction, Fleet, NodeHealth, NodeState, StoreHealth};
 pub use problem::{Cause, Problem};
+pub use public::{
+    ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,
+    RankedAccount, RankedTeam, RequestSecret, RequestStatus,
+};
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
 pub use status::{
     Activity, JobInput, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery, numeric_params,

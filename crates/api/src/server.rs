@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{Router, extract::ConnectInfo};
 use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -97,7 +97,7 @@ impl Server {
         self.listener.local_addr()
     }
 
-    /// Serves for ever. Dropping this future ends every connection.
+    /// Serves for ever. Dropping this future ends every connection. Handlers get the client's address as [`ConnectInfo`].
     pub async fn serve(self, router: Router) {
         self.serve_at_most(CROWD, router).await;
     }
@@ -109,7 +109,10 @@ impl Server {
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            seats.offer(from.ip(), greet(stream, self.door.clone(), router.clone(), crowded.subscribe()));
+            seats.offer(
+                from.ip(),
+                greet(stream, from, self.door.clone(), router.clone(), crowded.subscribe()),
+            );
             if seats.taken() >= crowd {
                 crowded.send_replace(());
             }
@@ -139,7 +142,13 @@ async fn dismissal(mut crowded: watch::Receiver<()>) {
     tokio::time::sleep(CROWDED_GRACE).await;
 }
 
-async fn greet(stream: TcpStream, door: Door, router: Router, crowded: watch::Receiver<()>) {
+async fn greet(
+    stream: TcpStream,
+    from: SocketAddr,
+    door: Door,
+    router: Router,
+    crowded: watch::Receiver<()>,
+) {
     let _ = stream.set_nodelay(true);
     let mut dismissed = pin!(dismissal(crowded));
     if let Some((first_byte, lodger)) = door.lodger {
@@ -152,20 +161,26 @@ async fn greet(stream: TcpStream, door: Door, router: Router, crowded: watch::Re
             return lodger(stream).await;
         }
     }
-    let Some(tls) = door.tls else { return converse(stream, router, dismissed).await };
+    let Some(tls) = door.tls else { return converse(stream, from, router, dismissed).await };
     let handshake = tokio::select! {
         handshake = tokio::time::timeout(GREETING_TIMEOUT, tls.accept(stream)) => handshake,
         () = &mut dismissed => return,
     };
     if let Ok(Ok(stream)) = handshake {
-        converse(stream, router, dismissed).await;
+        converse(stream, from, router, dismissed).await;
     }
 }
 
 /// Once dismissed, it finishes the request that it has begun to answer, if any, and hangs up.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, dismissed: impl Future) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    from: SocketAddr,
+    router: Router,
+    dismissed: impl Future,
+) {
     let (router, has_asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
-    let service = service_fn(|request| {
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(ConnectInfo(from));
         has_asked.store(true, Relaxed);
         router.call(request)
     });

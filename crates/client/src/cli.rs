@@ -9,6 +9,7 @@ mod output;
 mod pipeline;
 mod result;
 mod show;
+mod sign_up;
 mod submit;
 
 use std::sync::Arc;
@@ -32,7 +33,11 @@ pub enum Command {
     Cluster(Remote<admin::Cluster>),
     /// Invite volunteers
     Invitation(Remote<admin::Invitation>),
-    /// List volunteers' accounts, and pardon them
+    /// Approve or decline the requests for accounts that come from the public page
+    Request(Remote<sign_up::Request>),
+    /// Describe the project on the public page
+    Project(Remote<sign_up::Project>),
+    /// List volunteers' accounts, suspend and pardon them, and set their teams
     Account(Remote<admin::Account>),
     /// List the workers that were caught lying
     Conviction(Remote<admin::Conviction>),
@@ -58,6 +63,8 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Command::Pipeline(command) => command.run(),
         Command::Cluster(cluster) => cluster.command.run(&cluster.grid.connect()?, cluster.output).await,
         Command::Invitation(invite) => invite.command.run(&invite.grid.connect()?, invite.output).await,
+        Command::Request(request) => request.command.run(&request.grid.connect()?, request.output).await,
+        Command::Project(project) => project.command.run(&project.grid.connect()?, project.output).await,
         Command::Account(account) => account.command.run(&account.grid.connect()?, account.output).await,
         Command::Conviction(liars) => liars.command.run(&liars.grid.connect()?, liars.output).await,
         Command::Token(token) => token.command.run(&token.grid.connect()?, token.output).await,

@@ -3,13 +3,15 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
-    Account, Acknowledged, Admission, Cause, Cluster, Conviction, Explanation, Fleet, InvitationInfo,
-    IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
-    Pardon, Scope, SignedReceipt, StoreHealth, Submission, TokenInfo, Upload,
+    Account, AccountEdit, Acknowledged, Admission, ApprovedRequest, Cause, Cluster, Conviction, Explanation,
+    Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload,
+    NodeHealth, NodeState, Pardon, PendingRequest, Scope, SignedReceipt, StoreHealth, Submission, Suspension,
+    TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commit::Hash;
 use assay_dataflow::JobId;
+use assay_protocol::Project;
 use bytes::Bytes;
 use futures::future::join_all;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -190,6 +192,48 @@ impl Client {
 
     pub async fn pardon(&self, account: &str) -> Result<(), Error> {
         self.post("/v1/pardons", &Pardon { account: account.into() }).await
+    }
+
+    /// Turns away every worker of an account, until [`pardon`](Self::pardon).
+    pub async fn suspend(&self, account: &str) -> Result<(), Error> {
+        self.post("/v1/suspensions", &Suspension { account: account.into() }).await
+    }
+
+    /// Changes how an account appears on the public page.
+    pub async fn edit_account(&self, edit: &AccountEdit) -> Result<(), Error> {
+        self.post("/v1/accounts/edit", edit).await
+    }
+
+    /// How the project describes itself.
+    pub async fn project(&self) -> Result<Project, Error> {
+        self.get("/v1/project").await
+    }
+
+    /// Replaces the project's description.
+    pub async fn set_project(&self, project: &Project) -> Result<(), Error> {
+        self.post("/v1/project", project).await
+    }
+
+    /// The pending requests for accounts, oldest first.
+    pub async fn account_requests(&self) -> Result<Vec<PendingRequest>, Error> {
+        self.get("/v1/requests").await
+    }
+
+    /// Gives each request an account, unless it has been declined.
+    pub async fn approve_requests(&self, ids: &[Hash]) -> Result<Vec<ApprovedRequest>, Error> {
+        let mut approved = Vec::new();
+        for batch in ids.chunks(PendingRequest::BATCH_MAX) {
+            approved.append(&mut self.post("/v1/requests/approve", &batch).await?);
+        }
+        Ok(approved)
+    }
+
+    /// Forgets requests, unless they have been approved.
+    pub async fn decline_requests(&self, ids: &[Hash]) -> Result<(), Error> {
+        for batch in ids.chunks(PendingRequest::BATCH_MAX) {
+            let () = self.post("/v1/requests/decline", &batch).await?;
+        }
+        Ok(())
     }
 
     /// One invitation for each of `accounts`, in order.

@@ -8,6 +8,7 @@ use assay_ledger::Ledger;
 use assay_net::{Endpoint, Relay, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
 use assay_replica::Unavailable;
+use assay_website::Ranking;
 
 use crate::{
     gateway::would_admit,
@@ -95,10 +96,10 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             Reply::Admits(admits(shared, node, invitation).await?)
         }
         // Credit is only shown, so it need not cost the leader a round.
-        (Asker::Worker(worker), Ask::Credit) if replica.health().is_ready() => {
-            Reply::Credit(replica.peek(|ledger| credit(ledger, worker)))
+        (Asker::Worker(worker), Ask::Credit) => {
+            let snapshot = shared.public_snapshot().await?;
+            Reply::Credit(replica.peek(|ledger| credit(ledger, &snapshot.ranking, worker)))
         }
-        (Asker::Worker(_), Ask::Credit) => return Err(Unavailable::CatchingUp),
         _ => Reply::Unavailable("this node may not ask that".to_owned()),
     })
 }
@@ -123,10 +124,20 @@ async fn admits(
     shared.replica.read(check).await
 }
 
-fn credit(ledger: &Ledger, worker: NodeId) -> Credit {
+fn credit(ledger: &Ledger, ranking: &Ranking, worker: NodeId) -> Credit {
     let members = ledger.members();
     let Some(account) = members.account_of(worker).map(|id| members.account(id)) else {
         return Credit::default();
     };
-    Credit { account: account.name.clone(), tasks: account.proven_tasks, bytes: account.proven_bytes }
+    let rank = ranking.rank(account.proven_tasks);
+    Credit {
+        account: account.name.clone(),
+        tasks: account.proven_tasks,
+        bytes: account.proven_bytes,
+        rank,
+        // The ranking may be a second older than the account's first credit.
+        ranked_accounts: ranking.ranked().max(rank.unwrap_or(0)),
+        team: account.team.clone(),
+        project: ledger.project().clone(),
+    }
 }

@@ -10,7 +10,10 @@ mod explain;
 mod grid;
 mod intake;
 mod jobs;
+mod public;
+mod rate_limit;
 mod report;
+mod volunteers;
 
 use std::sync::Arc;
 
@@ -24,7 +27,7 @@ use axum::{
     body::to_bytes,
     extract::{DefaultBodyLimit, State},
     http::header::CONTENT_TYPE,
-    middleware::map_response,
+    middleware::{from_fn_with_state, map_response},
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -37,7 +40,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::shared::{Shared, unix_time};
+pub(crate) use self::rate_limit::RateLimits;
+use crate::{
+    scrape,
+    shared::{Shared, unix_time},
+};
 
 /// A slip is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
 const SUBMISSION_BYTES_MAX: usize = 128 << 20;
@@ -57,9 +64,13 @@ struct Document;
 
 pub(crate) fn router(shared: Arc<Shared>) -> Router {
     let (router, document) = routes();
-    let router = router.route("/v1/openapi.json", get(Json(document))).merge(assay_dashboard::page());
+    let router = router
+        .route("/v1/openapi.json", get(Json(document)))
+        .merge(assay_dashboard::page())
+        .merge(assay_website::page());
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
-    router.fallback(unknown).layer(map_response(as_problem)).with_state(shared)
+    let router = router.fallback(unknown).layer(map_response(as_problem)).with_state(shared.clone());
+    router.merge(scrape::router(shared.clone())).layer(from_fn_with_state(shared, rate_limit::limit))
 }
 
 /// Routes and their documentation come from the same declarations, so neither can go stale.
@@ -88,11 +99,26 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(admin::revoke_token))
         .routes(routes!(admin::pardon))
         .routes(routes!(admin::recover))
+        .routes(routes!(volunteers::project, volunteers::set_project))
+        .routes(routes!(volunteers::requests))
+        .routes(routes!(volunteers::approve))
+        .routes(routes!(volunteers::decline))
+        .routes(routes!(volunteers::suspend))
+        .routes(routes!(volunteers::edit_account))
+        .merge(public_routes())
         .routes(routes!(dashboard::overview))
         .routes(routes!(dashboard::view))
         .split_for_parts();
     document_what_all_share(&mut document);
     (router, document)
+}
+
+fn public_routes() -> OpenApiRouter<Arc<Shared>> {
+    OpenApiRouter::new()
+        .routes(routes!(public::summary))
+        .routes(routes!(public::request_account))
+        .routes(routes!(public::request_status))
+        .layer(DefaultBodyLimit::max(public::BODY_BYTES_MAX))
 }
 
 fn document_what_all_share(document: &mut openapi::OpenApi) {
@@ -140,8 +166,13 @@ fn refused(refusal: Refusal) -> Problem {
     match refusal {
         UnknownJob | UnknownAccount | UnknownInvitation | UnknownToken => Cause::NotFound.because(refusal),
         JobEnded | KeyReused => Cause::Conflict.because(refusal),
+        SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),
         _ => Cause::Invalid.because(refusal),
     }
+}
+
+fn invalid(why: impl ToString) -> Problem {
+    Cause::Invalid.because(why)
 }
 
 fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {

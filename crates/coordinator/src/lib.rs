@@ -21,6 +21,7 @@ mod leader;
 mod link;
 mod metrics;
 mod porch;
+mod public_cache;
 mod pulse;
 mod scrape;
 mod shared;
@@ -83,6 +84,8 @@ impl Coordinator {
             metrics,
             pulse,
             troubles: Default::default(),
+            public_cache: Default::default(),
+            rate_limits: Default::default(),
         });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
@@ -93,7 +96,7 @@ impl Coordinator {
         parts.spawn(log_health(shared.clone()));
         parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
         parts.spawn(gateway.follow(council.clone(), lobby));
-        parts.spawn(server.serve(http::router(shared.clone()).merge(scrape::router(shared.clone()))));
+        parts.spawn(server.serve(http::router(shared.clone())));
         Ok(Self { shared, council, parts, porch })
     }
 

@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub proposals: Counter,
     pub proposal_bytes: Counter,
     pub scheduling_microseconds: Counter,
+    pub rate_limited_requests: Counter,
     pub sessions: Gauge,
 }
 
@@ -30,6 +31,11 @@ impl Metrics {
             ("refusals", "Runners turned away", &self.refusals),
             ("dials_put_off", "Dials that found no room for their handshake", &self.dials_put_off),
             ("false_alarms", "Runners that spoke again after being given up for gone", &self.false_alarms),
+            (
+                "rate_limited_requests",
+                "HTTP requests with no valid token that were over the limit",
+                &self.rate_limited_requests,
+            ),
             ("proposals", "Commands that the scheduler had committed", &self.proposals),
             ("proposal_bytes", "Their size in the log", &self.proposal_bytes),
             (

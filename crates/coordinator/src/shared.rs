@@ -17,7 +17,9 @@ use assay_schedule::JobActivity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Config, metrics::Metrics, pulse::Pulse, troubles::Troubles};
+use crate::{
+    Config, http::RateLimits, metrics::Metrics, public_cache::PublicCache, pulse::Pulse, troubles::Troubles,
+};
 
 /// By this time after a change, nobody still looks at the ledger from before it.
 const READERS_GONE: Duration = Duration::from_secs(1);
@@ -33,6 +35,8 @@ pub(crate) struct Shared {
     pub metrics: Metrics,
     pub pulse: Pulse,
     pub troubles: Troubles,
+    pub public_cache: PublicCache,
+    pub rate_limits: RateLimits,
 }
 
 impl Shared {

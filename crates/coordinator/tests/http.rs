@@ -139,7 +139,9 @@ async fn every_route_asks_for_the_scope_that_it_should() {
         tokens.push((scope, grid.root.create_token(scope.name(), scope).await.unwrap().token));
     }
     let (document, http) = (openapi(&grid).await, reqwest::Client::new());
-    let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| *path != "/healthz");
+    let open = ["/healthz", "/v1/public", "/v1/public/requests", "/v1/public/requests/status"];
+    let paths =
+        document["paths"].as_object().unwrap().iter().filter(|(path, _)| !open.contains(&path.as_str()));
     let routes: Vec<_> = paths
         .flat_map(|(path, item)| item.as_object().unwrap().iter().map(move |route| (path, route)))
         .collect();

@@ -6,7 +6,7 @@ const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 const FILES: [(&str, &str, &str); 10] = [
-    ("/", HTML, include_str!("../web/index.html")),
+    ("/dashboard", HTML, include_str!("../web/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
     ("/dashboard/mark.svg", "image/svg+xml", include_str!("../web/mark.svg")),
     ("/dashboard/main.js", SCRIPT, include_str!("../web/main.js")),
@@ -23,7 +23,7 @@ const FILES: [(&str, &str, &str); 10] = [
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src *; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-/// Serves the page at `/`.
+/// Serves the page at `/dashboard`.
 pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.into_iter().fold(Router::new(), |router, (path, content_type, body)| {
         let headers = [

@@ -2,10 +2,10 @@
 
 use assay_commit::{Hash, NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Answer, Duty, Finding};
+use assay_protocol::{Answer, Duty, Finding, Project};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Admin, Submission, Upload};
+use crate::{AccountId, AcmeUpdate, Admin, SignUp, Submission, Upload};
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
 pub type UnixTime = u64;
@@ -58,6 +58,10 @@ pub enum Command {
         auditor: AccountId,
         why: Silence,
     },
+    /// Replaces the project's description.
+    SetProject(Box<Project>),
+    SignUp(SignUp),
+    Acme(Box<AcmeUpdate>),
 }
 
 impl Command {
@@ -114,6 +118,16 @@ pub enum Refusal {
     UnknownAccount,
     #[error("there is no such token")]
     UnknownToken,
+    #[error("the grid's operator has suspended the account; ask the operator")]
+    SuspendedByOperator,
+    #[error("this project is not taking requests for accounts at present")]
+    SignUpClosed,
+    #[error(
+        "many requests from your network are waiting already; try again once the operator has answered them"
+    )]
+    TooManyRequestsFromNetwork,
+    #[error("the queue of requests is full; try again in a few days")]
+    TooManyRequests,
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

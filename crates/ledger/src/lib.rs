@@ -7,26 +7,30 @@
 //!
 //! Cloning a ledger is cheap, so readers and snapshots never hold up the log.
 
+mod acme;
 mod command;
 mod conviction;
 mod intake;
 mod job;
 mod members;
+mod sign_up;
 mod task;
 mod work;
 
 use std::sync::Arc;
 
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Answer, Duty, Finding};
+use assay_protocol::{Answer, Duty, Finding, Project};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
 pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
+pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use task::{Output, SealState, Signer, SpotCheck, Standing, Task};
 use work::Work;
 
@@ -39,6 +43,9 @@ pub struct Ledger {
     jobs: OrdMap<JobId, Arc<Job>>,
     running: OrdSet<JobId>,
     convictions: Vector<Conviction>,
+    project: Arc<Project>,
+    account_requests: AccountRequests,
+    acme: Arc<Acme>,
 }
 
 impl Ledger {
@@ -60,11 +67,30 @@ impl Ledger {
             Command::EndAudit { job, task, auditor, why } => {
                 self.on_task(job, task, changes, |work| work.end_audit(task, auditor, why))
             }
+            Command::SetProject(project) => {
+                self.project = project.into();
+                Outcome::Done
+            }
+            Command::SignUp(command) => self.sign_up(command),
+            Command::Acme(update) => {
+                Arc::make_mut(&mut self.acme).apply(*update);
+                Outcome::Done
+            }
         }
     }
 
     pub fn members(&self) -> &Members {
         &self.members
+    }
+
+    /// How the operator describes the project.
+    pub fn project(&self) -> &Project {
+        &self.project
+    }
+
+    /// The public page's certificate, and the state of its renewal.
+    pub fn acme(&self) -> &Acme {
+        &self.acme
     }
 
     pub fn job(&self, id: JobId) -> Option<&Job> {

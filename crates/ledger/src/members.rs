@@ -23,6 +23,24 @@ pub struct Account {
     /// Runs whose output went into a finalized result, and the bytes that they wrote.
     pub proven_tasks: u64,
     pub proven_bytes: u64,
+    pub team: Option<String>,
+    /// Whether the public page leaves out its name.
+    pub anonymous: bool,
+    /// How often the operator has suspended it.
+    pub suspensions: u32,
+    /// Whether its latest suspension was the operator's, and not a conviction's.
+    suspended_by_operator: bool,
+}
+
+impl Account {
+    /// Refuses an account that is suspended, and says by whom.
+    fn check_standing(&self) -> Result<(), Refusal> {
+        match (self.suspended, self.suspended_by_operator) {
+            (false, _) => Ok(()),
+            (true, false) => Err(Refusal::Suspended),
+            (true, true) => Err(Refusal::SuspendedByOperator),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +84,8 @@ pub enum Admin {
         account: String,
         /// How many convictions the ledger held when the pardon was given. If it is delayed, it lifts no later one.
         convictions: usize,
+        /// Likewise, the account's [`Account::suspensions`] at that time.
+        suspensions: u32,
     },
     IssueToken {
         token: Hash,
@@ -73,6 +93,16 @@ pub enum Admin {
         scope: Scope,
     },
     RevokeToken(Hash),
+    /// Turns away the account's workers until a pardon. Unlike a conviction, it voids none of their work.
+    Suspend {
+        account: String,
+    },
+    /// Changes those fields of an account that are given.
+    EditAccount {
+        account: String,
+        team: Option<Option<String>>,
+        anonymous: Option<bool>,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -119,6 +149,11 @@ impl Members {
         &self.accounts[id.0 as usize]
     }
 
+    /// The account that has this name.
+    pub fn find(&self, name: &str) -> Option<AccountId> {
+        self.by_name.get(name).copied()
+    }
+
     pub fn accounts(&self) -> impl Iterator<Item = (AccountId, &Account)> {
         (0..).map(AccountId).zip(&self.accounts)
     }
@@ -136,11 +171,9 @@ impl Members {
     }
 
     fn usable(&self, invitation: &Hash) -> Result<&Invitation, Refusal> {
-        match self.invitations.get(invitation).ok_or(Refusal::UnknownInvitation)? {
-            found if self.account(found.account).suspended => Err(Refusal::Suspended),
-            found if found.revoked => Err(Refusal::InvitationRevoked),
-            found => Ok(found),
-        }
+        let found = self.invitations.get(invitation).ok_or(Refusal::UnknownInvitation)?;
+        self.account(found.account).check_standing()?;
+        if found.revoked { Err(Refusal::InvitationRevoked) } else { Ok(found) }
     }
 
     pub(crate) fn enroll(&mut self, worker: NodeId, invitation: Hash, at: UnixTime) -> Outcome {
@@ -160,8 +193,7 @@ impl Members {
         match admin {
             Admin::Invite { invitation, account, expires } => {
                 let account = self.find_or_create(account);
-                let fresh = Invitation { account, expires, revoked: false, workers: 0 };
-                self.invitations.entry(invitation).or_insert(fresh);
+                self.invite(invitation, account, expires);
             }
             Admin::RevokeInvitation(invitation) => match self.invitations.get_mut(&invitation) {
                 Some(found) => {
@@ -170,9 +202,12 @@ impl Members {
                 }
                 None => return Outcome::Refused(Refusal::UnknownInvitation),
             },
-            Admin::Pardon { account, convictions } => match self.by_name.get(&account) {
+            Admin::Pardon { account, convictions, suspensions } => match self.by_name.get(&account) {
                 Some(&id) if self.account(id).last_conviction >= Some(convictions) => {
                     return Outcome::Refused(Refusal::Suspended);
+                }
+                Some(&id) if self.account(id).suspensions > suspensions => {
+                    return Outcome::Refused(Refusal::SuspendedByOperator);
                 }
                 Some(id) => self.accounts[id.0 as usize].suspended = false,
                 None => return Outcome::Refused(Refusal::UnknownAccount),
@@ -184,8 +219,40 @@ impl Members {
                 Some(found) => found.revoked = true,
                 None => return Outcome::Refused(Refusal::UnknownToken),
             },
+            Admin::Suspend { account } => {
+                let Some(id) = self.find(&account) else { return Outcome::Refused(Refusal::UnknownAccount) };
+                let account = &mut self.accounts[id.0 as usize];
+                (account.suspended, account.suspended_by_operator) = (true, true);
+                account.suspensions = account.suspensions.saturating_add(1);
+                changes.push(Change::Account(id));
+            }
+            Admin::EditAccount { account, team, anonymous } => {
+                let Some(id) = self.find(&account) else { return Outcome::Refused(Refusal::UnknownAccount) };
+                let account = &mut self.accounts[id.0 as usize];
+                account.team = team.unwrap_or(account.team.take());
+                account.anonymous = anonymous.unwrap_or(account.anonymous);
+            }
         }
         Outcome::Done
+    }
+
+    /// Invites a stranger to an account that is always new: asking for somebody else's name must not give their account.
+    pub(crate) fn invite_newcomer(&mut self, invitation: Hash, mut name: String, team: Option<String>) {
+        while self.by_name.contains_key(&name) {
+            name = format!("{name}#{}", self.accounts.len());
+        }
+        let account = self.find_or_create(name);
+        self.accounts[account.0 as usize].team = team;
+        self.invite(invitation, account, None);
+    }
+
+    fn invite(&mut self, invitation: Hash, account: AccountId, expires: Option<UnixTime>) {
+        self.invitations.entry(invitation).or_insert(Invitation {
+            account,
+            expires,
+            revoked: false,
+            workers: 0,
+        });
     }
 
     fn find_or_create(&mut self, name: String) -> AccountId {
@@ -198,6 +265,7 @@ impl Members {
     pub(crate) fn suspend(&mut self, id: AccountId, conviction: usize) {
         let account = &mut self.accounts[id.0 as usize];
         (account.suspended, account.last_conviction) = (true, Some(conviction));
+        account.suspended_by_operator = false;
     }
 
     pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>) {

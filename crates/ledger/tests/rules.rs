@@ -412,6 +412,21 @@ fn the_true_root_with_another_table_does_not_buy_a_notarys_run() {
 }
 
 #[test]
+fn an_operators_suspension_accuses_nobody_and_outlasts_an_older_pardon() {
+    let mut grid = Grid::sealed();
+    grid.answer(0, FIRST, TRUTH);
+    grid.apply(Command::Admin(Admin::Suspend { account: "0".into() }));
+    let suspended = Outcome::Refused(Refusal::SuspendedByOperator);
+    assert_eq!(grid.enroll(10, 0, 0), suspended);
+    let pardon =
+        |suspensions| Command::Admin(Admin::Pardon { account: "0".into(), convictions: 0, suspensions });
+    grid.apply(pardon(0));
+    assert_eq!(grid.answer(0, LAST, TRUTH), suspended, "the pardon is older than the suspension");
+    grid.apply(pardon(1));
+    assert_eq!((grid.answer(0, LAST, TRUTH), grid.convicted()), (Outcome::Done, vec![]));
+}
+
+#[test]
 fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
     let mut grid = Grid::sealed();
     grid.enroll(10, 0, 0);
@@ -421,7 +436,8 @@ fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
     assert_eq!(grid.answer(10, LAST, TRUTH), suspended);
     assert_eq!(grid.enroll(11, 0, 0), suspended);
     assert_eq!(grid.enroll(0, 1, 0), suspended, "another invitation does not launder a worker");
-    let pardon = |convictions| Command::Admin(Admin::Pardon { account: "0".into(), convictions });
+    let pardon =
+        |convictions| Command::Admin(Admin::Pardon { account: "0".into(), convictions, suspensions: 0 });
     grid.apply(pardon(0));
     assert_eq!(grid.answer(10, LAST, TRUTH), suspended, "the pardon is older than the conviction");
     grid.apply(pardon(1));

@@ -6,6 +6,8 @@ use assay_commit::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
+use crate::Project;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
     /// Notaries only. Read linearizably.
@@ -97,6 +99,13 @@ pub struct Credit {
     pub account: String,
     pub tasks: u64,
     pub bytes: u64,
+    /// The account's place on the leaderboard, from 1. It has none until it has credit.
+    pub rank: Option<u64>,
+    /// How many accounts have a rank.
+    pub ranked_accounts: u64,
+    pub team: Option<String>,
+    /// What the work was for.
+    pub project: Project,
 }
 
 /// Signed by the grid: its bearer may use the notaries for this job, until this Unix time.

@@ -11,6 +11,7 @@ mod failure;
 mod grid;
 pub mod placement;
 mod progress;
+mod project;
 mod session;
 mod version;
 
@@ -20,6 +21,7 @@ pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_ch
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use progress::{Missing, Progress};
+pub use project::Project;
 pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
 pub use version::{
     Build, FIRST_NEGOTIATED_PROTOCOL, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS,

@@ -60,7 +60,7 @@ impl fmt::Display for Report {
         let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));
         writeln!(f, "so far   {} tasks done, {sent} sent, {received} received", status.finished)?;
         match &self.credit {
-            Some(Credit { account, tasks, bytes }) => {
+            Some(Credit { account, tasks, bytes, .. }) => {
                 writeln!(f, "credit   {tasks} tasks ({}) in finalized results, for {account}", size(*bytes))?;
             }
             None => writeln!(f, "credit   unknown until a coordinator answers")?,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use assay_api::{NodeState, Scope};
+use assay_api::{AccountEdit, NodeState, Scope};
 use assay_commit::Hash;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
@@ -106,8 +106,22 @@ impl Invitation {
 pub enum Account {
     /// List accounts, those with the most proven work first
     List,
-    /// Let a suspended account work again. Its convictions stay on record
+    /// Turn away every worker of an account, until you pardon it. Its credit and its finished work stand
+    Suspend { account: String },
+    /// Lift a suspension, whether it was yours or a conviction's. Convictions stay on record
+    #[command(visible_alias = "unsuspend")]
     Pardon { account: String },
+    /// Change how an account appears on the public page
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+    Edit {
+        account: String,
+        /// Its team, or "" for none
+        #[arg(long, value_name = "NAME", group = "change")]
+        team: Option<String>,
+        /// Whether the page leaves out its name
+        #[arg(long, value_name = "BOOL", group = "change", num_args = 0..=1, default_missing_value = "true")]
+        anonymous: Option<bool>,
+    },
 }
 
 impl Account {
@@ -116,6 +130,14 @@ impl Account {
             Self::List => {
                 let accounts = client.accounts().await?;
                 output.print(&accounts, show::accounts(&accounts))
+            }
+            Self::Suspend { account } => {
+                client.suspend(&account).await?;
+                output.print(&json!({ "account": account }), format!("Suspended {account}."))
+            }
+            Self::Edit { account, team, anonymous } => {
+                client.edit_account(&AccountEdit { account: account.clone(), team, anonymous }).await?;
+                output.print(&json!({ "account": account }), format!("Changed {account}."))
             }
             Self::Pardon { account } => {
                 client.pardon(&account).await?;
@@ -185,7 +207,7 @@ impl Token {
 }
 
 /// The one id that starts with `prefix`.
-fn find(kind: &str, prefix: &str, ids: impl Iterator<Item = Hash>) -> anyhow::Result<Hash> {
+pub(super) fn find(kind: &str, prefix: &str, ids: impl Iterator<Item = Hash>) -> anyhow::Result<Hash> {
     let matching: Vec<Hash> =
         ids.filter(|id| !prefix.is_empty() && id.to_string().starts_with(prefix)).collect();
     match matching[..] {

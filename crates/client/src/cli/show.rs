@@ -6,10 +6,11 @@ use std::{
 };
 
 use assay_api::{
-    Account, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobInput, JobStatus,
-    NodeHealth, NodeState, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    Account, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobInput,
+    JobStatus, NodeHealth, NodeState, PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_kernel::InputSummary;
+use assay_protocol::Project;
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::Verified;
@@ -239,10 +240,37 @@ pub fn invitations(invitations: &[InvitationInfo]) -> String {
 
 pub fn accounts(accounts: &[Account]) -> String {
     let none = "There are no accounts yet. Make one with: assay invitation create ACCOUNT";
-    table("ACCOUNT\tWORKERS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
-        let Account { name, workers, suspended, tasks, bytes } = account;
+    table("ACCOUNT\tTEAM\tWORKERS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
+        let Account { name, workers, suspended, tasks, bytes, team, anonymous } = account;
+        let (team, anonymous) =
+            (team.as_deref().unwrap_or("-"), if *anonymous { " (anonymous)" } else { "" });
         let standing = if *suspended { "suspended" } else { "good" };
-        format!("{name}\t{workers}\t{}\t{}\t{standing}", HumanCount(*tasks), HumanBytes(*bytes))
+        format!(
+            "{name}{anonymous}\t{team}\t{workers}\t{}\t{}\t{standing}",
+            HumanCount(*tasks),
+            HumanBytes(*bytes)
+        )
+    })
+}
+
+pub fn project(Project { name, description, website, releases, sign_up_open }: &Project) -> String {
+    let [website, releases] = [website, releases].map(|url| url.as_deref().unwrap_or("-"));
+    let sign_up = if *sign_up_open { "open" } else { "closed" };
+    format!("name\t{name}\nwebsite\t{website}\nreleases\t{releases}\nsign-up\t{sign_up}\n\n{description}")
+}
+
+pub fn account_requests(requests: &[PendingRequest]) -> String {
+    let heading = "ID\tREQUESTED\tADDRESS\tITS ACCOUNTS\tNAME\tTEAM\tNOTE";
+    table(heading, requests, "No request is pending.", |request| {
+        let PendingRequest { id, name, team, note, address, approved_from_address, requested_at } = request;
+        let (when, team) = (time(*requested_at), team.as_deref().unwrap_or("-"));
+        format!("{id:.12}\t{when}\t{address}\t{approved_from_address}\t{name}\t{team}\t{note}")
+    })
+}
+
+pub fn approved_requests(approved: &[ApprovedRequest]) -> String {
+    table("APPROVED\tACCOUNT", approved, "No request was approved.", |one| {
+        format!("{:.12}\t{}", one.id, one.account)
     })
 }
 

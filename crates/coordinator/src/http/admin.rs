@@ -111,7 +111,9 @@ pub async fn pardon(
     Operator(ledger): Operator,
     Json(Pardon { account }): Json<Pardon>,
 ) -> Reply<()> {
-    administer(&shared, Admin::Pardon { account, convictions: ledger.convictions().len() }).await
+    let (members, convictions) = (ledger.members(), ledger.convictions().len());
+    let suspensions = members.find(&account).map_or(0, |id| members.account(id).suspensions);
+    administer(&shared, Admin::Pardon { account, convictions, suspensions }).await
 }
 
 /// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.
@@ -123,7 +125,7 @@ pub async fn recover(State(shared): Api, headers: HeaderMap) -> Reply<()> {
     Ok(Json(()))
 }
 
-async fn administer(shared: &Shared, admin: Admin) -> Reply<()> {
+pub(super) async fn administer(shared: &Shared, admin: Admin) -> Reply<()> {
     propose(shared, Command::Admin(admin)).await?;
     Ok(Json(()))
 }

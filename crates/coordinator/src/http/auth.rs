@@ -97,6 +97,13 @@ pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Proble
     is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))
 }
 
+/// Whether this node's own copy of the ledger knows the token. That exempts a request from the rate limit, and no more.
+pub fn has_known_token(shared: &Shared, headers: &HeaderMap) -> bool {
+    let is_known =
+        |token| shared.replica.peek(|ledger| check(ledger, &shared.config.root_token, token, Scope::Read));
+    presented(headers).and_then(is_known).is_ok()
+}
+
 /// Tokens are stored and compared only as hashes, so neither a stolen disk nor timing gives one away.
 pub fn token_id(token: &str) -> Hash {
     Hash::of(token.as_bytes())

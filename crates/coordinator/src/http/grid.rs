@@ -78,6 +78,8 @@ fn ranked(ledger: &Ledger) -> impl Iterator<Item = Account> {
         suspended: account.suspended,
         tasks: account.proven_tasks,
         bytes: account.proven_bytes,
+        team: account.team.clone(),
+        anonymous: account.anonymous,
     })
 }
 

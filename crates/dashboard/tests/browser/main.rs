@@ -48,7 +48,7 @@ async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_t
     assert!(overview.to_string().len() + job.to_string().len() < 10_000);
 
     let screenshot = concat!("--screenshot=", env!("CARGO_TARGET_TMPDIR"), "/dashboard.png");
-    let page = browse(&format!("{}/#token=secret", serve(overview, job).await), &[screenshot]).await;
+    let page = browse(&format!("{}/dashboard#token=secret", serve(overview, job).await), &[screenshot]).await;
     for expected in [
         ">live<",
         "24,999",
@@ -67,7 +67,7 @@ async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_t
 #[tokio::test]
 async fn a_wrong_token_gets_the_prompt_and_the_reason() {
     let url = serve(Default::default(), Default::default()).await;
-    let page = browse(&format!("{url}/#token=wrong"), &[]).await;
+    let page = browse(&format!("{url}/dashboard#token=wrong"), &[]).await;
     assert!(page.contains(r#"<form id="sign-in" class="card">"#) && page.contains("no such token"), "{page}");
     assert!(page.contains(r#"<div id="dashboard" hidden="">"#));
 }

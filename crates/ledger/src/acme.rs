@@ -1,0 +1,66 @@
+//! The public page's certificate, and what it takes to renew it by ACME (RFC 8555).
+//!
+//! Several coordinators answer to one domain name. The leader orders the certificate, but the authority may send its
+//! challenge to any of them, and all must serve the result, even after losing a disk. So this state is replicated.
+//! The ledger only stores it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::UnixTime;
+
+/// The latest value of each [`AcmeUpdate`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Acme {
+    pub account: Option<AcmeAccount>,
+    /// The answer to the latest HTTP-01 challenge: its token, a dot, and the thumbprint of the account's key.
+    pub key_authorization: Option<String>,
+    pub certificate: Option<PublicCertificate>,
+}
+
+/// One step of an order.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum AcmeUpdate {
+    Account(AcmeAccount),
+    KeyAuthorization(String),
+    Certificate(PublicCertificate),
+}
+
+/// The grid's account with a certificate authority.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AcmeAccount {
+    /// The URL of the authority's ACME directory.
+    pub directory: String,
+    /// JSON, with a private key in it.
+    pub credentials: String,
+}
+
+/// A certificate for the public page, with its private key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PublicCertificate {
+    pub domain: String,
+    /// The URL of the ACME directory of the authority that issued it.
+    pub directory: String,
+    pub chain_pem: String,
+    pub key_pem: String,
+    pub not_before: UnixTime,
+    pub not_after: UnixTime,
+}
+
+impl Acme {
+    pub(crate) fn apply(&mut self, update: AcmeUpdate) {
+        match update {
+            AcmeUpdate::Account(account) => self.account = Some(account),
+            AcmeUpdate::KeyAuthorization(answer) => self.key_authorization = Some(answer),
+            AcmeUpdate::Certificate(certificate) => self.certificate = Some(certificate),
+        }
+    }
+}
+
+/// Keeps private keys out of logs.
+impl fmt::Debug for AcmeUpdate {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("AcmeUpdate").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,29 @@
+//! What a grid says about itself to volunteers and to the public.
+
+use serde::{Deserialize, Serialize};
+
+/// The operator's description of the project. All of it is public, and none of it affects a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Project {
+    pub name: String,
+    /// Plain text. A blank line starts a new paragraph.
+    pub description: String,
+    /// The URL of the project's own site.
+    pub website: Option<String>,
+    /// The URL of the folder that holds the newest release of assay for this grid.
+    pub releases: Option<String>,
+    /// Whether the public page takes requests for accounts.
+    pub sign_up_open: bool,
+}
+
+impl Default for Project {
+    fn default() -> Self {
+        Self {
+            name: "A volunteer computing grid".to_owned(),
+            description: "Lend your PC's spare time to research.".to_owned(),
+            website: None,
+            releases: None,
+            sign_up_open: true,
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The grid's public page, built into the binary, and the summary of the ledger that it draws.
+//!
+//! Everything here is for strangers. The summary has a fixed greatest size, and holds only totals and credit: nothing
+//! about any one job, and nothing from which a conviction or a suspension could be read.
+
+mod page;
+mod ranking;
+mod summary;
+pub mod text;
+
+pub use page::page;
+pub use ranking::Ranking;
+pub use summary::summary;

@@ -1,0 +1,98 @@
+//! What the public page shows.
+
+use std::{cmp::Reverse, collections::HashMap};
+
+use assay_api::{Download, Fleet, PublicProgress, PublicSummary, RankedAccount, RankedTeam};
+use assay_ledger::{Ledger, Members, Phase};
+use assay_protocol::Project;
+use itertools::Itertools;
+
+use crate::Ranking;
+
+const ACCOUNTS_SHOWN_MAX: usize = 100;
+const TEAMS_SHOWN_MAX: usize = 50;
+
+/// The files that `scripts/release` makes, and what each is for.
+const RELEASE_FILES: [(&str, &str); 7] = [
+    ("assay-x86_64-windows.exe", "Windows"),
+    ("assay-amd64.deb", "Debian or Ubuntu"),
+    ("assay-x86_64-linux", "Any Linux"),
+    ("assay-arm64.deb", "Debian or Ubuntu on ARM"),
+    ("assay-aarch64-linux", "Any Linux on ARM"),
+    ("SHA256SUMS", "Checksums"),
+    ("SHA256SUMS.minisig", "Signature of the checksums"),
+];
+
+/// Sums up the grid for the public. It visits every account and job, so keep the result for a while.
+pub fn summary(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicSummary {
+    PublicSummary {
+        project: ledger.project().clone(),
+        progress: progress(ledger, ranking, fleet),
+        leaderboard: leaderboard(ledger.members(), ranking),
+        teams: teams(ledger.members()),
+        downloads: downloads(ledger.project()),
+    }
+}
+
+fn progress(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicProgress {
+    let running = || ledger.running_jobs().map(|job| job.progress);
+    PublicProgress {
+        volunteers: ranking.ranked(),
+        workers_online: fleet.workers,
+        cores_online: fleet.cores,
+        jobs_finalized: ledger.jobs().filter(|job| job.phase == Phase::Finalized).count() as u64,
+        tasks_credited: ranking.total(),
+        jobs_running: running().count() as u64,
+        running_tasks: running().map(|job| job.tasks).sum(),
+        running_tasks_computed: running().map(|job| job.committed).sum(),
+    }
+}
+
+fn leaderboard(members: &Members, ranking: &Ranking) -> Vec<RankedAccount> {
+    let best = members
+        .accounts()
+        .k_smallest_relaxed_by_key(ACCOUNTS_SHOWN_MAX, |(id, account)| (Reverse(account.proven_tasks), *id));
+    best.filter_map(|(_, account)| {
+        Some(RankedAccount {
+            rank: ranking.rank(account.proven_tasks)?,
+            name: (!account.anonymous).then(|| account.name.clone()),
+            team: account.team.clone(),
+            tasks: account.proven_tasks,
+        })
+    })
+    .collect()
+}
+
+fn teams(members: &Members) -> Vec<RankedTeam> {
+    #[derive(Default)]
+    struct Team {
+        members: u64,
+        tasks: u64,
+    }
+    let mut teams = HashMap::<&str, Team>::new();
+    for (_, account) in members.accounts() {
+        if let Some(name) = &account.team {
+            let team = teams.entry(name).or_default();
+            team.members += 1;
+            team.tasks += account.proven_tasks;
+        }
+    }
+    let ranking: Ranking = teams.values().map(|team| team.tasks).collect();
+    let best = teams
+        .into_iter()
+        .k_smallest_relaxed_by_key(TEAMS_SHOWN_MAX, |(name, team)| (Reverse(team.tasks), *name));
+    best.filter_map(|(name, Team { members, tasks })| {
+        Some(RankedTeam { rank: ranking.rank(tasks)?, name: name.to_owned(), members, tasks })
+    })
+    .collect()
+}
+
+fn downloads(project: &Project) -> Vec<Download> {
+    let Some(folder) = &project.releases else { return Vec::new() };
+    let download = |(file, title): (&str, &str)| Download {
+        title: title.to_owned(),
+        file: file.to_owned(),
+        url: format!("{}/{file}", folder.trim_end_matches('/')),
+    };
+    RELEASE_FILES.map(download).into()
+}
