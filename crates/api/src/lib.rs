@@ -31,6 +31,7 @@ pub use public::{
 };
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
 pub use status::{
-    Activity, JobInput, JobStatus, Phase, Progress, StageActivity, StageStatus, StatusQuery, numeric_params,
+    Activity, JobInput, JobStatus, MissingProgram, Phase, Progress, StageActivity, StageStatus, StatusQuery,
+    numeric_params,
 };
 pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

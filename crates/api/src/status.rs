@@ -123,6 +123,9 @@ pub struct Activity {
     /// The names of the roster's notaries that are offline or not ready. It is empty once the job has ended.
     #[serde(default)]
     pub notaries_absent: Vec<String>,
+    /// Set while workers or notaries are online, and none of them has the version of the program that the job needs.
+    #[serde(default)]
+    pub missing_program: Option<MissingProgram>,
     /// By the leader's latest word, like the figures for attempts.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
@@ -131,6 +134,15 @@ pub struct Activity {
     pub queued_for_workers: u32,
     pub queued_for_notaries: u32,
     pub stages: Vec<StageActivity>,
+}
+
+/// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingProgram {
+    /// Its name and version, such as `tidewater 5`.
+    pub program: String,
+    /// `worker` or `notary`.
+    pub role: String,
 }
 
 impl Activity {
@@ -152,6 +164,12 @@ impl Activity {
                 "Notaries are offline or not ready: {}. Work that needs them waits, and the job will not fail. \
                  `assay cluster status` says more.",
                 self.notaries_absent.join(", ")
+            ));
+        }
+        if let Some(MissingProgram { program, role }) = &self.missing_program {
+            warnings.push(format!(
+                "The job was submitted with {program}, and no {role} online has that version. It waits for one, and \
+                 will not fail. Start one from a release that has it, or cancel the job and submit it again."
             ));
         }
         warnings

@@ -75,8 +75,8 @@ impl Command {
 pub enum Silence {
     /// The auditor left, or failed for a reason that no other worker could have given it. The audit is still owed.
     Unanswered,
-    /// The auditor failed while it read from workers, who may have seen to that. A new draw would let them
-    /// choose the auditor, so a notary takes the task.
+    /// The auditor failed while it read from workers, who may have seen to that, or it lacks the job's program. A new
+    /// draw would favour colluders, so a notary takes the task.
     Starved,
     /// The audit is late, and a seal has proven the output meanwhile.
     Overdue,

@@ -70,6 +70,12 @@ pub struct ProgramVersion {
     pub version: u32,
 }
 
+impl From<&ProgramRef> for ProgramVersion {
+    fn from(program: &ProgramRef) -> Self {
+        Self { name: program.name.clone(), version: program.version }
+    }
+}
+
 impl fmt::Display for ProgramVersion {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{} {}", self.name, self.version)

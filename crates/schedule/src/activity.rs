@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Outage,
-    state::{JobState, StageState, State},
+    state::{JobState, Pool, StageState, State},
 };
 
 /// The fleet, and what each running job is doing on it.
@@ -34,6 +34,10 @@ pub struct JobActivity {
     pub queued_for_workers: u32,
     /// Attempts that wait for a free notary.
     pub queued_for_notaries: u32,
+    /// Workers that take work and have the job's version of its program.
+    pub able_workers: u32,
+    /// The same for notaries.
+    pub able_notaries: u32,
     /// In the pipeline's order.
     pub stages: Vec<StageActivity>,
     /// What the job is waiting out, if anything.
@@ -53,7 +57,7 @@ pub struct StageActivity {
 
 impl Activity {
     pub(crate) fn of(state: &State) -> Self {
-        let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(job))).collect();
+        let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
         let mut activity = Self { accounts: state.fleet.answering().len() as u32, jobs, ..Self::default() };
         for runner in state.fleet.iter() {
             match (runner.account, runner.takes_work()) {
@@ -70,7 +74,7 @@ impl Activity {
 }
 
 impl JobActivity {
-    fn of(job: &JobState) -> Self {
+    fn of(state: &State, id: JobId, job: &JobState) -> Self {
         let [narrow, gather, notary] = job.queues.each_ref().map(|queue| queue.len() as u32);
         let stage = |stage: &StageState| StageActivity {
             running: stage.running,
@@ -80,6 +84,8 @@ impl JobActivity {
         Self {
             queued_for_workers: narrow + gather,
             queued_for_notaries: notary,
+            able_workers: state.fleet.ranked(id, Pool::Narrow).len() as u32,
+            able_notaries: state.fleet.ranked(id, Pool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
         }

@@ -5,6 +5,7 @@ mod demand;
 mod fleet;
 mod job;
 mod meter;
+mod ranking;
 mod read_order;
 mod runner;
 mod takeover;
@@ -118,6 +119,7 @@ impl State {
 impl State {
     pub fn open_job(&mut self, job: &Job) {
         self.jobs.entry(job.id).or_insert_with(|| JobState::new(job));
+        self.fleet.open_job(job);
         // Later stages are woken by their producers, unless a previous leader has been at work.
         let is_awake = |task: &TaskId| task.stage == job.pipeline.input_stage() || job.progress.committed > 0;
         self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));

@@ -9,7 +9,7 @@ use std::{
 use assay_commit::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
-use assay_protocol::{Assignment, AttemptId, Duty, FailureKind, Report, Welcome};
+use assay_protocol::{Assignment, AttemptId, Build, Duty, FailureKind, Report, Welcome};
 use assay_schedule::Event;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -217,6 +217,13 @@ impl Sim {
     /// The runner says that it is leaving, and goes when it is released.
     pub fn ask_to_leave(&mut self, who: NodeIndex) {
         self.report(who, Report::Leaving);
+    }
+
+    /// The runner restarts on a release that has only this version of the model's program. Jobs use version 1.
+    pub fn install_program_version(&mut self, who: NodeIndex, version: u32) {
+        self.kill(who, false);
+        self.nodes[who].build = Build::current([("model", version)]).into();
+        self.restart(who);
     }
 
     pub fn set_conduct(&mut self, who: NodeIndex, conduct: Conduct) {

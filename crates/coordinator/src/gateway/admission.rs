@@ -41,6 +41,21 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
     }
 }
 
+/// Lets a test of self-update see what a later grid would say: with `ASSAY_LAB_OLDEST_RELEASE` set, every worker of
+/// another release than that is too old.
+#[cfg(feature = "lab")]
+pub(super) fn insist_on_lab_release(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+    match std::env::var("ASSAY_LAB_OLDEST_RELEASE") {
+        Ok(release) if release != join.build.release && !shared.config.roster.is_notary(runner) => {
+            Err(Denial::Incompatible(Incompatible::TooOld {
+                oldest_release: release.clone(),
+                grid_release: release,
+            }))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether the worker is a member, or could become one with this invitation's secret.
 pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>) -> Result<(), Refusal> {
     let members = ledger.members();

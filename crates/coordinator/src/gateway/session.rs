@@ -145,6 +145,8 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(Handshake,
     let verdict = async {
         let join = parse_join(&frame)?;
         let protocol = Incompatible::negotiate(join.build.protocols).map_err(Denial::Incompatible)?;
+        #[cfg(feature = "lab")]
+        admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
         gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| Denial::Undecided)?;
         admission::admit(&gateway.shared, runner, &join).await?;
         Ok(Handshake { protocol, build: Arc::new(join.build) })

@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Conviction, JobInput, JobStatus, Phase, Progress, Receipt, RemainingRisk, StageActivity,
-    StageProof, StageStatus, numeric_params,
+    Activity, Conviction, JobInput, JobStatus, MissingProgram, Phase, Progress, Receipt, RemainingRisk,
+    StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commit::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+use assay_protocol::ProgramVersion;
 
 use crate::shared::{Shared, View};
 
@@ -74,12 +75,26 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     Activity {
         data_lost: shared.troubles.has_lost_data(job.id),
         notaries_absent: if job.ending.is_none() { absent_notaries(shared, view) } else { vec![] },
+        missing_program: missing_program(job, view),
         workers_online: view.fleet.workers,
         running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
         queued_for_workers: soft.queued_for_workers,
         queued_for_notaries: soft.queued_for_notaries,
         stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
     }
+}
+
+fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {
+    let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none())?;
+    let roles = [
+        ("notary", view.fleet.notaries, soft.able_notaries),
+        ("worker", view.fleet.workers, soft.able_workers),
+    ];
+    let (role, ..) = roles.into_iter().find(|&(_, online, able)| online > 0 && able == 0)?;
+    Some(MissingProgram {
+        program: ProgramVersion::from(&job.pipeline.program).to_string(),
+        role: role.into(),
+    })
 }
 
 fn absent_notaries(shared: &Shared, view: &View) -> Vec<String> {

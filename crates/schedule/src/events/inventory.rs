@@ -29,10 +29,11 @@ pub(super) fn take(
     if state.fleet.get(id).is_none() {
         state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
     }
+    state.fleet.set_build(id, build);
     state.fleet.update(id, |runner| {
         (runner.peer, runner.cores, runner.disk_bytes) =
             (inventory.peer, inventory.cores, inventory.disk_bytes);
-        (runner.build, runner.away_until, runner.leaving) = (build, None, false);
+        (runner.away_until, runner.leaving) = (None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
     take_attempts(state, ledger, id, inventory.running.into_iter().map(|ticket| ticket.body));

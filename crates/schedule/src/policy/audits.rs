@@ -5,7 +5,7 @@
 
 use assay_commit::NodeId;
 use assay_dataflow::{Cover, TaskId};
-use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence, Task};
+use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
 use assay_protocol::Duty;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
@@ -32,7 +32,7 @@ pub(crate) enum Step {
 /// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
 /// only if its draw is fair.
 pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
-    matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..)) && state.is_expecting_runners()
+    is_proof(job, id) && state.is_expecting_runners()
 }
 
 /// The producer's account, if this is its first commitment to be sampled and it has no proven work.
@@ -67,14 +67,37 @@ fn wants_second_holders(state: &State, job: &Job, stage: u8) -> bool {
 }
 
 /// Up to `count` accounts, uniformly from those that answer and have had no say on this output.
-pub(crate) fn draw(state: &State, rng: &mut impl Rng, task: &Task, count: usize) -> Vec<AccountId> {
+///
+/// Where audits are the proof, accounts that lack the job's version of its program are drawn like any other, and a
+/// notary then takes the task. Otherwise colluders could keep a version that honest volunteers have left behind, and
+/// be the only ones in the draw.
+pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, count: usize) -> Vec<AccountId> {
     if count == 0 {
         return Vec::new();
     }
+    let task = job.task(id);
     // The sample comes in random order, so striking out the involved leaves it uniform.
     let involved = task.signers.len() + task.dissenters.len() + task.auditors.len();
-    let sample = state.fleet.answering().sample(rng, count + involved);
-    sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+    let mut draw_from = |accounts: &[AccountId]| -> Vec<AccountId> {
+        let sample = accounts.sample(rng, count + involved);
+        sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+    };
+    let drawn = draw_from(state.fleet.answering());
+    let is_able = |account: &AccountId| !lacks_program(state, job, *account);
+    if is_proof(job, id) || drawn.iter().all(is_able) {
+        return drawn;
+    }
+    draw_from(&state.fleet.answering().iter().copied().filter(is_able).collect::<Vec<_>>())
+}
+
+fn is_proof(job: &Job, id: TaskId) -> bool {
+    matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..))
+}
+
+/// Whether the account has workers here, and none of them has the job's version of its program.
+fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
+    let mut workers = state.fleet.of_account(account).peekable();
+    workers.peek().is_some() && !workers.any(|worker| worker.build.runs(&job.pipeline.program))
 }
 
 pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> Step {
@@ -94,7 +117,10 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         return Step::Nothing;
     }
     let pool = Pool::of(job, id, Duty::Audit);
-    let workers = state.fleet.of_account(auditor).filter(|runner| runner.serves(pool));
+    let workers = state
+        .fleet
+        .of_account(auditor)
+        .filter(|runner| runner.serves(pool) && runner.build.runs(&job.pipeline.program));
     // One absence is waited out. An account can go from one to the next for ever.
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
@@ -105,6 +131,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         Some(worker) if lacks_room(worker) && job.is_sealed(id) => Step::End(Silence::Overdue),
         Some(worker) if lacks_room(worker) && is_dispensable(job, id) => Step::AwaitRoom,
         Some(worker) => Step::Assign(worker.id()),
+        None if lacks_program(state, job, auditor) => Step::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => Step::AwaitReturn,
         None => Step::End(Silence::Unanswered),
     }

@@ -50,7 +50,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: Pool, queued: Queued) -> Ch
     if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
         return Choice::Assign(runner.id());
     }
-    let mut here = state.fleet.ranked(pool);
+    let mut here = state.fleet.ranked(job.id, pool);
     if here.len() == 0 || here.any(|runner| search.may_take(runner)) {
         Choice::Wait
     } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.duty == duty) {
@@ -90,6 +90,7 @@ impl<'a> Search<'a> {
         let is_fit = |runner: &Runner, stretch: u32| {
             let is_free = runner.serves(pool) && runner.has_slot(pool, stretch.max(self.stretch()));
             is_free
+                && runner.build.runs(&job.pipeline.program)
                 && !runner.is_on_probation
                 && self.has_disk(runner)
                 && self.may_take(runner)
@@ -139,15 +140,19 @@ impl<'a> Search<'a> {
         let Self { state, job, task, pool, .. } = *self;
         // The ranking puts the fullest last, so the search ends at the first runner without a slot.
         let has_slot = |runner: &&Runner| runner.has_slot(pool, self.stretch());
-        let trusted =
-            state.fleet.ranked(pool).take_while(|runner| !runner.is_on_probation).take_while(has_slot);
-        let free = trusted.chain(state.fleet.ranked_on_probation(pool).take_while(has_slot));
+        let trusted = state
+            .fleet
+            .ranked(job.id, pool)
+            .take_while(|runner| !runner.is_on_probation)
+            .take_while(has_slot);
+        let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
         let free = free.filter(|runner| self.may_take(runner)).take(SCANNED_MAX);
 
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
         let is_stalled = state.stage(job.id, task.stage).making == 0 || !self.is_routine;
-        let is_last_resort = || state.fleet.ranked(pool).all(|it| self.has_failed(it) || !self.may_take(it));
+        let is_last_resort =
+            || state.fleet.ranked(job.id, pool).all(|it| self.has_failed(it) || !self.may_take(it));
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {

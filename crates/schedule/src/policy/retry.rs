@@ -56,5 +56,5 @@ pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
     let is_fresh = |outage: &Outage| state.date() <= outage.latest + 2 * RETRY_DELAY_MAX.as_secs();
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
-        || state.fleet.ranked(Pool::Notary).len() == 0
+        || state.fleet.ranked(job, Pool::Notary).len() == 0
 }

@@ -30,7 +30,7 @@ pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &Runne
 pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> bool {
     let Some(stage) = job.pipeline.shuffled_from(reducers) else { return false };
     let mappers = job.pipeline.stage(stage).tasks;
-    let holders = mappers.min(state.fleet.ranked(Pool::Narrow).len() as u32);
+    let holders = mappers.min(state.fleet.ranked(job.id, Pool::Narrow).len() as u32);
     let window = REDUCER_WINDOW_MIN.max(holders / HOLDERS_PER_REDUCER);
     let soft = state.stage(job.id, stage);
     // A piece that does not exist yet keeps no uplink busy. It counts a little all the same, or every reducer would start

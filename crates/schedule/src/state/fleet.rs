@@ -11,16 +11,21 @@ use std::{
 
 use assay_commit::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::AccountId;
-use assay_protocol::{AttemptId, Build, Peer};
+use assay_ledger::{AccountId, Job};
+use assay_protocol::{AttemptId, Build, Peer, ProgramVersion};
 
-use super::{POOLS, Pool, Runner, Uplink, attempt::Cost};
+use super::{
+    POOLS, Pool, Runner, Uplink,
+    attempt::Cost,
+    ranking::{Ranking, UNRANKED, ranks_of},
+};
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
 #[derive(Default)]
 pub(crate) struct Fleet {
     runners: BTreeMap<NodeId, Runner>,
-    ranking: [BTreeSet<Rank>; POOLS.len()],
+    /// One for each version of a program that a running job uses.
+    rankings: Vec<Ranking>,
     accounts: BTreeMap<AccountId, Account>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     answering: Vec<AccountId>,
@@ -92,17 +97,22 @@ impl Fleet {
         self.runners.values()
     }
 
-    /// Those who take this kind of work, the least busy first and those on probation last.
-    pub fn ranked(&self, pool: Pool) -> impl ExactSizeIterator<Item = &Runner> + Clone {
-        self.ranking[pool as usize].iter().map(|rank| &self.runners[&rank.id])
+    /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
+    pub fn ranked(&self, job: JobId, pool: Pool) -> impl ExactSizeIterator<Item = &Runner> + Clone {
+        self.ranking(job, pool).iter().map(|rank| &self.runners[&rank.id])
     }
 
     /// Those of them who are on probation.
-    pub fn ranked_on_probation(&self, pool: Pool) -> impl Iterator<Item = &Runner> + Clone {
+    pub fn ranked_on_probation(&self, job: JobId, pool: Pool) -> impl Iterator<Item = &Runner> + Clone {
         let id = NodeId::from_bytes([0; 32]);
         let first =
             Rank { is_on_probation: true, fullness: 0, backlog: 0, seniors: 0, slowness: 0, turn: 0, id };
-        self.ranking[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
+        self.ranking(job, pool).range(first..).map(|rank| &self.runners[&rank.id])
+    }
+
+    fn ranking(&self, job: JobId, pool: Pool) -> &BTreeSet<Rank> {
+        let ranking = self.rankings.iter().find(|ranking| ranking.jobs.contains(&job));
+        &ranking.expect("a job is ranked for as long as it is open").pools[pool as usize]
     }
 
     pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &Runner> {
@@ -164,13 +174,12 @@ impl Fleet {
     /// Changes a runner, if it is here, and keeps the orders true.
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Runner)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
-        let ranks = |runner: &Runner| POOLS.map(|pool| runner.serves(pool).then(|| Rank::of(runner, pool)));
-        let (before, was_willing) = (ranks(runner), runner.is_willing());
+        let (before, was_willing) = (ranks_of(runner), runner.is_willing());
         change(runner);
-        for ((ranking, before), after) in self.ranking.iter_mut().zip(before).zip(ranks(runner)) {
-            if before != after {
-                before.map(|rank| ranking.remove(&rank));
-                ranking.extend(after);
+        let after = ranks_of(runner);
+        for ranking in &mut self.rankings {
+            if runner.build.programs.contains(&ranking.program) {
+                ranking.replace(before, after);
             }
         }
         if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
@@ -181,6 +190,18 @@ impl Fleet {
                 _ => {}
             }
         }
+    }
+
+    /// Records the build that a runner has come back with, which may have other programs than its last.
+    pub fn set_build(&mut self, id: NodeId, build: Arc<Build>) {
+        let Some(runner) = self.runners.get_mut(&id) else { return };
+        let ranks = ranks_of(runner);
+        for ranking in &mut self.rankings {
+            let with =
+                |build: &Build| if build.programs.contains(&ranking.program) { ranks } else { UNRANKED };
+            ranking.replace(with(&runner.build), with(&build));
+        }
+        runner.build = build;
     }
 
     /// Stores new figures for a worker's uplink, and its record with its account.
@@ -247,8 +268,19 @@ impl Fleet {
         });
     }
 
+    /// Ranks the runners that have the job's program, unless that is done already for another job.
+    pub(super) fn open_job(&mut self, job: &Job) {
+        let program = ProgramVersion::from(&job.pipeline.program);
+        match self.rankings.iter_mut().find(|ranking| ranking.program == program) {
+            Some(ranking) => _ = ranking.jobs.insert(job.id),
+            None => self.rankings.push(Ranking::new(program, job.id, self.runners.values())),
+        }
+    }
+
     /// Drops all holdings of a job, and returns every runner.
     pub(super) fn forget_job(&mut self, job: JobId) -> Vec<NodeId> {
+        self.rankings.iter_mut().for_each(|ranking| _ = ranking.jobs.remove(&job));
+        self.rankings.retain(|ranking| !ranking.jobs.is_empty());
         self.runners.values_mut().for_each(|runner| runner.release_job(job));
         self.runners.keys().copied().collect()
     }

@@ -64,6 +64,7 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
 }
 
 pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to: NodeId) {
+    debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.build.runs(&job.pipeline.program)));
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
     begin(state, job, task, duty, to, attempt);

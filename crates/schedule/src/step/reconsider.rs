@@ -130,7 +130,7 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
         newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
     }
     let root = task.root().expect("only a standing output is owed a draw");
-    let auditors = audits::draw(state, rng, task, count);
+    let auditors = audits::draw(state, rng, job, id, count);
     state.propose_once(proposal, Command::Draw { job: job.id, task: id, root, auditors });
 }
 

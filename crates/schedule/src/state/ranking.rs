@@ -1,0 +1,49 @@
+//! The order in which runners are considered for the tasks of one version of one program.
+//!
+//! Two versions of a kernel may write different bytes, so a job's tasks go only to runners that have the version that
+//! it was submitted with. Runners that lack it stay idle, and so would fill the front of a single ranking, where every
+//! placement would have to step over them. Each version in use therefore has a ranking of its own.
+
+use std::collections::BTreeSet;
+
+use assay_dataflow::JobId;
+use assay_protocol::ProgramVersion;
+
+use super::{POOLS, Rank, Runner};
+
+/// A runner's rank in each pool that it serves.
+pub(super) type Ranks = [Option<Rank>; POOLS.len()];
+
+pub(super) const UNRANKED: Ranks = [None; POOLS.len()];
+
+pub(super) fn ranks_of(runner: &Runner) -> Ranks {
+    POOLS.map(|pool| runner.serves(pool).then(|| Rank::of(runner, pool)))
+}
+
+pub(super) struct Ranking {
+    pub program: ProgramVersion,
+    /// The running jobs that use it. The ranking goes with the last of them.
+    pub jobs: BTreeSet<JobId>,
+    pub pools: [BTreeSet<Rank>; POOLS.len()],
+}
+
+impl Ranking {
+    pub fn new<'a>(program: ProgramVersion, job: JobId, runners: impl Iterator<Item = &'a Runner>) -> Self {
+        let mut ranking = Self { program, jobs: [job].into(), pools: Default::default() };
+        for runner in runners {
+            if runner.build.programs.contains(&ranking.program) {
+                ranking.replace(UNRANKED, ranks_of(runner));
+            }
+        }
+        ranking
+    }
+
+    pub fn replace(&mut self, before: Ranks, after: Ranks) {
+        for ((pool, before), after) in self.pools.iter_mut().zip(before).zip(after) {
+            if before != after {
+                before.map(|rank| pool.remove(&rank));
+                pool.extend(after);
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Fleets in which some runners have another version of the job's program.
+
+use std::time::Duration;
+
+use assay_dataflow::{Cover, JobId};
+use assay_protocol::Duty;
+use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const NOTARIES: [NodeIndex; 3] = [0, 1, 2];
+const LIAR: Conduct = Conduct::Lies(1.0, Spread::Pieces(1));
+
+/// Three notaries, and then a worker for each conduct.
+fn grid(seed: u64, workers: impl IntoIterator<Item = Conduct>) -> Sim {
+    let mut grid = Sim::new(seed, Timing::default());
+    NOTARIES.iter().for_each(|_| _ = grid.add_notary(Machine::NOTARY));
+    for conduct in workers {
+        grid.add_worker(Machine::HOME, conduct);
+    }
+    grid.run_for(Duration::from_secs(30));
+    grid
+}
+
+fn small_job() -> JobModel {
+    tidewater_job(1e9, 40, 20, 20)
+}
+
+#[track_caller]
+fn finish(grid: &mut Sim, job: JobId) {
+    assert!(
+        grid.run_until(HOUR, |grid| grid.job(job).ending.is_some()),
+        "the job did not end: {:?}",
+        grid.activity()
+    );
+    assert!(grid.is_right(job));
+}
+
+#[test]
+fn a_runner_gets_no_task_once_it_has_another_version_of_the_program() {
+    for seed in 0..8 {
+        let mut grid = grid(seed, [Conduct::Honest; 12]);
+        let job = grid.submit(small_job().with_audit_rate(0.5));
+        grid.run_until(HOUR, |grid| grid.job(job).progress.committed >= 30 + 4 * seed);
+        let upgraded = [0, 1, 3, 4, 5, 6, 7, 8];
+        upgraded.into_iter().for_each(|who| grid.install_program_version(who, 2));
+        grid.run_for(Duration::from_millis(100));
+        let since = grid.assigned().len();
+        finish(&mut grid, job);
+        let later = &grid.assigned()[since..];
+        assert!(later.iter().any(|it| it.duty == Duty::Audit));
+        assert!(later.iter().all(|it| !upgraded.contains(&it.who)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_job_waits_for_a_notary_with_its_version_and_goes_on_when_one_returns() {
+    let mut grid = grid(1, [Conduct::Honest; 6]);
+    NOTARIES.into_iter().for_each(|who| grid.install_program_version(who, 2));
+    let job = grid.submit(small_job());
+    grid.run_for(Duration::from_secs(600));
+    assert!(grid.job(job).ending.is_none() && grid.assigned().iter().all(|it| !NOTARIES.contains(&it.who)));
+    assert_eq!(grid.activity().jobs[&job].able_notaries, 0);
+
+    grid.install_program_version(0, 1);
+    finish(&mut grid, job);
+}
+
+/// Were auditors drawn only among those who have the version, every one of them would be a colluder.
+#[test]
+fn colluders_who_alone_keep_an_old_version_do_not_audit_each_other() {
+    for seed in 0..4 {
+        let mut grid = grid(seed, [LIAR; 6].into_iter().chain([Conduct::Honest; 294]));
+        grid.workers().into_iter().skip(6).for_each(|who| grid.install_program_version(who, 2));
+        let job = grid.submit(small_job().with_cover(Cover::FullAudit(4)));
+        grid.run_until(HOUR, |grid| {
+            grid.job(job).ending.is_some() || (3..9).all(|who| grid.is_convicted(who))
+        });
+        assert!(grid.totals().lies > 0 && grid.job(job).ending.is_none(), "seed {seed}");
+
+        (9..20).for_each(|who| grid.install_program_version(who, 1));
+        finish(&mut grid, job);
+    }
+}
+
+/// When pieces are tiny, reducers go to the workers that ran the mappers, without regard to any ranking.
+#[test]
+fn having_run_a_mapper_earns_no_reducer_after_an_upgrade() {
+    let mut grid = grid(1, [Conduct::Honest; 100]);
+    NOTARIES.into_iter().for_each(|who| grid.install_program_version(who, 2));
+    let job = grid.submit(tidewater_job(1e6, 100, 20, 20).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed >= 90);
+    let upgraded: Vec<_> = grid.workers().into_iter().step_by(2).collect();
+    upgraded.iter().for_each(|&who| grid.install_program_version(who, 2));
+    grid.install_program_version(0, 1);
+    grid.step();
+    let since = grid.assigned().len();
+    finish(&mut grid, job);
+    assert!(grid.assigned()[since..].iter().all(|it| !upgraded.contains(&it.who)));
+}
