@@ -186,7 +186,7 @@ impl Mischief for Hooks {
                 sleep(CONGESTION_POLL).await;
             }
             for limiter in limiters {
-                limiter.set_bytes_per_second(limiter.bytes_per_second().unwrap_or_default() / 2);
+                limiter.set_bytes_per_second(limiter.bytes_per_second().map(|rate| rate / 2));
             }
         });
     }

@@ -10,7 +10,10 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
     time::Duration,
 };
@@ -39,13 +42,19 @@ const DEBT_QUANTA_PER_TURN: usize = 2;
 const DEBT_MAX: Duration = Duration::from_secs(120);
 
 /// Clones share the allowance and the count. The default only counts.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Limiter(Arc<Inner>);
 
-#[derive(Default)]
 struct Inner {
-    pace: Option<Pace>,
+    pace: Pace,
+    is_limited: AtomicBool,
     bytes: AtomicU64,
+}
+
+impl Default for Limiter {
+    fn default() -> Self {
+        Self::new(None)
+    }
 }
 
 struct Pace {
@@ -88,22 +97,33 @@ impl Limiter {
 
     fn paced(bytes_per_second: Option<u64>, meter: Option<Meter>) -> Self {
         let paid = Mutex::new(Paid { bytes: 0, until: Instant::now() });
-        let pace = bytes_per_second.map(|rate| Pace {
-            bytes_per_second: rate.max(1).into(),
-            meter,
-            paid,
-            paid_bytes: AtomicU64::new(0),
-        });
-        Self(Arc::new(Inner { pace, bytes: AtomicU64::new(0) }))
+        let pace = Pace { bytes_per_second: 1.into(), meter, paid, paid_bytes: 0.into() };
+        let limiter = Self(Arc::new(Inner { pace, is_limited: false.into(), bytes: 0.into() }));
+        limiter.set_bytes_per_second(bytes_per_second);
+        limiter
+    }
+
+    /// `None` while it only counts.
+    fn pace(&self) -> Option<&Pace> {
+        self.0.is_limited.load(Acquire).then_some(&self.0.pace)
     }
 
     pub fn bytes_per_second(&self) -> Option<u64> {
-        self.0.pace.as_ref().map(|pace| pace.bytes_per_second.load(Relaxed))
+        self.pace().map(|pace| pace.bytes_per_second.load(Relaxed))
     }
 
-    /// Changes the rate from the next turn on. A limiter that only counts goes on only counting.
-    pub fn set_bytes_per_second(&self, rate: u64) {
-        self.0.pace.iter().for_each(|pace| pace.bytes_per_second.store(rate.max(1), Relaxed));
+    /// Changes the rate from the next turn on. With `None` it only counts.
+    pub fn set_bytes_per_second(&self, rate: Option<u64>) {
+        let pace = &self.0.pace;
+        if let Some(rate) = rate {
+            pace.bytes_per_second.store(rate.max(1), Relaxed);
+        }
+        // What crossed the wire while there was no limit is no debt.
+        if let (None, Some(meter), Ok(mut paid)) = (self.pace(), &pace.meter, pace.paid.try_lock()) {
+            paid.bytes = (meter.read)();
+            pace.paid_bytes.store(paid.bytes, Relaxed);
+        }
+        self.0.is_limited.store(rate.is_some(), Release);
     }
 
     /// How many bytes have asked, and passed.
@@ -113,7 +133,7 @@ impl Limiter {
 
     /// The bytes that have crossed the wire, and are yet to be paid for.
     pub fn debt_bytes(&self) -> u64 {
-        let Some(Pace { meter: Some(meter), paid_bytes, .. }) = &self.0.pace else { return 0 };
+        let Some(Pace { meter: Some(meter), paid_bytes, .. }) = self.pace() else { return 0 };
         (meter.read)().saturating_sub(paid_bytes.load(Relaxed))
     }
 
@@ -130,7 +150,7 @@ impl Limiter {
         let debt_bytes_max = DEBT_QUANTA_PER_TURN * self.quantum();
         while bytes > 0 {
             let turn = bytes.min(self.quantum());
-            if let Some(pace) = &self.0.pace {
+            if let Some(pace) = self.pace() {
                 pace.pay(turn as u64, debt_bytes_max as u64).await;
             }
             self.0.bytes.fetch_add(turn as u64, Relaxed);
@@ -140,7 +160,7 @@ impl Limiter {
 
     /// Lets idle time pay off debt, and forgets payments for bytes that were never sent. Call it now and then.
     pub(crate) async fn settle(&self) {
-        let Some(pace @ Pace { meter: Some(meter), .. }) = &self.0.pace else { return };
+        let Some(pace @ Pace { meter: Some(meter), .. }) = self.pace() else { return };
         let mut paid = pace.paid.lock().await;
         let (idle, metered) = (paid.skip_idle_time(), (meter.read)());
         let least = metered.saturating_sub(pace.bytes_in(DEBT_MAX));
@@ -269,5 +289,14 @@ mod tests {
         up.settle().await;
         wire.store(250_000, Relaxed);
         assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 3.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limit_can_be_lifted_and_set_again_and_the_time_between_leaves_no_debt() {
+        let (up, wire) = metered(Direction::Up);
+        up.set_bytes_per_second(None);
+        assert_eq!(seconds(send(&up, &wire, 5000, 0)).await, 0.0);
+        up.set_bytes_per_second(Some(125_000));
+        assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 4.0);
     }
 }

@@ -81,6 +81,10 @@ pub enum Report {
     Cores(u32),
     /// The runner wants to go. It keeps serving until `Released`, or until its own patience ends.
     Leaving,
+    /// The runner wants no more work, but will finish the attempts that it has. `Cores` ends this.
+    Draining,
+    /// Its owner has changed the most that it will keep on disk, to this many bytes.
+    DiskLimit(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,8 @@ struct State {
     /// Set once the present session has had its inventory.
     outbox: Option<mpsc::UnboundedSender<ToCoordinator>>,
     cores: u32,
+    /// It asks for no more attempts, but still runs any that were on their way.
+    draining: bool,
     leaving: bool,
     closed: bool,
     finished: u64,
@@ -45,6 +47,7 @@ struct Entry {
 
 enum Phase {
     Running {
+        program: String,
         stage: String,
         tracker: Option<Tracker>,
         news: mpsc::UnboundedSender<Arc<Vec<Source>>>,
@@ -57,6 +60,8 @@ enum Phase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
     pub job: JobId,
+    /// The name of the job's program.
+    pub program: String,
     pub stage: String,
     pub task: TaskId,
     pub duty: Duty,
@@ -65,7 +70,15 @@ pub struct Activity {
 impl Agenda {
     pub fn new(cores: u32, started: Instant) -> Self {
         let entries = BTreeMap::new();
-        let state = State { entries, outbox: None, cores, leaving: false, closed: false, finished: 0 };
+        let state = State {
+            entries,
+            outbox: None,
+            cores,
+            draining: false,
+            leaving: false,
+            closed: false,
+            finished: 0,
+        };
         Self { state: Mutex::new(state), started, progressed: Notify::new() }
     }
 
@@ -88,6 +101,7 @@ impl Agenda {
             }
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
+                let program = assignment.pipeline.program.name.clone();
                 let is_watched = ticket.body.fetched_stage().is_some() && !ticket.body.is_background;
                 let sources = match &ticket.body.grant {
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
@@ -96,9 +110,10 @@ impl Agenda {
                 let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
                 let (news, heard) = mpsc::unbounded_channel();
                 let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, ticket.clone(), heard)));
-                state
-                    .entries
-                    .insert(id, Entry { ticket, phase: Phase::Running { stage, tracker, news, _task } });
+                state.entries.insert(
+                    id,
+                    Entry { ticket, phase: Phase::Running { program, stage, tracker, news, _task } },
+                );
             }
         }
     }
@@ -191,7 +206,8 @@ impl Agenda {
 
     pub fn set_cores(&self, cores: u32) {
         let mut state = self.state.lock().unwrap();
-        if std::mem::replace(&mut state.cores, cores) == cores {
+        let was_draining = std::mem::take(&mut state.draining);
+        if std::mem::replace(&mut state.cores, cores) == cores && !was_draining {
             return;
         }
         state.send(Report::Cores(cores));
@@ -201,6 +217,13 @@ impl Agenda {
             let running: Vec<_> = running.map(|(&id, _)| id).collect();
             drop(state);
             running.into_iter().for_each(|id| self.finish(id, paused(id)));
+        }
+    }
+
+    pub fn drain(&self) {
+        let mut state = self.state.lock().unwrap();
+        if state.cores > 0 && !std::mem::replace(&mut state.draining, true) {
+            state.send(Report::Draining);
         }
     }
 
@@ -215,8 +238,8 @@ impl Agenda {
         let mut state = self.state.lock().unwrap();
         let running = state.entries.values().map(|entry| entry.ticket.clone()).collect();
         let disk_bytes = shelf.disk_bytes_max();
-        let inventory =
-            Inventory { peer, cores: state.cores, disk_bytes, running, holding: shelf.holdings() };
+        let cores = if state.draining { 0 } else { state.cores };
+        let inventory = Inventory { peer, cores, disk_bytes, running, holding: shelf.holdings() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {
@@ -246,9 +269,9 @@ impl Agenda {
     pub fn activity(&self) -> (Vec<Activity>, u64) {
         let state = self.state.lock().unwrap();
         let running = state.entries.values().filter_map(|entry| {
-            let Phase::Running { stage, .. } = &entry.phase else { return None };
+            let Phase::Running { program, stage, .. } = &entry.phase else { return None };
             let Ticket { job, task, duty, .. } = entry.ticket.body;
-            Some(Activity { job, stage: stage.clone(), task, duty })
+            Some(Activity { job, program: program.clone(), stage: stage.clone(), task, duty })
         });
         (running.collect(), state.finished)
     }

@@ -194,7 +194,7 @@ impl Attempt {
         let core = self.node.cores.enter(self.turn).await;
         let node = self.node.clone();
         let scratch = Scratch::limited(self.node.shelf.scratch(), move |bytes| node.shelf.lease_disk(bytes));
-        let room = Room { memory_bytes: self.node.limits.kernel_bytes(), scratch };
+        let room = Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
         // The thread holds the core, since it works on even if the attempt is ended.
         let thread = tokio::task::spawn_blocking(move || {
             let _core = core;

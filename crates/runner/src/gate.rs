@@ -30,7 +30,9 @@ impl Turn {
 pub struct Gate(Arc<Mutex<Queue>>);
 
 struct Queue {
-    free: usize,
+    permits: usize,
+    /// More than `permits` for a while, after those are reduced.
+    taken: usize,
     arrivals: u64,
     waiting: BTreeMap<(Turn, u64), oneshot::Sender<Permit>>,
 }
@@ -39,7 +41,12 @@ pub struct Permit(Option<Gate>);
 
 impl Gate {
     pub fn new(permits: usize) -> Self {
-        Self(Arc::new(Mutex::new(Queue { free: permits.max(1), arrivals: 0, waiting: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(Queue {
+            permits: permits.max(1),
+            taken: 0,
+            arrivals: 0,
+            waiting: BTreeMap::new(),
+        })))
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
@@ -57,27 +64,48 @@ impl Gate {
         futures::FutureExt::map(granted, |permit| permit.expect("a gate with waiters has permits out"))
     }
 
+    /// Changes the number of permits. Those that are out stay valid.
+    pub fn resize(&self, permits: usize) {
+        self.0.lock().unwrap().permits = permits.max(1);
+        self.admit_waiters();
+    }
+
+    /// Waits until every permit that is out now has come back.
+    pub fn emptied(&self) -> impl Future<Output = ()> + use<> {
+        self.resize(1);
+        futures::FutureExt::map(self.enter(Turn(Instant::now())), drop)
+    }
+
     fn take_free(&self, queue: &mut Queue) -> Option<Permit> {
-        queue.free = queue.free.checked_sub(1)?;
-        Some(Permit(Some(self.clone())))
+        (queue.taken < queue.permits && queue.waiting.is_empty()).then(|| {
+            queue.taken += 1;
+            Permit(Some(self.clone()))
+        })
+    }
+
+    fn admit_waiters(&self) {
+        let mut queue = self.0.lock().unwrap();
+        while queue.taken < queue.permits
+            && let Some((_, waiter)) = queue.waiting.pop_first()
+        {
+            queue.taken += 1;
+            // Not under the lock, since a waiter that gives up at this moment drops its permit inside `send`.
+            drop(queue);
+            let refused = waiter.send(Permit(Some(self.clone()))).err();
+            queue = self.0.lock().unwrap();
+            if let Some(mut unwanted) = refused {
+                unwanted.0 = None;
+                queue.taken -= 1;
+            }
+        }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         let Some(gate) = self.0.take() else { return };
-        loop {
-            let mut queue = gate.0.lock().unwrap();
-            let Some((_, waiter)) = queue.waiting.pop_first() else {
-                queue.free += 1;
-                return;
-            };
-            drop(queue);
-            match waiter.send(Permit(Some(gate.clone()))) {
-                Ok(()) => return,
-                Err(mut unwanted) => unwanted.0 = None,
-            }
-        }
+        gate.0.lock().unwrap().taken -= 1;
+        gate.admit_waiters();
     }
 }
 
@@ -104,5 +132,20 @@ mod tests {
         assert!(gate.enter(Turn(start)).now_or_never().is_none());
         drop(running);
         assert!(gate.enter(Turn(start)).now_or_never().is_some());
+    }
+
+    #[test]
+    fn more_permits_admit_waiters_at_once_and_fewer_take_effect_as_they_come_back() {
+        let gate = Gate::new(1);
+        let enter = || gate.enter(Turn(Instant::now()));
+        let (first, second, mut third) = (enter().now_or_never().unwrap(), enter(), enter());
+        gate.resize(2);
+        let second = second.now_or_never().unwrap();
+
+        gate.resize(1);
+        drop(first);
+        assert!((&mut third).now_or_never().is_none());
+        drop(second);
+        assert!(third.now_or_never().is_some());
     }
 }

@@ -24,7 +24,7 @@ pub(crate) struct Node {
     pub key: SecretKey,
     pub role: Role,
     pub build: Build,
-    pub limits: Limits,
+    pub limits: RwLock<Limits>,
     pub roster: RwLock<Arc<Roster>>,
     pub contact: watch::Sender<Contact>,
     pub agenda: Agenda,
@@ -41,6 +41,10 @@ pub(crate) struct Node {
 impl Node {
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.read().unwrap().clone()
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits.read().unwrap().clone()
     }
 
     pub fn beat(&self) -> Duration {

@@ -6,14 +6,14 @@ use std::{
     time::Instant,
 };
 
-use assay_protocol::{Build, Incompatible, ProgramVersion};
+use assay_protocol::{Build, Incompatible, ProgramVersion, Report};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Activity, Refusal, Setup, agenda::Agenda, contact::Contact, gate::Gate, links::Peers, node::Node, peer,
-    programs::Programs, progress, session, shelf::Shelf,
+    Activity, Limits, Refusal, Setup, agenda::Agenda, contact::Contact, gate::Gate, links::Peers, node::Node,
+    peer, programs::Programs, progress, session, shelf::Shelf,
 };
 
 /// Dropping it is a crash: attempts stop, peers are told nothing, and the shelf stays on disk.
@@ -63,7 +63,7 @@ impl Runner {
             programs: Programs::new(setup.catalog),
             cores: Gate::new(limits.cores as usize),
             started,
-            limits,
+            limits: RwLock::new(limits),
             #[cfg(feature = "lab")]
             mischief: setup.mischief,
         });
@@ -102,7 +102,31 @@ impl Runner {
 
     /// While paused it runs no kernel, and gives up those that were under way. It still serves its shelf.
     pub fn set_paused(&self, paused: bool) {
-        self.node.agenda.set_cores(if paused { 0 } else { self.node.limits.cores });
+        self.node.agenda.set_cores(if paused { 0 } else { self.node.limits().cores });
+    }
+
+    /// Asks for no more work, and finishes what is under way. The next [`set_paused`](Self::set_paused) ends this.
+    pub fn drain(&self) {
+        self.node.agenda.drain();
+    }
+
+    /// Changes the limits on cores, memory and disk. Running kernels and held outputs are left alone, so a lower
+    /// limit is reached as those end. The grid hears of the cores at the next [`set_paused`](Self::set_paused).
+    pub fn set_limits(&self, cores: u32, memory_bytes: u64, disk_bytes: u64) {
+        let before = self.node.limits();
+        let limits = Limits { cores, memory_bytes, disk_bytes, ..before };
+        self.node.cores.resize(cores as usize);
+        self.node.shelf.set_limits(&limits);
+        *self.node.limits.write().unwrap() = limits;
+        if disk_bytes != before.disk_bytes {
+            self.node.agenda.send(Report::DiskLimit(disk_bytes));
+        }
+    }
+
+    /// Stops like a drop. The result is ready once its last kernel has ended, and only then may another runner in
+    /// this process take over the folder.
+    pub fn stop(self) -> impl Future<Output = ()> + use<> {
+        self.node.cores.emptied()
     }
 
     /// Asks to go, and waits until nothing depends on this runner. That may be never, so set a deadline.

@@ -66,6 +66,7 @@ pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Copied { .. } | Report::Dropped { .. } | Report::Leaving => {}
+        Report::Draining | Report::DiskLimit(_) => {}
     }
     Ok(())
 }

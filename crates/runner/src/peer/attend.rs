@@ -36,8 +36,8 @@ const REQUEST_BYTES: usize = 3 << 10;
 const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
 
 pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
-    let (callers, mut attending) = (Arc::new(Callers::new(&node.limits)), JoinSet::new());
-    let [mut lingers, mut sweeps] = [node.limits.linger, SWEEP_EVERY].map(|period| {
+    let (callers, mut attending) = (Arc::new(Callers::new(&node.limits())), JoinSet::new());
+    let [mut lingers, mut sweeps] = [node.limits().linger, SWEEP_EVERY].map(|period| {
         let mut ticks = interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks
@@ -56,7 +56,7 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
                 continue;
             }
             _ = lingers.tick() => {
-                node.peers.pool.forget_idle(node.limits.linger);
+                node.peers.pool.forget_idle(node.limits().linger);
                 continue;
             }
         };

@@ -7,7 +7,7 @@ use std::sync::{
 
 #[derive(Clone)]
 pub struct Budget {
-    limit: u64,
+    limit: Arc<AtomicU64>,
     used: Arc<AtomicU64>,
 }
 
@@ -18,11 +18,16 @@ pub struct Lease {
 
 impl Budget {
     pub fn new(limit: u64) -> Self {
-        Self { limit, used: Arc::default() }
+        Self { limit: Arc::new(limit.into()), used: Arc::default() }
     }
 
     pub fn limit(&self) -> u64 {
-        self.limit
+        self.limit.load(Relaxed)
+    }
+
+    /// Leases that are out stay valid.
+    pub fn set_limit(&self, limit: u64) {
+        self.limit.store(limit, Relaxed);
     }
 
     pub fn used(&self) -> u64 {
@@ -30,7 +35,7 @@ impl Budget {
     }
 
     pub fn lease(&self, bytes: u64) -> Option<Lease> {
-        let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit);
+        let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit());
         self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
         Some(Lease { bytes, used: self.used.clone() })
     }

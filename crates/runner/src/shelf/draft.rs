@@ -95,10 +95,10 @@ impl<'a> Draft<'a> {
         if self.stopped.is_cancelled() {
             return Err(io::Error::other("the attempt was ended").into());
         }
-        if self.bytes - self.spill.as_ref().map_or(0, |spill| spill.bytes) > self.shelf.sink_bytes {
+        if self.bytes - self.spill.as_ref().map_or(0, |spill| spill.bytes) > self.shelf.sink_bytes() {
             self.empty_buffers()?;
         }
-        self.next_stop = self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.shelf.sink_bytes));
+        self.next_stop = self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.shelf.sink_bytes()));
         Ok(())
     }
 

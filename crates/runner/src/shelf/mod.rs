@@ -54,7 +54,7 @@ pub struct Shelf {
     disk: Budget,
     output_memory: Budget,
     stash_memory: Budget,
-    sink_bytes: u64,
+    sink_bytes: AtomicU64,
 }
 
 impl Shelf {
@@ -68,7 +68,7 @@ impl Shelf {
             disk: Budget::new(limits.disk_bytes),
             output_memory: Budget::new(limits.cache_bytes()),
             stash_memory: Budget::new(limits.cache_bytes()),
-            sink_bytes: limits.sink_bytes(),
+            sink_bytes: limits.sink_bytes().into(),
         };
         let _ = fs::remove_dir_all(&shelf.scratch);
         fs::create_dir_all(&shelf.scratch)?;
@@ -83,6 +83,17 @@ impl Shelf {
             shelf.adopt(path);
         }
         Ok(shelf)
+    }
+
+    pub fn set_limits(&self, limits: &Limits) {
+        self.disk.set_limit(limits.disk_bytes);
+        self.output_memory.set_limit(limits.cache_bytes());
+        self.stash_memory.set_limit(limits.cache_bytes());
+        self.sink_bytes.store(limits.sink_bytes(), Relaxed);
+    }
+
+    fn sink_bytes(&self) -> u64 {
+        self.sink_bytes.load(Relaxed)
     }
 
     fn adopt(&self, path: PathBuf) {

@@ -74,6 +74,22 @@ async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
 }
 
 #[tokio::test]
+async fn a_draining_runner_finishes_what_it_is_given_and_a_new_disk_limit_is_reported_and_kept() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    worker.runner.drain();
+    assert_eq!(worker.report().await, Report::Draining);
+    grid.map(&mut worker, 0, &part(0)).await;
+    worker.runner.set_paused(false);
+    assert_eq!(worker.report().await, Report::Cores(1));
+
+    worker.runner.set_limits(1, Limits::worker().memory_bytes, 1);
+    assert_eq!(worker.report().await, Report::DiskLimit(1));
+    grid.assign(&worker, TaskId::new(0, 1), Duty::Produce, &[grid.upload(1, &part(1))]);
+    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+}
+
+#[tokio::test]
 async fn no_more_kernels_run_at_once_than_there_are_cores() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker_with(Limits { cores: toy::MAPPERS - 1, ..Limits::worker() }).await;

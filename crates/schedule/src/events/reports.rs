@@ -49,6 +49,9 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 attempts::recall(state, ledger, runner);
             }
         }
+        // Its attempts stay open, under the usual deadlines. So an orderly pause wastes nothing and is not penalized.
+        Report::Draining => state.fleet.update(runner, |runner| runner.cores = 0),
+        Report::DiskLimit(bytes) => state.fleet.update(runner, |runner| runner.disk_bytes = bytes),
         // A polite departure: its attempts go to others at once, and its sole copies are handed over.
         Report::Leaving => {
             state.fleet.update(runner, |runner| runner.leaving = true);
