@@ -30,7 +30,8 @@ impl Assay {
 
     pub fn command(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = Command::new(&self.0);
-        command.args(args);
+        // Otherwise a lab on an unplugged laptop would have no workers.
+        command.args(args).env("ASSAY_PAUSE_ON_BATTERY", "no");
         command
     }
 

@@ -80,8 +80,9 @@ pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
         conduct.wants_to_leave().await;
         sleep(PARTING).await;
     };
+    let with_hooks = |plain| Config { mischief: config.mischief.clone(), ..plain };
     tokio::select! {
-        (ended, sybils) = async { tokio::join!(args.run.serve(config, catalog.clone()), sybils) } => sybils.and(ended),
+        (ended, sybils) = async { tokio::join!(args.run.serve(with_hooks, catalog.clone()), sybils) } => sybils.and(ended),
         () = leaves => Ok(()),
     }
 }

@@ -8,17 +8,18 @@
 use std::{
     env, io,
     path::Path,
-    process::{self, Command},
+    process,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     thread,
     time::Duration,
 };
 
-use assay_runner::Limits;
 use bytesize::ByteSize;
+
+use crate::{restart, settings::Settings};
 
 /// Beyond the tasks' budgets: the program, and all that peers can take up.
 const PROGRAM_BYTES: u64 = 500_000_000;
@@ -28,19 +29,23 @@ const SLEEP_MIN: Duration = Duration::from_millis(2);
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
 pub struct Ceiling {
-    bytes: u64,
-    cores: u32,
+    bytes: AtomicU64,
+    cores: AtomicU32,
     is_leaving: AtomicBool,
 }
 
 impl Ceiling {
-    pub fn over(limits: &Limits) -> Self {
-        let bytes = limits.memory_bytes.saturating_mul(limits.cores.into()).saturating_add(PROGRAM_BYTES);
-        Self { bytes, cores: limits.cores, is_leaving: AtomicBool::new(false) }
+    pub fn over(settings: &Settings) -> Self {
+        let ceiling = Self { bytes: 0.into(), cores: 0.into(), is_leaving: false.into() };
+        ceiling.follow(settings);
+        ceiling
     }
 
-    pub fn size(&self) -> ByteSize {
-        ByteSize(self.bytes)
+    /// A higher ceiling applies at once, and a lower one as soon as the process is beneath it, so that tasks which
+    /// began under the old limit can end.
+    pub fn follow(&self, Settings { cores, memory, .. }: &Settings) {
+        self.bytes.store(memory.0.saturating_mul((*cores).into()).saturating_add(PROGRAM_BYTES), Relaxed);
+        self.cores.store(*cores, Relaxed);
     }
 
     /// For as long as the process lives.
@@ -51,14 +56,18 @@ impl Ceiling {
         thread::Builder::new().name("ceiling".into()).spawn(move || ceiling.watch(&program)).map(drop)
     }
 
-    /// From now on, reaching the ceiling ends the worker instead of restarting it.
-    pub fn begin_leaving(&self) {
-        self.is_leaving.store(true, Relaxed);
+    /// From now on, reaching the ceiling ends the worker instead of restarting it. Returns whether that was so already.
+    pub fn begin_leaving(&self) -> bool {
+        self.is_leaving.swap(true, Relaxed)
     }
 
     fn watch(&self, program: &Path) -> ! {
-        while let Some(room) = self.bytes.checked_sub(resident_bytes().unwrap_or(0)) {
-            let seconds = room as f64 / (GROWTH_BYTES_PER_SECOND * f64::from(self.cores.max(1)));
+        let mut enforced = self.bytes.load(Relaxed);
+        loop {
+            let (resident, wanted) = (resident_bytes().unwrap_or(0), self.bytes.load(Relaxed));
+            enforced = if resident <= wanted { wanted } else { enforced.max(wanted) };
+            let Some(room) = enforced.checked_sub(resident) else { break };
+            let seconds = room as f64 / (GROWTH_BYTES_PER_SECOND * f64::from(self.cores.load(Relaxed)));
             thread::sleep(Duration::from_secs_f64(seconds).clamp(SLEEP_MIN, SLEEP_MAX));
         }
         if self.is_leaving.load(Relaxed) {
@@ -67,9 +76,9 @@ impl Ceiling {
         tracing::warn!(
             "the worker has reached its {} of memory, and starts afresh. Its tasks go to other PCs, and nothing is \
              held against you. If this happens often, give it more with --memory",
-            self.size().display().si()
+            ByteSize(enforced).display().si()
         );
-        let error = give_way_to(Command::new(program).args(env::args_os().skip(1)));
+        let error = restart::exec(program);
         tracing::error!("cannot start {} again: {error}", program.display());
         process::exit(1)
     }
@@ -79,22 +88,10 @@ fn resident_bytes() -> Option<u64> {
     memory_stats::memory_stats().map(|memory| memory.physical_mem as u64)
 }
 
-/// Keeps the process id, so a terminal or a service manager notices nothing.
-#[cfg(unix)]
-fn give_way_to(successor: &mut Command) -> io::Error {
-    std::os::unix::process::CommandExt::exec(successor)
-}
-
-#[cfg(not(unix))]
-fn give_way_to(successor: &mut Command) -> io::Error {
-    match successor.spawn() {
-        Ok(_) => process::exit(0),
-        Err(error) => error,
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use assay_runner::Limits;
+
     use super::*;
 
     #[test]

@@ -5,20 +5,21 @@ use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, bail, ensure};
 use assay_kernel::Catalog;
 use assay_protocol::Invitation;
-use bytesize::ByteSize;
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use thread_priority::{ThreadPriority, set_current_thread_priority};
 use tokio::{runtime::Runtime, time::sleep};
 
 use crate::{
-    Config, Hours, KnownAnswer, Rate,
-    daemon::{self, CREDIT_TIMEOUT, GLANCE, Manners},
-    home::{Home, Note, key_at},
+    Config, KnownAnswer,
+    credit::{ASK_TIMEOUT, CreditCache},
+    daemon::{self, Options, TICK, today},
+    data_usage::DataUsage,
+    home::{Home, Note, Record, key_at},
+    report::{Report, State},
+    restart,
+    settings::{Changes, Priority, Settings},
 };
 
-/// Kernels need this much to spill in sensibly large runs.
-const MEMORY_MIN: ByteSize = ByteSize::mb(64);
-const DEFAULT_CORES_MAX: u32 = 4;
 /// On the portable scale of 0 to 99. It is a niceness of 9 on Linux.
 const LOW_PRIORITY: u8 = 24;
 
@@ -34,10 +35,25 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Stop computing until resumed. What the worker holds is still served
-    Pause(Folder),
+    /// Change the worker's limits, at once if it is running, and show them
+    Set {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// Finish the tasks under way, and take no more until resumed. What the worker holds is still served
+    Pause {
+        #[command(flatten)]
+        folder: Folder,
+        /// Give up the tasks under way
+        #[arg(long)]
+        now: bool,
+    },
     /// Go on after a pause
     Resume(Folder),
+    /// Hand over what the worker holds, and stop it
+    Stop(Folder),
     /// Hand over what the worker holds, stop it, and delete its job data
     Leave(Folder),
 }
@@ -51,35 +67,19 @@ pub struct Folder {
 
 #[derive(Args)]
 pub struct Run {
-    /// The word that the grid's operator gave you. It is remembered after the first run
+    /// The code that the grid's operator gave you. It is remembered after the first run
     #[arg(long, env = "ASSAY_INVITATION", hide_env_values = true)]
     pub invitation: Option<String>,
     #[command(flatten)]
     pub folder: Folder,
-    /// How many tasks to compute at once [default: half of the cores, and at most 4]
-    #[arg(long, help_heading = "Limits", value_parser = clap::value_parser!(u32).range(1..=1024))]
-    pub cores: Option<u32>,
-    /// Memory for each of those tasks. The whole worker is held to their sum, plus 500MB
-    #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "1GB", value_parser = memory)]
-    pub memory: ByteSize,
-    /// Disk for job data
-    #[arg(long, help_heading = "Limits", value_name = "SIZE", default_value = "20GB")]
-    pub disk: ByteSize,
-    /// Upload rate in Mbit/s, or "unlimited"
-    #[arg(long, help_heading = "Limits", value_name = "MBIT", default_value = "10")]
-    pub upload: Rate,
-    /// Download rate in Mbit/s, 1 or more, or "unlimited"
-    #[arg(long, help_heading = "Limits", value_name = "MBIT", default_value = "50", value_parser = Rate::of_download)]
-    pub download: Rate,
-    /// Compute only at these local times, as in 22:00-07:00
-    #[arg(long, help_heading = "Limits")]
-    pub hours: Option<Hours>,
-    /// Whether to give way to your other programs
-    #[arg(long, help_heading = "Limits", default_value = "low")]
-    pub priority: Priority,
-    /// When stopped, go on serving for up to this long while others take over
-    #[arg(long, help_heading = "Limits", value_name = "SECONDS", default_value_t = 60)]
+    #[command(flatten)]
+    pub changes: Changes,
+    /// The longest to spend finishing tasks before a pause, or serving others before a stop
+    #[arg(long, help_heading = "Advanced", value_name = "SECONDS", default_value_t = 60)]
     pub hand_over: u64,
+    /// Wait, instead of exiting, when there is no invitation yet or the grid refuses the worker
+    #[arg(long, help_heading = "Advanced")]
+    pub keep_running: bool,
     /// Keep the worker's key in this file, and not in its folder
     #[arg(long, help_heading = "Advanced", value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -91,12 +91,6 @@ pub struct Run {
     pub relay_only: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Priority {
-    Low,
-    Normal,
-}
-
 pub async fn run(
     command: Command,
     catalog: Arc<dyn Catalog>,
@@ -104,20 +98,32 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     match command {
         Command::Run(run) => {
-            run.serve(Config { known_answers: known_answers()?, ..run.config()? }, catalog).await
+            let known_answers = known_answers()?;
+            run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
         }
-        Command::Status { folder, json } => status(&folder.running()?, json).await,
-        Command::Pause(folder) => {
-            folder.running()?.post(Note::Paused)?;
+        Command::Status { folder, json } => {
+            let report = report(&folder.home()?).await?;
+            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+        }
+        Command::Set { folder, changes } => {
+            println!("{}", folder.home()?.change_settings(changes)?.describe())
+        }
+        Command::Pause { folder, now } => {
+            folder.running()?.pause(now)?;
             eprintln!("Paused. `assay worker resume` goes on.");
-            Ok(())
         }
         Command::Resume(folder) => {
-            folder.home()?.take_down(Note::Paused)?;
-            folder.running().map(|_| eprintln!("Resumed."))
+            folder.home()?.resume()?;
+            folder.running()?;
+            eprintln!("Resumed.");
         }
-        Command::Leave(folder) => leave(&folder.home()?).await,
+        Command::Stop(folder) => {
+            stop(&folder.running()?, Note::Stop).await?;
+            eprintln!("The worker has stopped.");
+        }
+        Command::Leave(folder) => leave(&folder.home()?).await?,
     }
+    Ok(())
 }
 
 impl Folder {
@@ -140,84 +146,111 @@ impl Folder {
 impl Run {
     /// A runtime whose threads, like the calling one, have the chosen priority.
     pub fn runtime(&self) -> io::Result<Runtime> {
-        let priority = self.priority;
-        priority.adopt();
+        // Settings that cannot be read are reported once the worker starts.
+        let Settings { priority, cores, .. } = self.settings().unwrap_or_default();
+        adopt(priority);
         // One thread can fill any home link. Kernels have threads of their own.
-        let threads = self.cores().div_ceil(4) as usize;
+        let threads = cores.div_ceil(4) as usize;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(threads).on_thread_start(move || priority.adopt()).enable_all().build()
+        runtime.worker_threads(threads).on_thread_start(move || adopt(priority)).enable_all().build()
     }
 
-    pub fn config(&self) -> anyhow::Result<Config> {
-        let home = self.folder.home()?;
-        let invitation: Invitation = match &self.invitation {
-            Some(text) => text.parse()?,
-            None => {
-                home.invitation().context("give --invitation, which the grid's operator can make for you")?
-            }
+    /// Runs the daemon until it is stopped. `adjust` has the last word on each worker that it starts.
+    pub async fn serve(
+        &self,
+        adjust: impl Fn(Config) -> Config,
+        catalog: Arc<dyn Catalog>,
+    ) -> anyhow::Result<()> {
+        let options = Options {
+            home: self.folder.home()?,
+            invitation: self.given_invitation()?,
+            changes: self.changes(),
+            patience: Duration::from_secs(self.hand_over),
+            keep_running: self.keep_running,
         };
-        let mut config = Config::new(invitation, home.path().to_owned());
+        if !self.keep_running {
+            self.invitation()?;
+        }
+        let configure = |invitation, settings: &Settings| self.config_for(invitation, settings).map(&adjust);
+        daemon::run(options, &configure, catalog).await
+    }
+
+    /// What a worker would be started with now. It saves nothing.
+    pub fn config(&self) -> anyhow::Result<Config> {
+        self.config_for(self.invitation()?, &self.settings()?)
+    }
+
+    fn config_for(&self, invitation: Invitation, settings: &Settings) -> anyhow::Result<Config> {
+        let mut config = Config::new(invitation, self.folder.home()?.path().to_owned());
         if let Some(path) = &self.key_file {
             config.key =
                 Some(key_at(path).with_context(|| format!("cannot use the key file {}", path.display()))?);
         }
-        config.limits.cores = self.cores();
-        (config.limits.memory_bytes, config.limits.disk_bytes) = (self.memory.0, self.disk.0);
-        (config.upload, config.download) = (self.upload, self.download);
+        config.limits.cores = settings.cores;
+        (config.limits.memory_bytes, config.limits.disk_bytes) = (settings.memory.0, settings.disk.0);
+        (config.upload, config.download) = (settings.upload, settings.download);
         (config.bind, config.relay_only) = (self.bind, self.relay_only);
         Ok(config)
     }
 
-    /// Runs the daemon until it is stopped.
-    pub async fn serve(&self, config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
-        let manners = Manners { hours: self.hours, hand_over: Duration::from_secs(self.hand_over) };
-        daemon::run(config, manners, catalog).await
+    fn given_invitation(&self) -> anyhow::Result<Option<Invitation>> {
+        Ok(self.invitation.as_deref().map(str::parse).transpose()?)
     }
 
-    fn cores(&self) -> u32 {
-        let half = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32 / 2);
-        self.cores.unwrap_or_else(|| half().clamp(1, DEFAULT_CORES_MAX))
+    fn invitation(&self) -> anyhow::Result<Invitation> {
+        let invitation = self.given_invitation()?.or(self.folder.home()?.invitation());
+        invitation.context("give --invitation, which the grid's operator can make for you")
+    }
+
+    fn changes(&self) -> Changes {
+        if restart::has_happened() { Changes::default() } else { self.changes }
+    }
+
+    fn settings(&self) -> anyhow::Result<Settings> {
+        Ok(self.folder.home()?.settings()?.with(self.changes())?)
     }
 }
 
-fn memory(text: &str) -> Result<ByteSize, String> {
-    match text.parse()? {
-        enough if enough >= MEMORY_MIN => Ok(enough),
-        _ => Err(format!("a task needs at least {}", MEMORY_MIN.display().si())),
+fn adopt(priority: Priority) {
+    if let (Priority::Low, Ok(low)) = (priority, LOW_PRIORITY.try_into()) {
+        // It fails if the priority is lower still, which is as good.
+        let _ = set_current_thread_priority(ThreadPriority::Crossplatform(low));
     }
 }
 
-impl Priority {
-    fn adopt(self) {
-        if let (Self::Low, Ok(low)) = (self, LOW_PRIORITY.try_into()) {
-            // It fails if the priority is lower still, which is as good.
-            let _ = set_current_thread_priority(ThreadPriority::Crossplatform(low));
+/// Asks the daemon, or goes by its files if it is not running.
+async fn report(home: &Home) -> anyhow::Result<Report> {
+    let (deadline, mut has_asked) = (tokio::time::Instant::now() + 5 * ASK_TIMEOUT, false);
+    while home.is_running()? {
+        if !std::mem::replace(&mut has_asked, true) {
+            home.post(Note::StatusWanted)?;
         }
-    }
-}
-
-async fn status(home: &Home, json: bool) -> anyhow::Result<()> {
-    home.post(Note::StatusWanted)?;
-    let deadline = tokio::time::Instant::now() + 5 * CREDIT_TIMEOUT;
-    while home.has(Note::StatusWanted) {
+        if !home.has(Note::StatusWanted) {
+            return home.read(Record::Status).context("cannot read the worker's status. Is its disk full?");
+        }
         if deadline.elapsed() > Duration::ZERO {
             bail!("the worker in {} does not answer. Is it suspended?", home.path().display());
         }
-        sleep(GLANCE / 5).await;
+        sleep(TICK / 5).await;
     }
-    let report = home.report().context("cannot read the worker's status. Is its disk full?")?;
-    println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+    let settings = home.settings()?;
+    let month = DataUsage::load(home, &settings)?.month(&settings, today());
+    Ok(Report { credit: CreditCache::load(home).get(), ..Report::new(State::Stopped, settings, month, None) })
+}
+
+async fn stop(home: &Home, note: Note) -> io::Result<()> {
+    if home.is_running()? {
+        home.post(note)?;
+        eprintln!("Handing over what the worker holds...");
+    }
+    while home.is_running()? {
+        sleep(TICK).await;
+    }
     Ok(())
 }
 
 async fn leave(home: &Home) -> anyhow::Result<()> {
-    if home.is_running()? {
-        home.post(Note::Leave)?;
-        eprintln!("Handing over what the worker holds...");
-    }
-    while home.is_running()? {
-        sleep(GLANCE).await;
-    }
+    stop(home, Note::Leave).await?;
     ensure!(home.invitation().is_some(), "no worker has run in {}. Give its --dir", home.path().display());
     home.clear().context("cannot delete the job data")?;
     eprintln!("The worker has stopped, and its job data is deleted. `assay worker run` joins again.");

@@ -1,50 +1,103 @@
-//! A worker on somebody's PC: it keeps to its hours, obeys the notes in its folder, and leaves politely.
+//! The process that stays on a volunteer's PC.
+//!
+//! It waits until it may connect, runs one [`Worker`] until it has to disconnect, and repeats. Four times a second it
+//! looks at the owner's settings and notes, the sensors and the data count, steers the worker by them, and publishes
+//! a [`Report`].
+//!
+//! Whatever the reason for a pause, the worker first drains: it asks for no more work, and finishes what it has. A
+//! task that is given up must be done again, and the scheduler cannot tell one who gives up from one who stalls.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use assay_kernel::Catalog;
-use bytesize::ByteSize;
-use tokio::time::{sleep, timeout};
-
-use crate::{
-    Config, Error, Hours, Worker,
-    ceiling::Ceiling,
-    home::{Home, Note},
-    report::{Report, State},
+use assay_protocol::Invitation;
+use assay_runner::Status;
+use jiff::{ZonedDateTime, civil::Date};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
 };
 
-pub const GLANCE: Duration = Duration::from_millis(250);
-pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// After this long without a coordinator, a new volunteer is told what may be wrong.
-const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+use crate::{
+    Config, Error, Worker,
+    ceiling::Ceiling,
+    credit::CreditCache,
+    data_usage::{Allowance, DataUsage},
+    home::{Home, Note, Record},
+    narrator::Narrator,
+    report::{self, Report, State},
+    sensors::Sensors,
+    settings::{Changes, Settings},
+    signals::StopSignals,
+};
 
-pub struct Manners {
-    pub hours: Option<Hours>,
-    pub hand_over: Duration,
+/// How often the daemon looks around.
+pub const TICK: Duration = Duration::from_millis(250);
+/// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
+const RETRY_AFTER: Duration = Duration::from_secs(3600);
+
+/// What the command line decides, apart from the worker's own [`Config`].
+pub struct Options {
+    pub home: Home,
+    /// Both of these are saved once the folder is ours.
+    pub invitation: Option<Invitation>,
+    pub changes: Changes,
+    /// The longest that draining may take, and the longest that a hand-over may.
+    pub patience: Duration,
+    /// Whether to wait, instead of exiting, when the worker is refused or cannot start.
+    pub keep_running: bool,
 }
+
+/// Makes the configuration of each worker that the daemon starts.
+pub type Configure<'a> = &'a dyn Fn(Invitation, &Settings) -> anyhow::Result<Config>;
 
 struct Daemon {
-    worker: Worker,
     home: Home,
-    manners: Manners,
+    options: Options,
+    settings: Settings,
+    are_settings_damaged: bool,
     ceiling: Arc<Ceiling>,
-    limits: String,
+    sensors: Sensors,
+    usage: DataUsage,
+    /// How much of the present worker's traffic `usage` has counted.
+    counted_bytes: u64,
+    signals: StopSignals,
+    /// The first request to stop begins the hand-over, and the second ends it.
+    stop_requests: u32,
+    blocked: Option<Blocked>,
+    narrator: Narrator,
+    reports: watch::Sender<Report>,
+    credit: Arc<CreditCache>,
+    status_wanted: Arc<Notify>,
 }
 
-pub async fn run(config: Config, manners: Manners, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
-    let home = Home::new(&config.dir);
+/// Why the last worker was refused or could not start. A new invitation lifts it at once.
+struct Blocked {
+    why: String,
+    invitation: Invitation,
+    until: Instant,
+}
+
+/// Runs until it is told to stop.
+pub async fn run(
+    options: Options,
+    configure: Configure<'_>,
+    catalog: Arc<dyn Catalog>,
+) -> anyhow::Result<()> {
+    let home = options.home.clone();
     let unusable = |cause| Error::Folder { dir: home.path().to_owned(), cause };
     let _lock = claim(&home).await.map_err(unusable)?;
-    home.take_down(Note::Leave).and_then(|()| home.save_invitation(&config.invitation)).map_err(unusable)?;
-    let ceiling = Arc::new(Ceiling::over(&config.limits));
-    ceiling.enforce().context("cannot enforce the memory limit")?;
-    let limits = describe(&config, &ceiling, &manners);
-    let daemon = Daemon { worker: Worker::start(config, catalog).await?, home, manners, ceiling, limits };
-    let outcome = daemon.live().await;
+    [Note::Stop, Note::Leave].into_iter().try_for_each(|note| home.take_down(note)).map_err(unusable)?;
+    options.invitation.iter().try_for_each(|it| home.save_invitation(it)).map_err(unusable)?;
 
-    let Daemon { worker, home, .. } = daemon;
-    worker.close().await;
+    let mut daemon = Daemon::new(options)?;
+    let answers =
+        answer_status(&home, daemon.status_wanted.clone(), daemon.reports.subscribe(), daemon.credit.clone());
+    let outcome = tokio::select! {
+        outcome = daemon.connect_while_allowed(configure, catalog) => outcome,
+        never = answers => match never {},
+    };
     if home.has(Note::Leave) {
         home.clear().and_then(|()| home.take_down(Note::Leave)).context("cannot delete the job data")?;
     }
@@ -57,105 +110,246 @@ async fn claim(home: &Home) -> io::Result<std::fs::File> {
         if let Some(lock) = home.lock()? {
             return Ok(lock);
         }
-        sleep(GLANCE).await;
+        sleep(TICK).await;
     }
     Err(io::Error::other("another worker is running there"))
 }
 
-fn describe(
-    Config { limits, upload, download, .. }: &Config,
-    ceiling: &Ceiling,
-    manners: &Manners,
-) -> String {
-    let [memory, disk] = [ceiling.size(), ByteSize(limits.disk_bytes)].map(|size| size.display().si());
-    let cores = if limits.cores == 1 { "1 core".into() } else { format!("{} cores", limits.cores) };
-    let hours = manners.hours.map_or("at any hour".into(), |hours| hours.to_string());
-    format!("{cores}, {memory} of memory, {disk} of disk, {upload} up, {download} down, {hours}")
+/// Runs beside the daemon's loop, so that waiting for a coordinator delays no limit.
+async fn answer_status(
+    home: &Home,
+    wanted: Arc<Notify>,
+    reports: watch::Receiver<Report>,
+    credit: Arc<CreditCache>,
+) -> Infallible {
+    loop {
+        wanted.notified().await;
+        let is_credit_current = credit.refresh().await;
+        let report = Report { credit: credit.get(), is_credit_current, ..reports.borrow().clone() };
+        if let Err(error) = home.write(Record::Status, &report).and(home.take_down(Note::StatusWanted)) {
+            tracing::warn!(%error, "cannot write the status");
+        }
+    }
+}
+
+/// The local date.
+pub fn today() -> Date {
+    ZonedDateTime::now().date()
 }
 
 impl Daemon {
-    async fn live(&self) -> anyhow::Result<()> {
-        tokio::select! {
-            biased;
-            () = self.work() => {}
-            asked = asked_to_stop() => asked?,
-            refusal = self.worker.runner().stopped() => return Err(refusal.into()),
-            never = self.greet() => match never {},
-            never = self.answer_status(false) => match never {},
-        }
-        self.ceiling.begin_leaving();
-        tracing::info!("handing over what this worker holds; interrupt again to stop at once");
-        tokio::select! {
-            handed_over = self.worker.hand_over(self.manners.hand_over) => match handed_over {
-                true => tracing::info!("nothing depends on this worker any more. Thank you"),
-                false => tracing::info!("stopped before the hand-over was done; the grid will make up for it"),
-            },
-            asked = asked_to_stop() => asked?,
-            never = self.answer_status(true) => match never {},
+    fn new(options: Options) -> anyhow::Result<Self> {
+        let home = options.home.clone();
+        let settings = home.change_settings(options.changes)?;
+        let (usage, ceiling) = (DataUsage::load(&home, &settings)?, Arc::new(Ceiling::over(&settings)));
+        ceiling.enforce().context("cannot enforce the memory limit")?;
+        let report = Report::new(State::Starting, settings, usage.month(&settings, today()), None);
+        Ok(Self {
+            credit: Arc::new(CreditCache::load(&home)),
+            home,
+            options,
+            settings,
+            are_settings_damaged: false,
+            ceiling,
+            sensors: Sensors::default(),
+            usage,
+            counted_bytes: 0,
+            signals: StopSignals::listen()?,
+            stop_requests: 0,
+            blocked: None,
+            narrator: Narrator::new(),
+            reports: watch::Sender::new(report),
+            status_wanted: Arc::default(),
+        })
+    }
+
+    async fn connect_while_allowed(
+        &mut self,
+        configure: Configure<'_>,
+        catalog: Arc<dyn Catalog>,
+    ) -> anyhow::Result<()> {
+        while let Some(invitation) = self.wait_until_allowed().await {
+            let config = configure(invitation.clone(), &self.settings)?;
+            match self.run_worker(config, catalog.clone()).await {
+                Err(error) if self.options.keep_running => {
+                    let (why, until) = (format!("{error:#}"), Instant::now() + RETRY_AFTER);
+                    self.blocked = Some(Blocked { why, invitation, until });
+                }
+                outcome => outcome?,
+            }
         }
         Ok(())
     }
 
-    /// Until told to leave.
-    async fn work(&self) {
-        while !self.home.has(Note::Leave) {
-            self.worker.runner().set_paused(self.state() != State::Running);
-            sleep(GLANCE).await;
+    /// Returns the invitation to connect with, or `None` when told to stop.
+    async fn wait_until_allowed(&mut self) -> Option<Invitation> {
+        while !self.is_stopping() {
+            self.follow_settings(None);
+            let invitation = self.home.invitation();
+            self.blocked
+                .take_if(|it| it.until <= Instant::now() || Some(&it.invitation) != invitation.as_ref());
+            match (&invitation, &self.blocked) {
+                (None, _) => self.publish(State::NeedsInvitation, None),
+                (_, Some(Blocked { why, .. })) => self.publish(State::Blocked, Some(report::offline(why))),
+                _ if self.usage.allowance(&self.settings, today(), 0) >= Allowance::Closing => {
+                    self.publish(State::DataCapReached, None);
+                }
+                _ => return invitation,
+            }
+            self.tick().await;
         }
+        None
     }
 
-    fn state(&self) -> State {
-        match self.manners.hours {
-            _ if self.home.has(Note::Paused) => State::Paused,
-            Some(hours) if !hours.contain(jiff::ZonedDateTime::now().time()) => State::OutOfHours,
-            _ => State::Running,
+    async fn run_worker(&mut self, config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+        self.publish(State::Starting, None);
+        self.save_data_count()?;
+        let worker = Worker::start(config, catalog).await?;
+        tracing::info!("worker {} will use {}", worker.id(), self.settings.describe());
+        self.credit.ask_through(Some(worker.asker()));
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.work_and_hand_over(&worker) => outcome,
+            refusal = worker.runner().stopped() => Err(refusal.into()),
+        };
+        self.credit.ask_through(None);
+        let closed = worker.close().await;
+        self.usage.add(closed.traffic_bytes.saturating_sub(std::mem::take(&mut self.counted_bytes)), today());
+        if let Err(error) = self.usage.settle(today()) {
+            tracing::warn!(%error, "cannot save the count of this month's data");
         }
+        if !self.is_stopping() && (outcome.is_ok() || self.options.keep_running) {
+            closed.kernels.await;
+        }
+        outcome
     }
 
-    async fn greet(&self) -> Infallible {
-        let runner = self.worker.runner();
-        tracing::info!("worker {} will use {}", self.worker.id(), self.limits);
-        if self.state() == State::Paused {
-            tracing::info!("it is paused; `assay worker resume` lets it work");
-        }
-        if timeout(JOIN_PATIENCE, runner.joined()).await.is_err() && runner.status().incompatible.is_none() {
-            tracing::warn!(
-                "cannot reach the grid ({}). Still trying. If your connection works, the grid may be down or \
-                 the invitation out of date: ask its operator",
-                runner.status().offline.unwrap_or_default()
-            );
-        }
-        std::future::pending().await
-    }
-
-    async fn answer_status(&self, leaving: bool) -> Infallible {
+    async fn work_and_hand_over(&mut self, worker: &Worker) -> anyhow::Result<()> {
+        self.work(worker).await?;
+        let mut hand_over = pin!(worker.hand_over(self.options.patience));
         loop {
-            sleep(GLANCE).await;
-            if !self.home.has(Note::StatusWanted) {
-                continue;
+            let (status, allowance) = self.observe(worker)?;
+            if self.stop_requests > 1 || allowance == Allowance::Spent {
+                return Ok(());
             }
-            let report = Report {
-                credit: timeout(CREDIT_TIMEOUT, self.worker.credit()).await.ok().flatten(),
-                id: self.worker.id(),
-                state: if leaving { State::Leaving } else { self.state() },
-                limits: self.limits.clone(),
-                status: self.worker.status(),
-            };
-            if let Err(error) = self.home.save_report(&report).and(self.home.take_down(Note::StatusWanted)) {
-                tracing::warn!(%error, "cannot write the status");
+            self.publish_for(worker, State::Leaving, status);
+            tokio::select! {
+                is_done = &mut hand_over => break match is_done {
+                    true => tracing::info!("nothing depends on this worker any more. Thank you"),
+                    false => tracing::info!("stopped before the hand-over was done; the grid will make up for it"),
+                },
+                () = self.tick() => {}
             }
         }
+        Ok(())
     }
-}
 
-/// Ctrl-C, or what a service manager sends.
-async fn asked_to_stop() -> io::Result<()> {
-    #[cfg(unix)]
-    let mut terminate = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
-    #[cfg(windows)]
-    let mut terminate = tokio::signal::windows::ctrl_shutdown()?;
-    tokio::select! {
-        interrupted = tokio::signal::ctrl_c() => interrupted,
-        _ = terminate.recv() => Ok(()),
+    /// Works, pausing when there is a reason to, until it is time to disconnect.
+    async fn work(&mut self, worker: &Worker) -> anyhow::Result<()> {
+        let mut draining_since = None;
+        while !self.is_stopping() {
+            let (status, allowance) = self.observe(worker)?;
+            let state = self.reason_to_pause(allowance).unwrap_or(State::Running);
+            let has_drained = draining_since.is_some_and(|since| self.has_drained(&status, since));
+            match state {
+                _ if allowance == Allowance::Spent || (allowance == Allowance::Closing && has_drained) => {
+                    break;
+                }
+                State::Running => worker.runner().set_paused(false),
+                _ if has_drained => worker.runner().set_paused(true),
+                _ => worker.runner().drain(),
+            }
+            draining_since = (state != State::Running).then(|| draining_since.unwrap_or_else(Instant::now));
+            self.publish_for(worker, state, status);
+            self.tick().await;
+        }
+        Ok(())
+    }
+
+    fn reason_to_pause(&self, allowance: Allowance) -> Option<State> {
+        let reasons = [
+            (self.home.has(Note::Paused), State::Paused),
+            (allowance >= Allowance::Low, State::DataLow),
+            (!self.settings.hours.contain(ZonedDateTime::now().time()), State::OutOfHours),
+            (self.sensors.is_on_battery, State::OnBattery),
+            (self.sensors.is_busy(), State::PcBusy),
+        ];
+        reasons.into_iter().find_map(|(applies, state)| applies.then_some(state))
+    }
+
+    fn has_drained(&self, status: &Status, since: Instant) -> bool {
+        status.attempts.is_empty()
+            || since.elapsed() >= self.options.patience
+            || self.home.has(Note::PauseNow)
+    }
+
+    /// Catches up with the settings, the sensors and the worker's traffic.
+    fn observe(&mut self, worker: &Worker) -> anyhow::Result<(Status, Allowance)> {
+        self.follow_settings(Some(worker));
+        self.sensors.sample(&self.settings);
+        let status = worker.status();
+        let traffic_bytes = status.sent_bytes + status.received_bytes;
+        self.usage.add(traffic_bytes - std::mem::replace(&mut self.counted_bytes, traffic_bytes), today());
+        self.save_data_count()?;
+        let allowance = self.usage.allowance(&self.settings, today(), status.disk_bytes);
+        Ok((status, allowance))
+    }
+
+    /// A cap whose count cannot be saved could not be kept, so that is an error.
+    fn save_data_count(&mut self) -> anyhow::Result<()> {
+        let saved = self.usage.save_ahead(&self.settings, today());
+        let saved = if self.settings.monthly_data.0.is_some() { saved } else { Ok(()) };
+        saved.context("cannot save the count of this month's data. Is the disk full?")
+    }
+
+    /// If the file is missing or damaged, the limits stay as they are.
+    fn follow_settings(&mut self, worker: Option<&Worker>) {
+        let saved = self.home.saved_settings();
+        let were_damaged = std::mem::replace(&mut self.are_settings_damaged, saved.is_err());
+        match saved {
+            Ok(Some(settings)) if settings != self.settings => {
+                tracing::info!("the limits are now {}", settings.describe());
+                self.settings = settings;
+                self.ceiling.follow(&settings);
+                worker.inspect(|worker| worker.follow(&settings));
+            }
+            Err(error) if !were_damaged => tracing::warn!("{error}"),
+            _ => {}
+        }
+    }
+
+    fn publish(&mut self, state: State, status: Option<Status>) {
+        self.send(Report::new(state, self.settings, self.usage.month(&self.settings, today()), status));
+    }
+
+    fn publish_for(&mut self, worker: &Worker, state: State, status: Status) {
+        let month = self.usage.month(&self.settings, today());
+        self.send(Report { id: Some(worker.id()), ..Report::new(state, self.settings, month, Some(status)) });
+    }
+
+    fn send(&mut self, report: Report) {
+        self.narrator.tell(&report);
+        let is_settled = report.state != State::Starting;
+        self.reports.send_replace(report);
+        if is_settled && self.home.has(Note::StatusWanted) {
+            self.status_wanted.notify_waiters();
+        }
+    }
+
+    async fn tick(&mut self) {
+        tokio::select! {
+            () = sleep(TICK) => {}
+            () = self.signals.next() => self.stop_requests += 1,
+        }
+        if self.home.has(Note::Stop) || self.home.has(Note::Leave) {
+            self.stop_requests = self.stop_requests.max(1);
+        }
+        if self.is_stopping() && !self.ceiling.begin_leaving() {
+            tracing::info!("stopping; interrupt again to stop at once");
+        }
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stop_requests > 0
     }
 }

@@ -1,7 +1,7 @@
 //! The worker's folder, which is also how commands reach the running daemon.
 //!
-//! A command leaves a [`Note`] there, and the daemon looks several times a second. That needs no port or socket,
-//! works alike on every system, and lets a pause outlast a restart.
+//! A command leaves a [`Note`] there, or rewrites the settings, and the daemon looks several times a second. That needs
+//! no port or socket, works alike on every system, and lets a pause or a limit outlast a restart.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -11,15 +11,44 @@ use std::{
 
 use assay_commit::{Hash, SecretKey};
 use assay_protocol::Invitation;
+use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-use crate::report::Report;
+use crate::settings::{Changes, InvalidSetting, Settings};
 
+const SETTINGS_HEADER: &str = "# Change these on the worker's page, or with `assay worker set`.\n";
+
+#[derive(Clone)]
 pub struct Home(PathBuf);
+
+/// Why the settings could not be read or changed.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    #[error("cannot understand {}. Correct it, or delete it to get the default limits: {why}", path.display())]
+    Damaged { path: PathBuf, why: String },
+    #[error(transparent)]
+    Invalid(#[from] InvalidSetting),
+    #[error("cannot read or save the settings: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// The JSON files that the daemon keeps.
+#[derive(Clone, Copy)]
+pub enum Record {
+    /// The answer to the last [`Note::StatusWanted`].
+    Status,
+    /// What a coordinator last said of the account and the project.
+    Credit,
+    DataUsage,
+}
 
 #[derive(Clone, Copy)]
 pub enum Note {
     Paused,
+    /// Beside `Paused`: give up the tasks under way, instead of finishing them.
+    PauseNow,
+    Stop,
+    /// Stop, and delete the job data.
     Leave,
     /// The daemon takes it down once it has written a fresh report.
     StatusWanted,
@@ -36,13 +65,17 @@ impl Home {
 
     /// Holds the folder until the file is dropped or the process dies. `None` if a daemon holds it already.
     pub fn lock(&self) -> io::Result<Option<File>> {
-        fs::create_dir_all(&self.0)?;
-        let file = File::options().create(true).write(true).truncate(false).open(self.0.join("lock"))?;
+        let file = self.lock_file("lock")?;
         match file.try_lock() {
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
+    }
+
+    fn lock_file(&self, name: &str) -> io::Result<File> {
+        fs::create_dir_all(&self.0)?;
+        File::options().create(true).write(true).truncate(false).open(self.0.join(name))
     }
 
     pub fn is_running(&self) -> io::Result<bool> {
@@ -58,15 +91,72 @@ impl Home {
     }
 
     pub fn save_invitation(&self, invitation: &Invitation) -> io::Result<()> {
-        save(&self.0.join("invitation"), format!("{invitation}\n").as_bytes(), false)
+        if self.invitation().as_ref() == Some(invitation) {
+            return Ok(());
+        }
+        save(&self.0.join("invitation"), format!("{invitation}\n").as_bytes(), true)
     }
 
-    pub fn report(&self) -> io::Result<Report> {
-        Ok(serde_json::from_slice(&fs::read(self.0.join("status.json"))?)?)
+    /// The remembered settings, or `None` before any were saved.
+    pub fn saved_settings(&self) -> Result<Option<Settings>, SettingsError> {
+        let path = self.settings_file();
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text?,
+        };
+        let damaged = |why| SettingsError::Damaged { path: path.clone(), why };
+        let settings: Settings = toml::from_str(&text).map_err(|why| damaged(why.message().to_owned()))?;
+        settings.validated().map(Some).map_err(|why| damaged(why.to_string()))
     }
 
-    pub fn save_report(&self, report: &Report) -> io::Result<()> {
-        save(&self.0.join("status.json"), &serde_json::to_vec(report)?, false)
+    pub fn settings(&self) -> Result<Settings, SettingsError> {
+        Ok(self.saved_settings()?.unwrap_or_default())
+    }
+
+    /// Saves the changes, and returns all the settings. A running daemon follows within a second.
+    pub fn change_settings(&self, changes: Changes) -> Result<Settings, SettingsError> {
+        // Otherwise a command and the page could each undo the other's change.
+        let lock = self.lock_file("settings.lock")?;
+        lock.lock()?;
+        let saved = self.saved_settings()?;
+        let settings = saved.unwrap_or_default().with(changes)?;
+        if saved != Some(settings) {
+            let text = toml::to_string(&settings).map_err(io::Error::other)?;
+            save(&self.settings_file(), format!("{SETTINGS_HEADER}{text}").as_bytes(), true)?;
+        }
+        Ok(settings)
+    }
+
+    fn settings_file(&self) -> PathBuf {
+        self.0.join("settings.toml")
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, record: Record) -> io::Result<T> {
+        Ok(serde_json::from_slice(&fs::read(self.path_of(record))?)?)
+    }
+
+    pub fn write(&self, record: Record, value: &impl Serialize) -> io::Result<()> {
+        // The others can be asked for again.
+        let durably = matches!(record, Record::DataUsage);
+        save(&self.path_of(record), &serde_json::to_vec(value)?, durably)
+    }
+
+    pub fn path_of(&self, record: Record) -> PathBuf {
+        self.0.join(match record {
+            Record::Status => "status.json",
+            Record::Credit => "credit.json",
+            Record::DataUsage => "data-usage.json",
+        })
+    }
+
+    /// Stops computing until [`resume`](Self::resume). Tasks under way are finished first, unless `now`.
+    pub fn pause(&self, now: bool) -> io::Result<()> {
+        self.post(Note::Paused)?;
+        if now { self.post(Note::PauseNow) } else { Ok(()) }
+    }
+
+    pub fn resume(&self) -> io::Result<()> {
+        self.take_down(Note::PauseNow).and_then(|()| self.take_down(Note::Paused))
     }
 
     pub fn has(&self, note: Note) -> bool {
@@ -90,6 +180,8 @@ impl Home {
     fn note(&self, note: Note) -> PathBuf {
         self.0.join(match note {
             Note::Paused => "paused",
+            Note::PauseNow => "pause-now",
+            Note::Stop => "stop",
             Note::Leave => "leave",
             Note::StatusWanted => "status-wanted",
         })
@@ -112,7 +204,7 @@ pub fn key_at(path: &Path) -> io::Result<SecretKey> {
 }
 
 /// Replaces a file in one step, with one that only its owner can read.
-fn save(path: &Path, bytes: &[u8], durably: bool) -> io::Result<()> {
+pub fn save(path: &Path, bytes: &[u8], durably: bool) -> io::Result<()> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     fs::create_dir_all(dir)?;
     let mut file = NamedTempFile::new_in(dir)?;
@@ -123,7 +215,7 @@ fn save(path: &Path, bytes: &[u8], durably: bool) -> io::Result<()> {
     Ok(file.persist(path).map(drop)?)
 }
 
-fn unless_absent(removed: io::Result<()>) -> io::Result<()> {
+pub fn unless_absent(removed: io::Result<()>) -> io::Result<()> {
     removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

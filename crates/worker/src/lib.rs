@@ -1,17 +1,24 @@
 //! The volunteer's daemon: a runner kept within the limits that its PC's owner sets.
 //!
-//! [`Worker`] is the library's entry, and thousands can share a process. [`cli`] adds what one PC needs: a low
-//! priority, a ceiling on memory, hours of the day, signals, and the commands that pause, query and stop it.
+//! [`Worker`] is the library's entry, and thousands can share a process. [`cli`] adds what one PC needs: a daemon
+//! that keeps to the owner's remembered settings, and the commands that change, pause, query and stop it.
 
 mod ceiling;
 pub mod cli;
+mod credit;
 mod daemon;
+mod data_usage;
 mod home;
 mod limits;
+mod narrator;
 mod report;
+mod restart;
 mod self_test;
+mod sensors;
+mod settings;
+mod signals;
 mod worker;
 
 pub use limits::{Hours, Rate};
 pub use self_test::{KnownAnswer, SelfTestError};
-pub use worker::{Config, Error, Worker};
+pub use worker::{Closed, Config, Error, Worker};

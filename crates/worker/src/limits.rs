@@ -1,8 +1,88 @@
-//! The limits that people write in words: rates, and hours of the day.
+//! The limits that people write in words: sizes, rates, shares and hours of the day.
+//!
+//! Each is written in the same way in a flag, in the settings file and on the page, and printing one loses nothing.
 
 use std::{fmt, str::FromStr};
 
+use bytesize::ByteSize;
 use jiff::civil::Time;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+/// A number of bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.trim().parse().map(|ByteSize(bytes)| Self(bytes)).map_err(|_| "give a size, as in 20GB".into())
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let units = [(1_000_000_000, "GB"), (1_000_000, "MB"), (1_000, "kB")];
+        let (bytes, unit) =
+            units.into_iter().find(|(bytes, _)| self.0.is_multiple_of(*bytes)).unwrap_or((1, "B"));
+        write!(f, "{}{unit}", self.0 / bytes)
+    }
+}
+
+/// The most that may be sent and received in a month, if there is a cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DataCap(pub Option<Size>);
+
+impl DataCap {
+    /// Less is surely a forgotten unit.
+    const MIN: Size = Size(1_000_000);
+}
+
+impl FromStr for DataCap {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.parse() {
+            _ if text == "unlimited" => Ok(Self(None)),
+            Ok(size) if size >= Self::MIN => Ok(Self(Some(size))),
+            _ => Err(format!("give a size of {} or more, as in 100GB, or \"unlimited\"", Self::MIN)),
+        }
+    }
+}
+
+impl fmt::Display for DataCap {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.0 {
+            Some(size) => size.fmt(f),
+            None => f.write_str("unlimited"),
+        }
+    }
+}
+
+/// The percentage of the whole processor that other programs may use before the worker pauses, if it ever does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BusyThreshold(pub Option<u8>);
+
+impl FromStr for BusyThreshold {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.trim_end_matches('%').parse() {
+            _ if text == "never" => Ok(Self(None)),
+            Ok(percent @ 0..100) => Ok(Self(Some(percent))),
+            _ => Err("give a percentage, as in 25%, or \"never\""),
+        }
+    }
+}
+
+impl fmt::Display for BusyThreshold {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.0 {
+            Some(percent) => write!(f, "{percent}%"),
+            None => f.write_str("never"),
+        }
+    }
+}
 
 /// A cap on one direction of the link, in Mbit/s as providers quote it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,6 +107,10 @@ impl Rate {
         }
     }
 
+    pub(crate) fn with_unit(self) -> String {
+        self.0.map_or_else(|| self.to_string(), |mbit| format!("{mbit} Mbit/s"))
+    }
+
     pub fn bytes_per_second(self) -> Option<u64> {
         self.0.map(|mbit| (mbit * 1e6 / 8.0) as u64)
     }
@@ -43,7 +127,7 @@ impl FromStr for Rate {
 impl fmt::Display for Rate {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self.0 {
-            Some(mbit) => write!(f, "{mbit} Mbit/s"),
+            Some(mbit) => write!(f, "{mbit}"),
             None => f.write_str("unlimited"),
         }
     }
@@ -57,6 +141,9 @@ pub struct Hours {
 }
 
 impl Hours {
+    /// The whole day.
+    pub const ANY: Self = Self { from: Time::midnight(), until: Time::midnight() };
+
     pub fn contain(self, time: Time) -> bool {
         let Self { from, until } = self;
         if from < until { from <= time && time < until } else { from <= time || time < until }
@@ -77,16 +164,51 @@ impl FromStr for Hours {
         let hours = text
             .split_once('-')
             .and_then(|(from, until)| Some(Self { from: time(from)?, until: time(until)? }));
-        hours.ok_or("give two local times, as in 22:00-07:00")
+        hours
+            .or((text == "any").then_some(Self::ANY))
+            .ok_or("give two local times, as in 22:00-07:00, or \"any\"")
     }
 }
 
 impl fmt::Display for Hours {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if *self == Self::ANY {
+            return f.write_str("any");
+        }
         let Self { from, until } = self;
         write!(f, "{:02}:{:02}-{:02}:{:02}", from.hour(), from.minute(), until.hour(), until.minute())
     }
 }
+
+/// People who edit the settings file write `upload = 5` as readily as `upload = "5"`.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Written {
+    Text(String),
+    Number(f64),
+}
+
+macro_rules! serialize_as_text {
+    ($($limit:ty),*) => {$(
+        impl Serialize for $limit {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $limit {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let text = match Written::deserialize(deserializer)? {
+                    Written::Text(text) => text,
+                    Written::Number(number) => number.to_string(),
+                };
+                text.parse().map_err(D::Error::custom)
+            }
+        }
+    )*};
+}
+
+serialize_as_text!(Size, DataCap, BusyThreshold, Rate, Hours);
 
 #[cfg(test)]
 mod tests {

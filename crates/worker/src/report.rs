@@ -1,4 +1,4 @@
-//! What `worker status` shows.
+//! What `worker status` and the local page show.
 
 use std::fmt;
 
@@ -8,47 +8,106 @@ use assay_runner::{Activity, Status};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-const ATTEMPTS_SHOWN_MAX: usize = 8;
+use crate::{data_usage::Month, settings::Settings};
 
-#[derive(Serialize, Deserialize)]
+const TASKS_SHOWN_MAX: usize = 8;
+
+/// All that a volunteer may want to know about their worker.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
-    pub id: NodeId,
+    /// `None` unless it is connected, or trying to be.
+    pub id: Option<NodeId>,
     pub state: State,
-    pub limits: String,
-    /// `None` if no coordinator could say.
+    /// The state in words.
+    pub summary: String,
+    pub settings: Settings,
+    pub month: Month,
+    /// `None` if no coordinator has ever said.
     pub credit: Option<Credit>,
+    /// Whether a coordinator confirmed the credit for this report.
+    pub is_credit_current: bool,
     #[serde(flatten)]
     pub status: Status,
 }
 
+/// What the worker is doing, or why it is not computing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum State {
+    Starting,
     Running,
     Paused,
     OutOfHours,
+    OnBattery,
+    PcBusy,
+    /// The rest of the month's data is kept for serving what it holds.
+    DataLow,
+    DataCapReached,
+    NeedsInvitation,
+    /// The grid has turned it away, or it could not start. [`Status::offline`] says why.
+    Blocked,
     Leaving,
+    Stopped,
+}
+
+impl Report {
+    /// A report without credit. A worker that is not connected has no `status`.
+    pub fn new(state: State, settings: Settings, month: Month, status: Option<Status>) -> Self {
+        let status = status.unwrap_or_else(|| offline("it is not connected"));
+        let summary = summarize(state, &settings, &month, &status);
+        Self { id: None, state, summary, settings, month, credit: None, is_credit_current: false, status }
+    }
+}
+
+/// The status of a worker that is not connected, for this reason.
+pub fn offline(why: &str) -> Status {
+    Status { offline: Some(why.to_owned()), ..Status::default() }
+}
+
+fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) -> String {
+    let why_offline = status.offline.as_deref();
+    let reason = match (state, why_offline) {
+        (State::Starting, _) => "Starting".into(),
+        (State::Running, Some(why)) if status.incompatible.is_some() => format!("Waiting, because {why}"),
+        (State::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
+        (State::Running, None) if status.attempts.is_empty() => "Connected, and waiting for work".into(),
+        (State::Running, None) => {
+            return format!("Working on {}", count(status.attempts.len() as u64, "task"));
+        }
+        (State::Paused, _) => "Paused by you".into(),
+        (State::OutOfHours, _) => format!("Paused outside its hours, {}", settings.hours),
+        (State::OnBattery, _) => "Paused while the PC is on battery".into(),
+        (State::PcBusy, _) => "Paused while the PC is busy".into(),
+        (State::DataLow, _) => "Paused, because this month's data is nearly used up".into(),
+        (State::DataCapReached, _) => {
+            format!("Offline until {}: this month's data is used up", month.resets_on)
+        }
+        (State::NeedsInvitation, _) => "Waiting for an invitation code".into(),
+        (State::Blocked, why) => format!("Cannot work: {}", why.unwrap_or_default()),
+        (State::Leaving, _) => return "Passing its results on to other PCs, before it disconnects".into(),
+        (State::Stopped, _) => "Stopped".into(),
+    };
+    match status.attempts.len() {
+        0 => reason,
+        _ if state == State::Running => reason,
+        tasks => format!("{reason}, but finishing {} first", count(tasks as u64, "task")),
+    }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (status, size) = (&self.status, |bytes| ByteSize(bytes).display().si());
-        let doing = match (self.state, &status.offline) {
-            (State::Paused, _) => "paused; `assay worker resume` goes on".into(),
-            (State::OutOfHours, _) => "resting until its hours begin".into(),
-            (State::Leaving, _) => "handing over what it holds".into(),
-            (State::Running, Some(why)) if status.incompatible.is_some() => format!("waiting, because {why}"),
-            (State::Running, Some(why)) => format!("looking for a coordinator ({why})"),
-            (State::Running, None) if status.attempts.is_empty() => "waiting for work".into(),
-            (State::Running, None) => "working".to_owned(),
+        let status = &self.status;
+        let advice = match self.state {
+            State::Paused => ". `assay worker resume` goes on",
+            State::Stopped | State::NeedsInvitation => ". `assay worker` starts it, and opens its page",
+            _ => "",
         };
-        writeln!(f, "worker   {}", self.id)?;
-        writeln!(f, "state    {doing}")?;
-        for Activity { job, stage, task, duty } in status.attempts.iter().take(ATTEMPTS_SHOWN_MAX) {
-            writeln!(f, "         {} {stage} task {} of job {job}", verb(duty), task.index)?;
+        writeln!(f, "state    {}{advice}", self.summary)?;
+        for activity in status.attempts.iter().take(TASKS_SHOWN_MAX) {
+            writeln!(f, "         {}", describe(activity))?;
         }
-        if status.attempts.len() > ATTEMPTS_SHOWN_MAX {
-            writeln!(f, "         and {} more", status.attempts.len() - ATTEMPTS_SHOWN_MAX)?;
+        if status.attempts.len() > TASKS_SHOWN_MAX {
+            writeln!(f, "         and {} more", status.attempts.len() - TASKS_SHOWN_MAX)?;
         }
         if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
             writeln!(
@@ -56,24 +115,71 @@ impl fmt::Display for Report {
                 "release  the grid runs assay {release}; this one cannot take its jobs of {program}"
             )?;
         }
-        writeln!(f, "holding  {} outputs, {}", status.outputs, size(status.disk_bytes))?;
-        let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));
-        writeln!(f, "so far   {} tasks done, {sent} sent, {received} received", status.finished)?;
-        match &self.credit {
-            Some(Credit { account, tasks, bytes, .. }) => {
-                writeln!(f, "credit   {tasks} tasks ({}) in finalized results, for {account}", size(*bytes))?;
-            }
-            None => writeln!(f, "credit   unknown until a coordinator answers")?,
+        self.write_credit(f)?;
+        if let Some(id) = self.id {
+            writeln!(f, "so far   {}", totals(status))?;
+            writeln!(
+                f,
+                "holding  {} for other PCs, {}",
+                count(status.outputs, "result"),
+                size(status.disk_bytes)
+            )?;
+            writeln!(f, "worker   {id}")?;
         }
-        write!(f, "limits   {}", self.limits)
+        let cap = self.month.cap_bytes.map_or(String::new(), |cap| format!(" of {}", size(cap)));
+        let Month { used_bytes, resets_on, .. } = self.month;
+        writeln!(
+            f,
+            "data     {}{cap} used this month; the count starts again on {resets_on}",
+            size(used_bytes)
+        )?;
+        write!(f, "limits   {}", self.settings.describe())
     }
 }
 
-fn verb(duty: &Duty) -> &'static str {
-    match duty {
-        Duty::Audit => "auditing",
-        Duty::Restore => "restoring",
-        Duty::Copy => "copying",
-        _ => "running",
+impl Report {
+    fn write_credit(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Some(Credit { account, tasks, bytes, rank, ranked_accounts, team, project }) = &self.credit
+        else {
+            return writeln!(f, "credit   unknown until the grid answers");
+        };
+        let age = if self.is_credit_current { "" } else { ", when the grid last answered" };
+        let tasks = count(*tasks, "task");
+        let team = team.as_ref().map_or(String::new(), |team| format!(" of team {team}"));
+        writeln!(f, "project  {}", printable(&project.name))?;
+        writeln!(f, "         {}", printable(project.description.lines().next().unwrap_or_default()))?;
+        let whose = printable(&format!("{account}{team}"));
+        writeln!(f, "credit   {tasks} ({}) in finalized results, for {whose}{age}", size(*bytes))?;
+        rank.map_or(Ok(()), |rank| writeln!(f, "rank     {rank} of {ranked_accounts}"))
     }
+}
+
+/// What the worker has done since it connected.
+pub fn totals(status: &Status) -> String {
+    let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));
+    format!("{} done, {sent} sent, {received} received", count(status.finished, "task"))
+}
+
+/// One attempt in words.
+pub fn describe(Activity { job, stage, task, duty, .. }: &Activity) -> String {
+    let verb = match duty {
+        Duty::Audit => "double-checking",
+        Duty::Restore => "redoing",
+        Duty::Copy => "copying the result of",
+        _ => "running",
+    };
+    printable(&format!("{verb} {stage} task {} of job {job}", task.index))
+}
+
+/// Names come from other people, and must not be able to send commands to a terminal.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn size(bytes: u64) -> impl fmt::Display {
+    ByteSize(bytes).display().si()
 }

@@ -4,6 +4,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
+    pin::Pin,
     sync::Arc,
     time::Duration,
 };
@@ -11,10 +12,10 @@ use std::{
 use assay_commit::{NodeId, SecretKey};
 use assay_kernel::Catalog;
 use assay_net::{Asker, Endpoint, Wire};
-use assay_protocol::{Ask, Credit, Invitation, Reply};
+use assay_protocol::Invitation;
 use assay_runner::{Limits, Role, Runner, Setup, Status};
 
-use crate::{KnownAnswer, Rate, SelfTestError, home::Home};
+use crate::{KnownAnswer, Rate, SelfTestError, home::Home, settings::Settings};
 
 /// With no coordinator to hand over to, a leaving worker waits only this long for one.
 const OFFLINE_PATIENCE: Duration = Duration::from_secs(2);
@@ -123,12 +124,16 @@ impl Worker {
         Status { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
-    /// Asks a coordinator what proven work this worker's account has done.
-    pub async fn credit(&self) -> Option<Credit> {
-        match self.asker.ask(&Ask::Credit).await {
-            Ok(Reply::Credit(credit)) => Some(credit),
-            _ => None,
-        }
+    /// For putting questions to the coordinators.
+    pub(crate) fn asker(&self) -> Asker {
+        self.asker.clone()
+    }
+
+    /// Takes on new limits without leaving the grid.
+    pub(crate) fn follow(&self, settings: &Settings) {
+        self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0);
+        self.wire.up.set_bytes_per_second(settings.upload.bytes_per_second());
+        self.wire.down.set_bytes_per_second(settings.download.bytes_per_second());
     }
 
     /// Serves on until the grid has what it needs from this worker, and says whether that came about.
@@ -151,8 +156,17 @@ impl Worker {
     }
 
     /// Stops, and tells its peers so.
-    pub async fn close(self) {
-        drop(self.runner);
+    pub async fn close(self) -> Closed {
+        let kernels = Box::pin(self.runner.stop());
         self.endpoint.close().await;
+        Closed { traffic_bytes: self.wire.sent_bytes() + self.wire.received_bytes(), kernels }
     }
+}
+
+/// What is left of a [`Worker`] that has stopped.
+pub struct Closed {
+    /// All that it sent and received.
+    pub traffic_bytes: u64,
+    /// Ready once its last kernel has ended. Until then, no other worker in this process may use its folder.
+    pub kernels: Pin<Box<dyn Future<Output = ()> + Send>>,
 }

@@ -4,7 +4,7 @@ use std::{
     fs,
     path::PathBuf,
     process::{Command, Stdio},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_api::Phase;
@@ -43,6 +43,10 @@ impl Pc {
     fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         let status = || serde_json::from_str(&self.tell("status --json").ok()?).ok();
         until("the worker's status", PATIENCE, || Ok(status().filter(&is_wanted))).unwrap()
+    }
+
+    fn await_state(&self, state: &str) -> Value {
+        self.await_status(|status| status["state"] == state)
     }
 
     fn log(&self) -> String {
@@ -109,6 +113,131 @@ fn a_pause_outlasts_a_restart_and_leaving_deletes_the_job_data() {
     pc.tell("leave").unwrap();
     assert_eq!(job_data().pop(), None);
     assert!(pc.process.wait().success(), "{}", pc.log());
+}
+
+fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+/// Waits until the grid counts on this many cores.
+fn await_cores(cluster: &Cluster, cores: u64) {
+    let status = || cluster.command(["cluster", "status", "--json"]).succeed().ok();
+    let counted = || serde_json::from_str::<Value>(&status()?).ok()?["fleet"]["cores"].as_u64();
+    until("the fleet's cores", PATIENCE, || Ok(counted().filter(|&counted| counted == cores))).unwrap();
+}
+
+#[test]
+fn limits_and_credit_are_remembered_and_a_damaged_file_raises_no_limit() {
+    let cluster = cluster("--workers 0");
+    let mut pc = Pc::join(&cluster, "ann", "worker run --upload 5 --disk 1.25GB");
+    pc.await_status(|status| status["is_credit_current"] == true);
+    pc.process.kill();
+    let stopped = pc.tell("status").unwrap();
+    assert!(["Stopped", "for ann", "5 Mbit/s up"].iter().all(|part| stopped.contains(part)), "{stopped}");
+
+    let pc = Pc::start(pc.dir, "worker run --download 7");
+    let settings = pc.await_state("running")["settings"].clone();
+    assert_eq!([&settings["upload"], &settings["disk"], &settings["download"]], ["5", "1250MB", "7"]);
+
+    fs::write(pc.dir.join("settings.toml"), "uplaod = 1").unwrap();
+    until("a warning", PATIENCE, || Ok(pc.log().find("cannot understand"))).unwrap();
+    assert_eq!(pc.await_state("running")["settings"], settings);
+    pc.tell("stop").unwrap();
+    assert_eq!(Pc::start(pc.dir, "worker run").process.wait().code(), Some(1));
+}
+
+#[test]
+fn limits_change_during_a_job_without_a_reconnection_or_lost_work() {
+    let (cluster, reads) = (cluster("--workers 0"), Reads::new("4M", 8));
+    let pc = Pc::join(&cluster, "ann", "worker run --upload unlimited --download 1");
+    let job = reads.submit(&cluster, "--mappers 40 --reducers 4");
+    cluster.wait_until(job, |status| status.stages[0].committed >= 2).unwrap();
+
+    let changed = Instant::now();
+    pc.tell("set --cores 2 --memory 200MB --disk 1GB --upload 2 --download unlimited").unwrap();
+    let before = pc.await_status(|status| status["settings"]["cores"] == 2);
+    await_cores(&cluster, 2);
+    let status = reads.expect_result(&cluster, job);
+    let sent = number(&pc.await_status(|_| true)["sent_bytes"]) - number(&before["sent_bytes"]);
+    let allowed = 250_000.0 * changed.elapsed().as_secs_f64();
+    assert!((sent as f64) < allowed * 1.1, "{sent} bytes were sent, and {allowed} allowed");
+    assert_eq!((status.progress.regenerated, pc.log().matches("joined the grid").count()), (0, 1));
+    assert!(pc.log().contains("Working on"), "{}", pc.log());
+}
+
+#[test]
+fn a_restart_at_the_memory_limit_does_not_bring_back_the_flags_that_were_lowered_since() {
+    let (cluster, reads) = (cluster("--workers 0"), Reads::new("200K", 9));
+    let pc = Pc::join(&cluster, "ann", "lab worker --lab . --key-file key --glutton count --memory 4GB");
+    pc.await_state("running");
+    pc.tell("set --memory 64MB").unwrap();
+    pc.await_status(|status| status["settings"]["memory"] == "64MB");
+    // The watcher of memory may be asleep for this long.
+    std::thread::sleep(Duration::from_secs(1));
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 2 --reducers 2"));
+    assert!(pc.log().contains("reached its 564.0 MB of memory"), "{}", pc.log());
+    assert_eq!(pc.await_state("running")["settings"]["memory"], "64MB");
+}
+
+#[test]
+fn a_pause_finishes_the_tasks_under_way_and_takes_no_more() {
+    let (cluster, reads) = (cluster("--workers 0 --audit-rate 0"), Reads::new("12M", 10));
+    let pc = Pc::join(&cluster, "ann", "worker run --download 1 --hand-over 86400");
+    let job = reads.submit(&cluster, "--mappers 12");
+    let mappers = |status: &Value| {
+        status["attempts"].as_array().unwrap().iter().filter(|it| it["stage"] == "count").count() as u64
+    };
+    let before = pc.await_status(|status| mappers(status) > 0);
+    pc.tell("pause").unwrap();
+    let after = pc.await_status(|status| status["state"] == "paused" && mappers(status) == 0);
+    let (begun, finished) = (number(&before["finished"]) + mappers(&before), number(&after["finished"]));
+    assert!((begun..12).contains(&finished), "{before} and then {after}");
+    cluster.wait_until(job, |status| u64::from(status.stages[0].committed) == finished).unwrap();
+
+    pc.tell("pause --now").unwrap();
+    pc.await_status(|status| status["summary"] == "Paused by you");
+    pc.tell("set --download unlimited --upload unlimited").unwrap();
+    pc.tell("resume").unwrap();
+    assert_eq!(reads.expect_result(&cluster, job).progress.regenerated, 0);
+}
+
+#[test]
+fn the_monthly_cap_holds_through_a_crash_and_a_restart() {
+    const CAP_BYTES: u64 = 4_000_000;
+    let (cluster, reads) = (cluster("--workers 0"), Reads::new("20M", 11));
+    let mut pc = Pc::join(&cluster, "ann", "worker run --monthly-data 4MB --download 1 --upload 1");
+    let used = |status: &Value| number(&status["month"]["used_bytes"]);
+    let job = reads.submit(&cluster, "--mappers 200");
+    let before_crash = used(&pc.await_status(|status| used(status) > 300_000));
+    pc.process.kill();
+    assert!(used(&pc.await_state("stopped")) >= before_crash);
+
+    let mut pc = Pc::start(pc.dir, "worker run");
+    pc.await_state("data-low");
+    let _unlimited = Pc::join(&cluster, "bob", "worker run --download unlimited --upload unlimited");
+    reads.expect_result(&cluster, job);
+    let spent = used(&pc.await_status(|_| true));
+    assert!((CAP_BYTES / 4..=CAP_BYTES).contains(&spent), "{spent}");
+
+    pc.tell("set --monthly-data 1MB").unwrap();
+    let offline = used(&pc.await_state("data-cap-reached"));
+    pc.process.kill();
+    let pc = Pc::start(pc.dir, "worker run");
+    assert_eq!(used(&pc.await_state("data-cap-reached")), offline);
+    assert!(!pc.log().contains("will use"), "{}", pc.log());
+    pc.tell("set --monthly-data 1GB").unwrap();
+    pc.await_status(|status| status["offline"].is_null());
+}
+
+#[test]
+fn a_worker_pauses_while_other_programs_keep_the_pc_busy() {
+    let cluster = cluster("--workers 0");
+    let pc = Pc::join(&cluster, "ann", "worker run --pause-when-busy 0%");
+    let _other_program = Process::spawn(Command::new("sh").args(["-c", "while :; do :; done"])).unwrap();
+    pc.await_state("pc-busy");
+    await_cores(&cluster, 0);
+    pc.tell("set --pause-when-busy never").unwrap();
+    await_cores(&cluster, 1);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mount -t tmpfs tmpfs /usr/local/bin
 install -m 755 /dev/fd/9 /usr/local/bin/assay
 install -m 755 "$HERE/systemctl" /usr/local/bin
 export PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin ASSAY_CONFIG=$WORK/grid/client.toml
+export ASSAY_PAUSE_ON_BATTERY=no
 unset ASSAY_API ASSAY_TOKEN ASSAY_CA http_proxy https_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY all_proxy
 mkdir $WORK && cd $WORK
 trap '[ $? = 0 ] || tail -n 15 $WORK/*/*.log >&2' EXIT

@@ -1,0 +1,106 @@
+//! Whether the PC runs on its battery, and whether other programs are keeping it busy.
+//!
+//! Each is looked at only if the owner has asked to pause for it. What cannot be read counts as no reason to pause.
+
+use std::time::{Duration, Instant};
+
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::settings::Settings;
+
+const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
+/// A program that is only starting up should not pause the worker...
+const BUSY_AFTER: Duration = Duration::from_secs(5);
+/// ...and a lull in a game or a build should not resume it.
+const IDLE_AFTER: Duration = Duration::from_secs(30);
+
+/// The latest readings.
+#[derive(Default)]
+pub struct Sensors {
+    pub is_on_battery: bool,
+    busy: Debounced,
+    /// It holds the previous sample, which the next is compared with.
+    system: Option<System>,
+    sampled: Option<Instant>,
+}
+
+impl Sensors {
+    pub fn is_busy(&self) -> bool {
+        self.busy.is_busy
+    }
+
+    /// Takes new readings if they are due.
+    pub fn sample(&mut self, settings: &Settings) {
+        let now = Instant::now();
+        if self.sampled.is_some_and(|sampled| now < sampled + SAMPLE_PERIOD) {
+            return;
+        }
+        self.sampled = Some(now);
+        self.is_on_battery = settings.pause_on_battery && is_discharging().unwrap_or(false);
+        match settings.pause_when_busy.0 {
+            Some(threshold) => {
+                self.system = self.system.take().or_else(|| System::new().ok());
+                let percent = self.system.as_mut().and_then(others_cpu_percent);
+                self.busy.note(percent.is_some_and(|percent| percent > threshold.into()), now);
+            }
+            None => (self.busy, self.system) = Default::default(),
+        }
+    }
+}
+
+/// The library leaves out the batteries of mice and keyboards.
+fn is_discharging() -> Option<bool> {
+    let mut batteries = starship_battery::Manager::new().ok()?.batteries().ok()?.flatten();
+    Some(batteries.any(|battery| battery.state() == starship_battery::State::Discharging))
+}
+
+/// The share of the whole processor that everything but this process has used since the last call.
+fn others_cpu_percent(system: &mut System) -> Option<f32> {
+    let own = sysinfo::get_current_pid().ok()?;
+    system.refresh_cpu_usage();
+    let only_cpu = ProcessRefreshKind::nothing().with_cpu().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, only_cpu);
+    // A process's figure is a percentage of one core.
+    Some(system.global_cpu_usage() - system.process(own)?.cpu_usage() / system.cpus().len() as f32)
+}
+
+/// Changes only once the samples have disagreed with it for a while.
+#[derive(Default)]
+struct Debounced {
+    is_busy: bool,
+    contradicted_since: Option<Instant>,
+}
+
+impl Debounced {
+    fn note(&mut self, is_busy: bool, now: Instant) {
+        let since = *self.contradicted_since.get_or_insert(now);
+        if is_busy == self.is_busy || now >= since + if is_busy { BUSY_AFTER } else { IDLE_AFTER } {
+            *self = Self { is_busy, contradicted_since: None };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spike_does_not_pause_the_worker_and_a_lull_does_not_resume_it() {
+        let (mut busy, mut now) = (Debounced::default(), Instant::now());
+        let mut after = |is_busy, samples| {
+            for _ in 0..samples {
+                now += SAMPLE_PERIOD;
+                busy.note(is_busy, now);
+            }
+            busy.is_busy
+        };
+        assert_eq!(
+            [after(true, 3), after(false, 1), after(true, 3), after(true, 1)],
+            [false, false, false, true]
+        );
+        assert_eq!(
+            [after(false, 15), after(true, 1), after(false, 15), after(false, 1)],
+            [true, true, true, false]
+        );
+    }
+}
