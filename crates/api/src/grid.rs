@@ -2,7 +2,7 @@
 
 use assay_commit::{NodeId, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::Commitment;
+use assay_protocol::{Build, Commitment};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,9 +24,19 @@ pub struct Cluster {
     pub coordinators: Vec<NodeHealth>,
     pub notaries: Vec<NodeHealth>,
     pub fleet: Fleet,
+    /// The grid's active format, as far as this coordinator has heard.
+    #[serde(default)]
+    pub format: u32,
     /// The notaries' shares, added up. A coordinator leaves it out, and the client asks each notary.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreHealth>,
+}
+
+/// A format to activate, or the one that is active afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activation {
+    /// Its number.
+    pub format: u32,
 }
 
 /// Whether the store, or one notary's share of it, holds what it should.
@@ -41,6 +51,9 @@ pub struct StoreHealth {
     pub missing_bytes: u64,
     /// How many jobs have input or result files of which no copy is left.
     pub lost_jobs: u64,
+    /// The oldest format that any of it is still in, or 0 if that is unknown.
+    #[serde(default)]
+    pub format: u32,
 }
 
 impl StoreHealth {
@@ -52,6 +65,7 @@ impl StoreHealth {
             missing_bytes: sum.missing_bytes + share.missing_bytes,
             // Each notary that should hold a lost object reports the same job.
             lost_jobs: sum.lost_jobs.max(share.lost_jobs),
+            format: sum.format.min(share.format),
         };
         shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default()
     }
@@ -64,6 +78,10 @@ pub struct NodeHealth {
     pub state: NodeState,
     /// What a node that is not ready is waiting for.
     pub detail: Option<String>,
+    /// Its release and the versions that it supports, if the leader is in touch with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub build: Option<Build>,
     /// A notary's share of the store, if it was asked and has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreHealth>,

@@ -138,6 +138,8 @@ pub struct SignedReceipt {
 pub enum BadReceipt {
     #[error("it is not a receipt ({0})")]
     Malformed(#[from] serde_json::Error),
+    #[error("it is in receipt format {0}, which this release of assay lacks; check it with a later one")]
+    LaterFormat(u64),
     #[error("it was edited after it was fetched")]
     Rewritten,
     #[error("its signature does not match its contents")]
@@ -173,6 +175,14 @@ impl SignedReceipt {
 
     /// Accepts exactly what [`Self::encode`] writes, genuinely signed.
     pub fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<Self, BadReceipt> {
+        /// The first format has no such field. Any later one must, so that it is not taken for a forgery here.
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u64,
+        }
+        if let Ok(Versioned { format }) = serde_json::from_slice(bytes) {
+            return Err(BadReceipt::LaterFormat(format));
+        }
         let signed: Self = serde_json::from_slice(bytes)?;
         signed.verify(pinned)?;
         let listing = Listing::new(signed.files.clone());

@@ -2,6 +2,7 @@
 //!
 //! Data goes to stdout, as text for people or with `--json` as one value. Progress and advice go to stderr.
 
+mod activate;
 mod admin;
 mod connect;
 mod job;

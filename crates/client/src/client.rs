@@ -3,10 +3,10 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
-    Account, AccountEdit, Acknowledged, Admission, ApprovedRequest, Cause, Cluster, Conviction, Explanation,
-    Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload,
-    NodeHealth, NodeState, Pardon, PendingRequest, Scope, SignedReceipt, StoreHealth, Submission, Suspension,
-    TokenInfo, Upload,
+    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, Cause, Cluster, Conviction,
+    Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken,
+    NewUpload, NodeHealth, NodeState, Pardon, PendingRequest, Scope, SignedReceipt, StoreHealth, Submission,
+    Suspension, TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commit::Hash;
@@ -170,6 +170,11 @@ impl Client {
             Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
             Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why)),
         };
+    }
+
+    /// Raises the grid's format, unless some coordinator or notary is offline or lacks it.
+    pub async fn activate(&self, format: u32) -> Result<Activation, Error> {
+        self.post("/v1/cluster/format", &Activation { format }).await
     }
 
     /// Forces recovery on every coordinator that can be reached, and says how each took it.

@@ -88,6 +88,8 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             };
             Reply::Producers(replica.read(page).await?)
         }
+        // The format never falls, so an old answer only delays a migration.
+        (Asker::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
         (Asker::Notary, Ask::Note(trouble)) => {
             shared.troubles.note(trouble);
             Reply::Noted

@@ -3,6 +3,7 @@
 //! Any coordinator may answer. Its reads are linearizable, so no client ever sees a status go backward, or a
 //! revoked token work, by asking another. One that cannot be sure answers 503, and the client moves on.
 
+mod activation;
 mod admin;
 mod auth;
 mod dashboard;
@@ -99,6 +100,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(admin::revoke_token))
         .routes(routes!(admin::pardon))
         .routes(routes!(admin::recover))
+        .routes(routes!(activation::activate))
         .routes(routes!(volunteers::project, volunteers::set_project))
         .routes(routes!(volunteers::requests))
         .routes(routes!(volunteers::approve))

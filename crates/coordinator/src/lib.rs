@@ -15,11 +15,13 @@ mod ask;
 mod beat;
 pub mod cli;
 mod config;
+mod folder_format;
 mod gateway;
 mod http;
 mod leader;
 mod link;
 mod metrics;
+mod old_members;
 mod porch;
 mod public_cache;
 mod pulse;
@@ -49,6 +51,7 @@ use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared};
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
+    folder_format::check(&config.dir)?;
     Ok(assay_replica::format(&config.dir, config.roster.coordinators.len())?)
 }
 
@@ -64,6 +67,7 @@ impl Coordinator {
     /// Returns once it listens. It serves nobody until it has caught up with the others.
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
+        let stamped = folder_format::check(&config.dir)?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
         // Through the relay, a coordinator can be reached even from a network that blocks UDP.
         let net =
@@ -93,6 +97,8 @@ impl Coordinator {
         parts.spawn_on(keep_time(shared.clone()), porch.threads());
         parts.spawn_on(gateway.clone().serve(porch.endpoint.clone()), porch.threads());
         parts.spawn_on(ask::serve(shared.clone(), porch.endpoint.clone()), porch.threads());
+        parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
+        parts.spawn(old_members::refuse(shared.clone(), council.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
         parts.spawn(gateway.follow(council.clone(), lobby));

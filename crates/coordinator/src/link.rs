@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use assay_commit::NodeId;
 use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
 use assay_protocol::{Assignment, Build, Inventory, Report, Ticket};
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use tokio::{
 use crate::{pulse::Pulse, shared::View};
 
 /// It carries the version, so a gateway never talks to a leader that it would misunderstand.
-pub(crate) const ALPN: &[u8] = b"assay/link/2";
+pub(crate) const ALPN: &[u8] = b"assay/link/3";
 
 /// A full queue up makes sessions wait, and that slows their runners.
 const UP_QUEUE_MAX: usize = 4096;
@@ -44,6 +45,8 @@ pub(crate) enum Up {
     Gone(SessionId),
     /// The session ended, but the runner is probably alive and will be back.
     Away(SessionId),
+    /// The first message on a link: the gateway's own key and build.
+    Hello(NodeId, Arc<Build>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

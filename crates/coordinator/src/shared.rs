@@ -8,6 +8,7 @@ use std::{
 };
 
 use assay_api::Fleet;
+use assay_commit::NodeId;
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
@@ -56,6 +57,8 @@ pub(crate) struct View {
     pub gateways: Vec<usize>,
     /// The notaries that are online, by their place in the roster.
     pub notaries: Vec<usize>,
+    /// The build of each of those coordinators and notaries.
+    pub builds: BTreeMap<NodeId, Arc<Build>>,
 }
 
 /// The ledger, as the state machine that Raft drives.

@@ -5,7 +5,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{Answer, Duty, Finding, Project};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AcmeUpdate, Admin, SignUp, Submission, Upload};
+use crate::{AccountId, AcmeUpdate, Admin, Format, SignUp, Submission, Upload};
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
 pub type UnixTime = u64;
@@ -62,6 +62,8 @@ pub enum Command {
     SetProject(Box<Project>),
     SignUp(SignUp),
     Acme(Box<AcmeUpdate>),
+    /// Migrates the ledger to the format after the active one. The proposer has checked that every node supports it.
+    Activate(Format),
 }
 
 impl Command {

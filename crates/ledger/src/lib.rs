@@ -10,6 +10,7 @@
 mod acme;
 mod command;
 mod conviction;
+mod format;
 mod intake;
 mod job;
 mod members;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
+pub use format::Format;
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
 pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
@@ -36,6 +38,8 @@ use work::Work;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
+    /// First, so that a snapshot of a later format is rejected before any of it is misread.
+    format: Format,
     members: Members,
     uploads: OrdMap<JobId, Upload>,
     abandoned: OrdSet<JobId>,
@@ -55,6 +59,7 @@ impl Ledger {
             Command::Admin(admin) => self.members.apply(admin, changes),
             Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
             Command::Open(upload) => self.open(*upload),
+            Command::Activate(format) => self.activate(format),
             Command::Abandon(job) => self.abandon(job, changes),
             Command::Submit(submission) => self.submit(*submission, changes),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),

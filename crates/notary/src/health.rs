@@ -32,6 +32,7 @@ impl Notary {
             missing_objects: share.missing_objects,
             missing_bytes: share.missing_bytes,
             lost_jobs: share.lost.len() as u64,
+            format: self.store.format(),
         };
         Health { not_ready, store }
     }

@@ -17,6 +17,7 @@ mod job;
 mod jobs;
 mod links;
 mod metrics;
+mod migration;
 mod node;
 mod notary;
 mod office;

@@ -47,6 +47,7 @@ impl Node {
         let endpoint = Endpoint::bind(&net, &config.key).await?;
         let links = Arc::new(Links::new(&endpoint, &config.key, roster));
         let store = Arc::new(open_store(&config, links.clone()).await?);
+        store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
         services.spawn(links::serve(&endpoint, roster, store.clone()));
         services.spawn(store.clone().watch_fitness(&config.dir).with_context(unusable)?);
@@ -69,6 +70,7 @@ impl Node {
             tokio::join!(
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
+                kept.keep_store_migrated(),
                 kept.keep_reporting_troubles()
             );
         });

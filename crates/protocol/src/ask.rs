@@ -26,6 +26,8 @@ pub enum Ask {
     Producers { job: JobId, task: TaskId, skip: u64 },
     /// Notaries only, and news rather than a question. It is told to every coordinator.
     Note(Trouble),
+    /// Notaries only: the grid's active format, as far as this coordinator has heard.
+    Format,
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -65,6 +67,7 @@ pub enum Reply {
     /// `None` unless all are proven.
     Producers(Option<Vec<KeptOutput>>),
     Noted,
+    Format(u32),
 }
 
 /// What the store should hold for a job.

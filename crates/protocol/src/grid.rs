@@ -73,7 +73,10 @@ pub struct Invitation {
 const INVITATION_PREFIX: &str = "assay1-";
 
 #[derive(Debug, thiserror::Error)]
-#[error("this is not a whole invitation: paste all of it, starting with \"{INVITATION_PREFIX}\"")]
+#[error(
+    "this is not a whole invitation: paste all of it, starting with \"{INVITATION_PREFIX}\". One that starts with \
+     a higher number needs a later release of assay"
+)]
 pub struct BadInvitation;
 
 impl fmt::Display for Invitation {

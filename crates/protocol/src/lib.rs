@@ -13,6 +13,7 @@ pub mod placement;
 mod progress;
 mod project;
 mod session;
+pub mod stamp;
 mod version;
 
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};

@@ -43,7 +43,7 @@ pub use crate::{
     feed::{Feed, Lapsed},
     health::{Health, Leader},
     replica::{Config, Replica},
-    storage::format,
+    storage::{format, holds_data},
 };
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.

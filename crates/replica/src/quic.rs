@@ -21,7 +21,7 @@ use crate::{
     wire::{FRAME_BYTES_MAX, Reply, Request},
 };
 
-const ALPN: &[u8] = b"assay/replica/1";
+const ALPN: &[u8] = b"assay/replica/2";
 /// QUIC backs off between attempts, so a fresh dial finds a peer that has come back sooner than an old one.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Connections that a member has given up linger until they time out, at one a second for 15 s.

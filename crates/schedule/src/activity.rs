@@ -1,8 +1,10 @@
 //! Figures that rise and fall, for people to watch. They are the leader's view, and promise nothing.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use assay_commit::NodeId;
 use assay_dataflow::JobId;
+use assay_protocol::Build;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,6 +25,8 @@ pub struct Activity {
     pub resting: u32,
     /// Notaries that take work.
     pub notaries: u32,
+    /// The build of each notary that has a session.
+    pub notary_builds: BTreeMap<NodeId, Arc<Build>>,
     /// Every running job.
     pub jobs: BTreeMap<JobId, JobActivity>,
 }
@@ -60,6 +64,9 @@ impl Activity {
         let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
         let mut activity = Self { accounts: state.fleet.answering().len() as u32, jobs, ..Self::default() };
         for runner in state.fleet.iter() {
+            if runner.is_notary() && runner.away_until.is_none() {
+                activity.notary_builds.insert(runner.id(), runner.build.clone());
+            }
             match (runner.account, runner.takes_work()) {
                 (None, is_here) => activity.notaries += u32::from(is_here),
                 (Some(_), false) => activity.resting += 1,

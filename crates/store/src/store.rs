@@ -4,7 +4,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -46,6 +46,8 @@ pub struct Store {
     pub(crate) unfit: watch::Sender<Option<Unfit>>,
     /// Of the objects that other notaries have read from us.
     pub(crate) served_bytes: AtomicU64,
+    /// What the stamp says. 0 until it has been read.
+    pub(crate) format: AtomicU32,
     trailing_kib: Arc<Semaphore>,
 }
 
@@ -75,6 +77,7 @@ impl Store {
             findings: Mutex::default(),
             disk: DiskProbe::default(),
             served_bytes: AtomicU64::new(0),
+            format: AtomicU32::new(0),
             unfit: watch::Sender::new(None),
             trailing_kib,
         }

@@ -35,7 +35,7 @@ const DISK_WRITES_AT_ONCE: usize = 8;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
 
 pub(crate) struct Volume {
-    objects: Arc<dyn ObjectStore>,
+    pub objects: Arc<dyn ObjectStore>,
     /// These two are `None` for a bucket.
     dir: Option<PathBuf>,
     packs: Option<Packs>,

@@ -38,6 +38,10 @@ pub use result::{Export, export, query, root_of};
 pub const NAME: &str = "tidewater";
 /// Changes whenever any output byte could.
 pub const VERSION: u32 = 5;
+/// The version of a result's files, and of how its root is computed. It is apart from [`VERSION`] so that a kernel can
+/// change, and its results still have the same root. Published results must verify for ever, so code for an earlier
+/// value is never removed.
+const RESULT_FORMAT: u32 = 5;
 
 /// The kernels for a pipeline that [`plan`] made. Any other pipeline is rejected.
 pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {

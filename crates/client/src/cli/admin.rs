@@ -8,13 +8,18 @@ use assay_commit::Hash;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 
-use super::{output::Output, show};
+use super::{activate, output::Output, show};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
 pub enum Cluster {
     /// Ask every coordinator and notary how it is. Exit 1 if no majority of coordinators is ready
     Status,
+    /// Finish an upgrade: migrate the ledger and the store to the newest format. It cannot be undone
+    ///
+    /// Until this is run, a new release stores and sends everything as the previous one did, and any host can go
+    /// back. It is refused unless every coordinator and notary is online and upgraded. Jobs go on meanwhile.
+    Activate,
     /// After a restart, go on with a bare majority of coordinators rather than wait for the rest
     ///
     /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
@@ -31,6 +36,7 @@ impl Cluster {
     pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Status => cluster_status(client, output).await,
+            Self::Activate => activate::run(client, output).await,
             Self::Recover { .. } => recover(client, output).await,
         }
     }

@@ -177,9 +177,10 @@ fn input_files(inputs: &[InputSummary]) -> String {
     lines.trim_start().into()
 }
 
-pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet, store }: &Cluster) -> String {
+pub fn cluster(cluster: &Cluster) -> String {
+    let Cluster { grid_key, coordinators, notaries, fleet, store, .. } = cluster;
     let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
-    let nodes = table("NODE\tURL\tSTATE", &nodes, "", |node| {
+    let nodes = table("NODE\tURL\tRELEASE\tSTATE", &nodes, "", |node| {
         let state = match node.state {
             NodeState::Leader => "leader",
             NodeState::Ready => "ready",
@@ -188,16 +189,20 @@ pub fn cluster(Cluster { grid_key, coordinators, notaries, fleet, store }: &Clus
             NodeState::Unknown => "unknown",
         };
         let detail = node.detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
-        format!("{}\t{}\t{state}{detail}", node.name, node.url)
+        let release = node.build.as_ref().map_or("?", |build| &build.release);
+        format!("{}\t{}\t{release}\t{state}{detail}", node.name, node.url)
     });
     let [workers, cores, accounts] =
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let store = store.map_or(String::new(), store_health);
-    format!("{nodes}\n\n{store}{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}")
+    let format = super::activate::describe(cluster);
+    format!(
+        "{nodes}\n\n{format}\n{store}{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}"
+    )
 }
 
 fn store_health(
-    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs }: StoreHealth,
+    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs, .. }: StoreHealth,
 ) -> String {
     let mut lines = String::new();
     if lost_jobs > 0 {

@@ -5,7 +5,7 @@
 
 use assay_commit::{Hash, NodeId};
 use assay_ledger::{Command, Ledger, Outcome, Refusal};
-use assay_protocol::{Incompatible, Join};
+use assay_protocol::{Build, Incompatible, Join};
 
 use crate::shared::{Replicated, Shared, unix_time};
 
@@ -19,9 +19,10 @@ pub(super) enum Denial {
 }
 
 pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
-    if shared.config.roster.is_notary(runner)
-        || shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok()
-    {
+    if shared.config.roster.is_notary(runner) {
+        return check_format(shared, &join.build);
+    }
+    if shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok() {
         return Ok(());
     }
     let Some(secret) = join.invitation else {
@@ -38,6 +39,20 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
         Ok(Outcome::Done) => Ok(()),
         Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
         Ok(_) | Err(_) => Err(Denial::Undecided),
+    }
+}
+
+/// A notary with an empty disk has no stamp to tell it that the grid has left its release behind.
+fn check_format(shared: &Shared, notary: &Build) -> Result<(), Denial> {
+    let active = shared.replica.peek(|ledger| ledger.format());
+    match active {
+        _ if notary.formats.contains(active) => Ok(()),
+        // This coordinator may only be behind.
+        _ if active < notary.formats.oldest && !shared.replica.health().is_ready() => Err(Denial::Undecided),
+        _ => Err(Denial::Refused(format!(
+            "the grid is in format {active}, and assay {} has only format {}: install the release that the others run",
+            notary.release, notary.formats
+        ))),
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     leader::Lobby,
-    link::{self, Down, GatewayEnd},
+    link::{self, Down, GatewayEnd, Up},
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,6 +63,7 @@ async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) 
     // A leader greets a link with its view. Until then, no runner is troubled for an inventory.
     let Some(greeting) = receive.recv().await else { return };
     deliver(gateway, greeting);
+    let _ = send.send(Up::Hello(gateway.shared.config.key.id(), gateway.shared.build.clone().into())).await;
     gateway.uplink.send_replace(Some(send));
     tracing::info!("linked to the leader");
     while let Some(message) = receive.recv().await {

@@ -12,6 +12,7 @@ use super::{
     auth::{self, Reader},
     report,
 };
+use crate::shared::View;
 
 const LEADERBOARD_ROWS: usize = 100;
 
@@ -27,25 +28,34 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
 pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
     auth::authorize_diagnosis(&shared, &headers).await?;
     let (view, roster) = (shared.view(), &shared.config.roster);
-    let mut coordinators = nodes(&roster.coordinators, &view.gateways);
+    let mut coordinators = nodes(&roster.coordinators, &view.gateways, &view);
     if let Some(leader) = *shared.replica.leader().borrow() {
         coordinators[leader.seat].state = NodeState::Leader;
     }
-    let mut notaries = nodes(&roster.notaries, &view.notaries);
+    let mut notaries = nodes(&roster.notaries, &view.notaries, &view);
     for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
         if let Some(why) = shared.troubles.why_not_ready(member.peer.id) {
             (node.state, node.detail) = (NodeState::NotReady, Some(why));
         }
     }
-    Ok(Json(Cluster { grid_key: roster.grid_key, coordinators, notaries, fleet: view.fleet, store: None }))
+    let format = shared.replica.peek(|ledger| ledger.format());
+    Ok(Json(Cluster {
+        grid_key: roster.grid_key,
+        coordinators,
+        notaries,
+        fleet: view.fleet,
+        format,
+        store: None,
+    }))
 }
 
-fn nodes(members: &[Member], online: &[usize]) -> Vec<NodeHealth> {
+fn nodes(members: &[Member], online: &[usize], view: &View) -> Vec<NodeHealth> {
     let node = |(place, member): (usize, &Member)| NodeHealth {
         name: member.name.clone(),
         url: member.url.clone(),
         state: if online.contains(&place) { NodeState::Ready } else { NodeState::Unknown },
         detail: None,
+        build: view.builds.get(&member.peer.id).map(|build| build.as_ref().clone()),
         store: None,
     };
     members.iter().enumerate().map(node).collect()

@@ -41,6 +41,8 @@ pub(super) struct Routes {
 struct Link {
     end: LeaderEnd,
     runners: HashMap<SessionId, NodeId>,
+    /// The gateway's own key and build, once it has said them.
+    gateway: Option<(NodeId, Arc<Build>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,12 +55,16 @@ impl Routes {
     /// Takes a gateway's new link in place of any that it had.
     pub fn link(&mut self, seat: usize, end: LeaderEnd) -> Vec<News> {
         let away = self.unlink(seat);
-        self.links.insert(seat, Link { end, runners: HashMap::new() });
+        self.links.insert(seat, Link { end, runners: HashMap::new(), gateway: None });
         away
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = usize> {
         self.links.keys().copied()
+    }
+
+    pub fn gateway_builds(&self) -> impl Iterator<Item = (NodeId, Arc<Build>)> {
+        self.links.values().filter_map(|link| link.gateway.clone())
     }
 
     pub fn runners(&self) -> u64 {
@@ -138,9 +144,13 @@ impl Routes {
     }
 
     fn interpret(&mut self, seat: usize, message: Up) -> Option<News> {
-        let runners = &mut self.links.get_mut(&seat)?.runners;
+        let Link { runners, gateway, .. } = self.links.get_mut(&seat)?;
         let mut end = |session| runners.remove(&session).inspect(|runner| _ = self.routes.remove(runner));
         match message {
+            Up::Hello(id, build) => {
+                *gateway = Some((id, build));
+                None
+            }
             Up::Gone(session) => end(session).map(News::Gone),
             Up::Away(session) => end(session).map(News::Away),
             Up::Report(session, report) => Some(News::Report(*runners.get(&session)?, report)),

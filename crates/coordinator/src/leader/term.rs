@@ -144,7 +144,8 @@ impl Term {
     }
 
     fn publish_view(&mut self) {
-        let Activity { workers, cores, accounts, notaries, jobs, .. } = self.scheduler.activity();
+        let Activity { workers, cores, accounts, notaries, notary_builds, jobs, .. } =
+            self.scheduler.activity();
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
         let roster = self.shared.config.roster.notaries.iter().enumerate();
         let view = View {
@@ -156,6 +157,7 @@ impl Term {
             },
             running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
             jobs,
+            builds: self.routes.gateway_builds().chain(notary_builds).collect(),
             gateways: self.routes.gateways().collect(),
             notaries: roster
                 .filter(|(_, notary)| self.routes.reaches(notary.peer.id))

@@ -18,7 +18,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
         }
         let fleet = Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3 };
         let grid_key = assay_commit::SecretKey::from_bytes([0; 32]).id();
-        Ok(Json(Cluster { grid_key, coordinators: vec![], notaries: vec![], fleet, store: None }))
+        Ok(Json(Cluster { grid_key, coordinators: vec![], notaries: vec![], fleet, format: 1, store: None }))
     };
     let explanation =
         Explanation { headline: String::new(), waiting_for: vec![LIAR.into()], convictions: vec![] };

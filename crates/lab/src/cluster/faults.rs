@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 
 use super::{Cluster, census};
 use crate::{
+    Assay,
     waiting::{block_on, until},
     worker::audit_hold,
 };
@@ -35,6 +36,13 @@ impl Cluster {
         self.kill(name);
         self.launch(self.place_of(name)?)?;
         self.manifest.write(&self.dir)
+    }
+
+    /// Restarts a node on another binary, as an upgrade or a rollback does.
+    pub fn install(&mut self, name: &str, assay: &Assay) -> Result<()> {
+        let place = self.place_of(name)?;
+        self.manifest.nodes[place].argv[0] = assay.path().display().to_string();
+        self.restart(name)
     }
 
     pub fn pause(&mut self, name: &str) -> Result<()> {

@@ -10,7 +10,7 @@ use openraft::{
 };
 
 use super::{
-    blocking,
+    blocking, from_later_release,
     snapshots::{Snapshots, read_machine},
 };
 use crate::{
@@ -77,7 +77,7 @@ impl<M: Machine> Applier<M> {
                 for command in commands {
                     // Skipping it would make this member's machine differ from the others'.
                     let command = postcard::from_bytes(&command)
-                        .map_err(|_| io::Error::other("the log holds a command from another version"))?;
+                        .map_err(|_| from_later_release("a command in the log"))?;
                     let outcome = self.machine.apply(command, &mut unpublished.changes);
                     outcomes.0.extend(responder.is_some().then(|| encode(&outcome)));
                 }

@@ -44,6 +44,11 @@ pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     disk.write(&writes).map_err(failed)
 }
 
+/// Whether a member has ever written to this folder.
+pub fn holds_data(dir: &Path) -> bool {
+    dir.join(LOG_NAME).exists() || snapshots::exists(dir)
+}
+
 pub struct Storage<M: Machine> {
     pub log: Log,
     pub applier: Applier<M>,
@@ -106,6 +111,13 @@ fn open_disk(dir: &Path, members: usize) -> Result<Disk, StartError> {
 /// are not damaged: every member would find the same, and throw the only good copies away.
 fn damage(cause: impl Into<Box<dyn Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+/// What is whole and cannot be decoded stops the member, which could otherwise only go on with a different machine.
+fn from_later_release(what: &str) -> io::Error {
+    io::Error::other(format!(
+        "{what} is in a format that this release lacks; install the release that the others run"
+    ))
 }
 
 fn is_damage(error: &io::Error) -> bool {

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{blocking, damage, sync_dir};
+use super::{blocking, damage, from_later_release, sync_dir};
 use crate::types::{Snapshot, SnapshotMeta};
 
 pub const NAME: &str = "snapshot";
@@ -135,7 +135,8 @@ pub fn read_machine<M: DeserializeOwned>(mut file: File) -> io::Result<M> {
     verify(&mut file)?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
-    let (_, machine): (SnapshotMeta, M) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    let (_, machine): (SnapshotMeta, M) =
+        postcard::from_bytes(&bytes).map_err(|_| from_later_release("the snapshot"))?;
     Ok(machine)
 }
 

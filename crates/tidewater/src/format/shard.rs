@@ -8,7 +8,7 @@ use super::{
     frame::{get_bytes, get_varint, put_varint},
     malformed, require,
 };
-use crate::{Params, VERSION, kmer::BUCKETS};
+use crate::{Params, RESULT_FORMAT, kmer::BUCKETS};
 
 const MAGIC: &[u8] = b"TIDE";
 
@@ -21,9 +21,13 @@ impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let Self { params, buckets } = self;
         let mut bytes = MAGIC.to_vec();
-        for field in
-            [VERSION.into(), params.k.into(), params.min_count, buckets.start.into(), buckets.end.into()]
-        {
+        for field in [
+            RESULT_FORMAT.into(),
+            params.k.into(),
+            params.min_count,
+            buckets.start.into(),
+            buckets.end.into(),
+        ] {
             put_varint(&mut bytes, field);
         }
         bytes
@@ -33,7 +37,10 @@ impl Header {
         let mut magic = Vec::new();
         get_bytes(from, MAGIC.len(), &mut magic)?;
         require(magic == MAGIC, "it is not a shard")?;
-        require(get_varint(from)? == u64::from(VERSION), "it was written by another version of assay")?;
+        require(
+            get_varint(from)? == u64::from(RESULT_FORMAT),
+            "it is in a format that this release of assay lacks",
+        )?;
         let narrow = |field: u64| u32::try_from(field).unwrap_or(u32::MAX);
         let params = Params::new(narrow(get_varint(from)?), get_varint(from)?);
         let buckets = narrow(get_varint(from)?)..narrow(get_varint(from)?);

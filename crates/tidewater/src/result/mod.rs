@@ -21,7 +21,7 @@ pub use query::query;
 
 use self::tree::Forest;
 use crate::{
-    Error, Params, VERSION,
+    Error, Params, RESULT_FORMAT,
     format::{digest::Digest, malformed, require, shard::Header},
     kmer::BUCKETS,
     plan::{SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
@@ -35,7 +35,7 @@ const SUMMARY_BYTES_MAX: u64 = 4096;
 
 pub fn root(spectrum: Hash, summary: Hash, graph: Forest) -> Hash {
     let graph = graph.finish().pop().map(|(_, hash)| hash);
-    Hash::of_value("assay tidewater result", &(VERSION, spectrum, summary, graph))
+    Hash::of_value("assay tidewater result", &(RESULT_FORMAT, spectrum, summary, graph))
 }
 
 /// Computes the root of the result in a folder, and checks that every shard is in canonical form. A changed,

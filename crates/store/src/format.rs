@@ -1,0 +1,72 @@
+//! The store's format: its [stamp], and the migrations from each format to the next.
+//!
+//! A notary migrates only once the grid's operator has activated the new format. Until then it can go back to the
+//! previous release, and notaries of both releases can share a bucket.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use assay_protocol::{FORMATS, stamp};
+use object_store::ObjectStoreExt;
+
+use crate::{Error, Store};
+
+/// Why a store cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// It was written by a release that this one cannot follow.
+    #[error(transparent)]
+    Unsupported(#[from] stamp::Unsupported),
+    /// The disk or the bucket failed.
+    #[error(transparent)]
+    Unavailable(#[from] Error),
+}
+
+impl Store {
+    /// Makes sure that this release can read what is stored, and stamps an empty store. Call it before any other use.
+    pub async fn check_format(&self) -> Result<(), OpenError> {
+        // In this order, since another notary may stamp an empty bucket and then fill it.
+        let holds_data = !self.volume.jobs().await?.is_empty();
+        match stamp::check(self.read_stamp().await?.as_deref(), holds_data)? {
+            Some(format) => self.format.store(format, Relaxed),
+            None => self.write_stamp(FORMATS.oldest).await?,
+        }
+        Ok(())
+    }
+
+    /// The format that everything in this notary's share is in.
+    pub fn format(&self) -> u32 {
+        self.format.load(Relaxed)
+    }
+
+    /// Migrates up to the grid's `active` format, while the store stays in use. It also replaces a stamp that has gone,
+    /// as when the disk is emptied under a running notary.
+    pub async fn migrate(&self, active: u32) -> Result<(), Error> {
+        for format in self.format() + 1..=active {
+            self.migrate_one_step(format).await?;
+            self.write_stamp(format).await?;
+            tracing::info!(format, "the store has been migrated");
+        }
+        if self.read_stamp().await?.is_none() {
+            self.write_stamp(self.format()).await?;
+        }
+        Ok(())
+    }
+
+    /// Each step must be safe to interrupt and to repeat, and reads must work at any point of it.
+    async fn migrate_one_step(&self, format: u32) -> Result<(), Error> {
+        Err(Error::Unavailable(format!("this release has no migration to format {format}")))
+    }
+
+    async fn read_stamp(&self) -> Result<Option<bytes::Bytes>, Error> {
+        match self.volume.objects.get(&stamp::FILE_NAME.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?)),
+        }
+    }
+
+    async fn write_stamp(&self, format: u32) -> Result<(), Error> {
+        self.volume.objects.put(&stamp::FILE_NAME.into(), stamp::encode(format).into()).await?;
+        self.format.store(format, Relaxed);
+        Ok(())
+    }
+}
