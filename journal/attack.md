@@ -319,7 +319,7 @@ fails. That costs storing those inputs. Naming tallies by their output's root wo
 | Such reads on a grid of real processes, half of them through a pipe, with every task audited | 172 | The reference's root each time. No seal or spot check failed. |
 | `assay pipeline check --mutations 20000` on the word count and on kinship, and a reading of their seals | 101,936 lies | All were refused. |
 
-**Open.** Both need a submitter's token, and neither changes a result.
+**Two more, [since closed](user-seals.md#a-seals-fuel-is-bounded-for-the-job).** Both needed a submitter's token, and neither changed a result.
 
 - A seal earns fuel for each piece, even an empty one. One output of 2,000 empty pieces held a notary's core for 4.0 s. By arithmetic, a
   shuffle of 2,000 by 2,000 then buys 2.2 core-hours with one byte of input, and nothing limits a job's total.

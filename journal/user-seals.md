@@ -51,6 +51,24 @@ Fuel is not the author's to choose. It is 1,000 a byte, shared by all the runs o
 by 65,536 consumers. Memory is charged too, as one instruction can touch a fresh page. Side inputs earned fuel at first, until we saw that one upload then bought ten minutes
 of a notary for every one-byte part. Not bounded: a tiny part still has a tally stored for each task of the next stage, as in the k-mer job.
 
+## A seal's fuel is bounded for the job
+
+[An attack](attack.md) showed that the bound above held for one finding only. Each piece earned 5 million units even if it was empty, so a shuffle of 2,000 by 2,000 bought
+2.2 core-hours with one byte of input. Nor did cancelling the job stop a seal that had begun.
+
+| Option | Why not |
+|---|---|
+| Empty pieces earn nothing | Pieces of one byte do the same harm. And 4 million tasks, with no pieces at all, would still get 0.1 s each. |
+| Only bytes earn fuel | An honest seal needs 200,000 units just to open a piece. `assay pipeline check` on a small input would refuse it. |
+| A running total for each job, kept by the notaries | The verdict would depend on which notary saw which outputs first, so a refusal could not be reproduced. |
+| **One fixed amount for a job, divided among its tasks and pieces** (chosen) | It follows from the pipeline alone. Jobs of up to 256 tasks and 16,384 pieces notice almost nothing. |
+
+That job now gets 2³⁷ units in all, where it got 2 × 10¹³, and starting a run costs 100,000 of them. The price is that an honest shuffle of that width must average about a
+kilobyte a piece. Input parts keep their fixed 0.1 s, since nobody knows during an upload how many will follow.
+
+A notary now hands each seal a flag, which is set when the attempt or the upload's request is dropped. Kernels were already stopped that way, but no test showed it on real processes.
+`other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it` does for both. **Not done:** a seal is not preempted, so one job can hold all of a notary's cores for as long as its bytes pay for.
+
 ## Helping the author
 
 The commonest hole needs no help from the author: a seal that has not read an output to its end has refused it. For the rest, `assay pipeline check`

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 
-use crate::{CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
+use crate::{Cancellation, CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -34,6 +34,12 @@ pub trait Program: Send + Sync {
     fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault>;
 
     fn seal(&self) -> Option<&dyn Seal> {
+        None
+    }
+
+    /// The same program, but with a seal that gives up with [`Fault::Local`] soon after `cancellation` is set. It is
+    /// `None` for a built-in program, whose seal takes little longer than reading its bytes does.
+    fn with_cancellation(&self, _cancellation: Cancellation) -> Option<Arc<dyn Program>> {
         None
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use assay_commit::{Piece, PieceRef};
 use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
-use assay_kernel::{Program, Seal, Tally};
+use assay_kernel::{Cancellation, Program, Seal, Tally};
 use assay_protocol::FailureKind;
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -35,6 +35,14 @@ fn width(pipeline: &Pipeline) -> u32 {
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
     program.seal().ok_or(Error::Invalid("the pipeline asks for a seal, but its program has none".into()))
+}
+
+/// `program`, with a seal that stops once the guard is dropped. A seal runs on a thread of its own, so without this it would
+/// keep its core after its job was cancelled or its uploader had left.
+pub(crate) fn cancellable(program: Arc<dyn Program>) -> (Arc<dyn Program>, impl Send) {
+    let cancellation = Cancellation::default();
+    let guard = cancellation.on_drop();
+    (program.with_cancellation(cancellation).unwrap_or(program), guard)
 }
 
 fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
@@ -118,7 +126,8 @@ impl Notary {
         vault: &Vault,
         part: Piece,
     ) -> Result<Vec<Tally>, Error> {
-        let (program, key) = (self.program(vault.job, pipeline).await?, vault.tally_key());
+        let ((program, _guard), key) =
+            (cancellable(self.program(vault.job, pipeline).await?), vault.tally_key());
         let subject = subject_of(pipeline, part.name());
         let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
         self.metrics.parts_tallied.inc();

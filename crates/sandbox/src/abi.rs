@@ -3,15 +3,9 @@
 //! `sdk/c/assay.h` is the other side. What a call returns and what it costs follow from the calls made so far and
 //! the bytes of the inputs, and never from how the host happens to buffer them.
 
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::ops::Range;
 
-use assay_kernel::Fault;
+use assay_kernel::{Cancellation, Fault};
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
 
@@ -73,7 +67,7 @@ pub struct Host {
     pub log: Log,
     pub role: Role,
     /// Set once nobody wants the outcome.
-    pub stopped: Arc<AtomicBool>,
+    pub stopped: Cancellation,
 }
 
 /// What a run may affect. A seal sees secrets, so it has no outputs. A kernel runs on volunteers' PCs, so it has no
@@ -226,7 +220,7 @@ fn add_products(
 /// Charges for a call, and opens the module's memory.
 fn enter<'a>(caller: &'a mut Caller<Host>, extra_fuel: u64) -> Result<(&'a mut [u8], &'a mut Host)> {
     // Setting the fuel puts off the next pause, so a module that keeps calling would never come to one.
-    if caller.data().stopped.load(Relaxed) {
+    if caller.data().stopped.is_cancelled() {
         return Err(ended().into());
     }
     caller.set_fuel(caller.get_fuel()?.checked_sub(CALL_FUEL + extra_fuel).ok_or(Trap::OutOfFuel)?)?;

@@ -6,16 +6,13 @@
 use std::{
     panic,
     pin::pin,
-    sync::{
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{Receiver, RecvTimeoutError},
-    },
+    sync::mpsc::{Receiver, RecvTimeoutError},
     task::{Context, Poll, Waker},
     thread,
     time::Duration,
 };
 
-use assay_kernel::{Fault, Sink};
+use assay_kernel::{Cancellation, Fault, Sink};
 use wasmtime::{Error, Instance, Store, Trap};
 
 use crate::{
@@ -57,7 +54,7 @@ impl Guest<'_> {
         thread::scope(|scope| {
             let running =
                 thread::Builder::new().name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
-            let delivered = deliver(batches, sink).inspect_err(|_| stopped.store(true, Relaxed));
+            let delivered = deliver(batches, sink).inspect_err(|_| stopped.cancel());
             delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)).map(drop))
         })
     }
@@ -121,9 +118,9 @@ fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
 }
 
 /// Resumes a module each time that it pauses, unless it has been `stopped`.
-fn drive<T>(running: impl Future<Output = T>, stopped: &AtomicBool) -> Result<T, Fault> {
+fn drive<T>(running: impl Future<Output = T>, stopped: &Cancellation) -> Result<T, Fault> {
     let mut running = pin!(running);
-    while !stopped.load(Relaxed) {
+    while !stopped.is_cancelled() {
         if let Poll::Ready(outcome) = running.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return Ok(outcome);
         }

@@ -16,6 +16,7 @@
 mod abi;
 mod accounts;
 mod admit;
+mod allowance;
 mod check;
 mod cut;
 mod engine;

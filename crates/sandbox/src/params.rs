@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub const NAME: &str = "wasm";
 /// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// The gentle default of a worker is 1 GB a task, so a job that needs more would find no volunteers.
 pub const MEMORY_BYTES_MAX: u64 = 1 << 30;

@@ -8,7 +8,8 @@ use std::{
 use assay_commit::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 use assay_kernel::{
-    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, in_order,
+    Cancellation, Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal,
+    Sink, in_order,
 };
 
 use crate::{
@@ -50,8 +51,13 @@ impl Catalog for Sandbox {
         if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
             return Err(io::Error::other("these are not the modules that the job pins").into());
         }
-        let (sandbox, pipeline, attachments) = (self.clone(), pipeline.clone(), attachments.to_vec());
-        Ok(Arc::new(Modules { sandbox, params, pipeline, attachments }))
+        Ok(Arc::new(Modules {
+            sandbox: self.clone(),
+            params: Arc::new(params),
+            pipeline: Arc::new(pipeline.clone()),
+            attachments: attachments.into(),
+            seal_cancellation: Cancellation::default(),
+        }))
     }
 
     fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
@@ -69,11 +75,14 @@ impl Catalog for Sandbox {
 }
 
 /// One pipeline, loaded.
+#[derive(Clone)]
 pub struct Modules {
     sandbox: Sandbox,
-    params: Params,
-    pub pipeline: Pipeline,
-    attachments: Vec<Piece>,
+    params: Arc<Params>,
+    pub pipeline: Arc<Pipeline>,
+    attachments: Arc<[Piece]>,
+    /// Stops a seal. A kernel is stopped through its sink.
+    pub seal_cancellation: Cancellation,
 }
 
 fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
@@ -123,7 +132,7 @@ impl Modules {
             sides: Inputs::new("side input", self.sides(task.stage)),
             log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
             role,
-            stopped: Arc::default(),
+            stopped: Cancellation::default(),
         }
     }
 
@@ -160,5 +169,9 @@ impl Program for Modules {
 
     fn seal(&self) -> Option<&dyn Seal> {
         self.pipeline.has_user_seals().then_some(self)
+    }
+
+    fn with_cancellation(&self, seal_cancellation: Cancellation) -> Option<Arc<dyn Program>> {
+        Some(Arc::new(Self { seal_cancellation, ..self.clone() }))
     }
 }

@@ -4,7 +4,8 @@
 //!
 //! - **Only a yes or a no comes out.** Its tallies go to the notary. Its log, its reason for refusing and the manner of
 //!   any failure are dropped here, since each could spell out the random words that it has seen.
-//! - **Its work is bounded by the bytes that it is shown.** A seal that is no lighter than that is of no use anyway.
+//! - **Its work is bounded by the bytes that it is shown,** and by one [`Allowance`] for its whole job. It stops when
+//!   nobody waits for its finding.
 //! - **It must read all that it vouches for.** A forgotten file, or bytes after the last record, is the commonest way
 //!   to admit two outputs, so an unread byte is a refusal.
 
@@ -17,6 +18,7 @@ use assay_kernel::{Fault, Room, Seal, Tallied, Tally, TallyKey};
 use crate::{
     abi::Role,
     accounts::Accounts,
+    allowance::Allowance,
     fault::rejected,
     guest::Guest,
     params::{FUEL_MAX, SealFunction, SealKind},
@@ -24,14 +26,8 @@ use crate::{
     streams::total_bytes,
 };
 
-/// For tables that a seal sets up: about a tenth of a second. All the runs that one finding takes share it.
-const BASE_FUEL: u64 = 1 << 28;
-/// What each run adds, whatever its size. One output can take a run for each of 65,536 consumers.
-const RUN_FUEL: u64 = 1 << 22;
-/// Enough to turn to each piece a few times.
-const PIECE_FUEL: u64 = 1 << 20;
-/// Enough for an item of every byte. Side inputs earn nothing: one upload would buy that much again for every task.
-const BYTE_FUEL: u64 = 1000;
+/// Starting a run in fresh memory takes the system as long as this many instructions, even if the seal does nothing.
+const START_FUEL: u64 = 100_000;
 /// One instruction can touch a fresh page, which takes the system as long as a thousand instructions.
 const MEMORY_BYTES_PER_FUEL: u64 = 4;
 
@@ -45,7 +41,9 @@ impl Seal for Modules {
         let is_passed_on = self.pipeline.stage(task.stage).cover == Cover::NextSeal;
         let consumers = if is_passed_on { self.pipeline.consumers(task).len() as u32 } else { 0 };
         let call = Call { task, arguments: (0, 0, 1, consumers), accounts: consumers.max(1) };
-        self.examine(key, |run| run.call(SealFunction::Implies, call, slice::from_ref(part), |_| true))
+        self.examine(key, Allowance::PART, |run| {
+            run.call(SealFunction::Implies, call, slice::from_ref(part), |_| true)
+        })
     }
 
     fn tally_output(
@@ -55,14 +53,14 @@ impl Seal for Modules {
         output: &[Piece],
         _: &Room,
     ) -> Result<Tallied, Fault> {
-        self.examine(key, |run| {
+        self.examine(key, Allowance::of(&self.pipeline), |run| {
             let tally = run.on_output(SealFunction::Tally, task, &[], output)?[0];
             Ok(Tallied { tally, implied: run.implied_for_consumers(task, output)? })
         })
     }
 
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
-        self.examine(key, |run| run.implied_by(task, piece))
+        self.examine(key, Allowance::of(&self.pipeline), |run| run.implied_by(task, piece))
     }
 
     /// What a sealed output implies is saved once for its task, so it must be final. Anywhere below an audited stage
@@ -78,7 +76,7 @@ impl Seal for Modules {
         inputs: &[Piece],
         output: &[Piece],
     ) -> Result<Vec<Tally>, Fault> {
-        self.examine(key, |run| {
+        self.examine(key, Allowance::of(&self.pipeline), |run| {
             let balances = if self.is_checked(task.stage) {
                 let accounts = run.on_output(SealFunction::Check, task, inputs, output)?;
                 accounts[0] == accounts[1]
@@ -104,9 +102,10 @@ impl Modules {
     fn examine<T>(
         &self,
         key: &TallyKey,
+        allowance: Allowance,
         work: impl FnOnce(&mut Runs) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        work(&mut Runs { modules: self, key, fuel: BASE_FUEL }).map_err(|fault| match fault {
+        work(&mut Runs { modules: self, key, allowance, fuel: allowance.base }).map_err(|fault| match fault {
             fault if self.is_on_authors_machine() => fault,
             Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
             Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
@@ -118,6 +117,7 @@ impl Modules {
 struct Runs<'a> {
     modules: &'a Modules,
     key: &'a TallyKey,
+    allowance: Allowance,
     fuel: u64,
 }
 
@@ -170,9 +170,8 @@ impl Runs<'_> {
         let modules = self.modules;
         let entry =
             modules.kernel(task.stage).seal_entry(function).ok_or_else(|| rejected("has no such seal"))?;
-        let bytes = total_bytes(pieces);
-        let earned = RUN_FUEL + PIECE_FUEL * pieces.len() as u64 + BYTE_FUEL * bytes;
-        let fuel = self.fuel.saturating_add(earned).min(FUEL_MAX);
+        let earned = self.allowance.earned_by(pieces.len(), total_bytes(pieces));
+        let fuel = self.fuel.saturating_add(earned).min(FUEL_MAX).saturating_sub(START_FUEL);
         let role = Role::Seal(Accounts::new(self.key, accounts));
         let guest = Guest { module: &*modules.compile(&entry)?, function: &entry.function, arguments, fuel };
         let named = |fault| match fault {
@@ -180,6 +179,7 @@ impl Runs<'_> {
             local => local,
         };
         let mut host = modules.host(&entry, task, pieces, role, usize::MAX);
+        host.stopped = modules.seal_cancellation.clone();
         if function == SealFunction::Implies {
             // A part's tally is saved during the upload, and must not depend on what may change before submission.
             host.output_count = 0;

@@ -1,8 +1,11 @@
 //! Seals that users write: sound ones against liars, and unsound and hostile ones against the grid.
 
-use std::process::Command;
+use std::{process::Command, time::Duration};
 
-use assay_lab::waiting::block_on;
+use assay_lab::{
+    Role,
+    waiting::{block_on, until},
+};
 
 use super::{
     pipelines::{BUILD, EXAMPLE},
@@ -209,6 +212,50 @@ fn a_hostile_seal_fails_only_its_own_job_convicts_nobody_and_tells_nothing() {
     assert_eq!(files_in(cluster.dir()).into_iter().find(tells), None);
     assert_eq!(block_on(cluster.client().convictions()).unwrap(), []);
     Words::new().expect_result(&cluster);
+}
+
+/// Whether the nodes of this role together use a tenth of a core or more.
+fn is_spinning(cluster: &Cluster, role: Role) -> bool {
+    let ticks = || -> u64 {
+        let of = |pid| {
+            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+            stat.rsplit(')').next().unwrap().split(' ').nth(12).unwrap().parse::<u64>().unwrap()
+        };
+        cluster.nodes(role).map(|node| of(node.pid)).sum()
+    };
+    let before = ticks();
+    std::thread::sleep(Duration::from_secs(2));
+    ticks() - before >= 20
+}
+
+/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins.
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it() {
+    let cluster = cluster("--notaries 1 --notary-cores 2 --workers 2 --audit-rate 0");
+    // Division is the slowest that a unit of fuel can be.
+    let spin = "for (volatile uint64_t n = -1, d = 1;;) n = n / d / d / d / d / d / d / d / d;";
+    let bulk =
+        "static char zeros[1 << 20]; for (int i = 0; i < 60; i++) assay_write(0, zeros, sizeof zeros);";
+    for (role, kernel) in [(Role::Notary, bulk), (Role::Worker, spin)] {
+        let stage = format!("KERNEL(hog) {{ {kernel} }} CHECK(hog) {{ {spin} }} KERNEL(copy) {{");
+        let hostile = Words::with(&[("KERNEL(copy) {", &stage)]);
+        let stage = "name = 'hog', module = 'parts.wasm', tasks = 1, fuel = 2_000_000_000_000, files = ['out'], seal = 'check'";
+        fs::write(
+            hostile.path("sealed.toml"),
+            format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"),
+        )
+        .unwrap();
+        let job = cluster.submit(hostile.args()).unwrap();
+        until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, role).then_some(())))
+            .unwrap();
+
+        Words::new().expect_result(&cluster);
+        assert!(is_spinning(&cluster, role) && !cluster.status(job).unwrap().phase.is_final());
+
+        cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+        assert!((0..5).any(|_| !is_spinning(&cluster, role)), "a {role:?} still works on a cancelled job");
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::{
     error::Error,
     job::Job,
     notary::Notary,
-    tallies::{first_sealed, seal_of},
+    tallies::{cancellable, first_sealed, seal_of},
     vault::Vault,
 };
 
@@ -103,7 +103,7 @@ async fn tally_each(
     reducers: Vec<u32>,
     pieces: Arc<[Piece]>,
 ) -> Result<Vec<Option<Tally>>, Error> {
-    let (program, key) = (attempt.program().await?, vault.tally_key());
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
     let stage =
         first_sealed(&attempt.assignment().pipeline).ok_or(Error::Invalid("nothing is sealed".into()))?;
     let tallying = attempt.compute(move |_| {

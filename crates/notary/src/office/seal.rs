@@ -13,7 +13,12 @@ use assay_runner::{Attempt, Fetched};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{error::Error, notary::Notary, tallies::seal_of, vault::Vault};
+use crate::{
+    error::Error,
+    notary::Notary,
+    tallies::{cancellable, seal_of},
+    vault::Vault,
+};
 
 const SAVES_AT_ONCE: usize = 16;
 
@@ -99,7 +104,7 @@ async fn examine(
     if pieces.len() != pipeline.pieces(task) as usize {
         return Ok(None);
     }
-    let (program, key) = (attempt.program().await?, vault.tally_key());
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
     let examining = attempt.compute(move |room| {
         let seal = seal_of(&*program)?;
         let examine = || match &basis {

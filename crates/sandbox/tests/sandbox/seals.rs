@@ -1,7 +1,7 @@
 //! Seals that try to leak what they see, to wear a notary out, or to vouch for what they have not read.
 
 use assay_dataflow::Cover;
-use assay_kernel::{Tally, TallyKey};
+use assay_kernel::{Cancellation, Tally, TallyKey};
 
 use super::*;
 
@@ -89,6 +89,55 @@ fn a_seals_fuel_and_memory_are_not_its_authors_to_choose() {
     assert!(
         refusal(generous, "(drop (memory.grow (i32.const 4096)))", &[b""]).contains("over 268435456 bytes")
     );
+}
+
+/// A shuffle of `width` by `width` between two sealed stages, whose `implies` does `implies`.
+fn sealed_shuffle(width: u32, implies: &str) -> UserPipeline {
+    let stage = |name, keys| {
+        format!(
+            "[[stage]]\nname = '{name}'\nmodule = 'm.wasm'\nfunction = 'run'\ntasks = {width}\nseal = 'tally'\n{keys}\n"
+        )
+    };
+    let stages = stage("map", "") + &stage("reduce", "edge = 'all-to-all'\nfiles = ['{}']");
+    let seal = format!(
+        r#"(func (export "run_implies") (param i32 i32 i32 i32) (local $n i32) {implies})
+        (func (export "run_tally") (param i32 i32 i32 i32))"#
+    );
+    read(&format!("[input]\nsplit = 'lines'\n{stages}"), &module("", &seal)).unwrap()
+}
+
+/// Each task and each piece once had a fixed amount, so 2,000 by 2,000 empty pieces bought 2 x 10^13 units, or two hours.
+#[test]
+fn widening_a_job_buys_its_seal_no_more_fuel() {
+    let room = Room { memory_bytes: 0, scratch: Scratch::unlimited(PathBuf::new()) };
+    // Whether one mapper's seal can burn about this much on each of its empty pieces.
+    let can_burn = |width: u32, fuel: u64| {
+        let count_down = "(loop $again (br_if $again (local.tee $n (i32.sub (local.get $n) (i32.const 1)))))";
+        let burn = format!("(local.set $n (i32.const {})) {count_down}", fuel / 5);
+        let output = vec![Piece::from_bytes(Vec::new()); width as usize];
+        let program = load(&sealed_shuffle(width, &burn));
+        program.seal().unwrap().tally_output(&TallyKey::new([0; 16]), TASK, &output, &room).is_ok()
+    };
+    assert!(can_burn(100, 4_000_000), "a job of modest width may have empty pieces");
+    for width in [300, 2000] {
+        assert!(!can_burn(width, (1 << 38) / u64::from(width * width)), "{width}");
+    }
+}
+
+/// Left alone, it would spin for over a minute.
+#[test]
+fn a_seal_stops_when_it_is_cancelled_and_that_is_no_finding() {
+    let (program, cancellation) =
+        (load(&sealed_shuffle(1, "(loop $ever (br $ever))")), Cancellation::default());
+    let program = program.with_cancellation(cancellation.clone()).unwrap();
+    let part = Piece::from_bytes(vec![0; 128 << 20]);
+    std::thread::scope(|scope| {
+        let running =
+            scope.spawn(|| program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &part).map(drop));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        cancellation.cancel();
+        assert!(matches!(running.join().unwrap(), Err(Fault::Local(_))));
+    });
 }
 
 #[test]
