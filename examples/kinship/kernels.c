@@ -3,28 +3,24 @@
 
 // ---- deal: sends each tile its two panels of every site
 
-enum { DEAL_SITES = 256 };
-
-static uint64_t *append_panel(uint64_t *to, const uint64_t *row, Panel panel) {
-    __builtin_memcpy(to, row + panel.first / WORD_SAMPLES, 8 * panel.words);
-    return to + panel.words;
+static void deal_panel(Layout layout, uint32_t index, const uint64_t *rows, uint32_t sites) {
+    static Batch batch;
+    Panel panel = panel_of(layout, index);
+    batch.sites = sites;
+    for (uint32_t site = 0; site < sites; site++)
+        __builtin_memcpy(batch.words + site * panel.words, rows + site * layout.row_words + panel.first / WORD_SAMPLES, 8 * panel.words);
+    for (uint32_t other = 0; other < layout.panels; other++) {
+        uint32_t column = least(index, other), row = index + other - column;
+        assay_write(row * (row + 1) / 2 + column, &batch, sizeof batch.sites + 8 * sites * panel.words);
+    }
 }
 
 KERNEL(deal) {
     Layout layout = read_layout(consumers);
-    uint64_t *rows = allocate(8ull * DEAL_SITES * layout.row_words);
-    static uint64_t piece[DEAL_SITES * 2 * PANEL_SAMPLES_MAX / WORD_SAMPLES];
+    uint64_t *rows = allocate(8ull * BATCH_SITES_MAX * layout.row_words);
     for (uint32_t input = 0; input < inputs; input++)
-        for (uint32_t sites; (sites = read_sites(input, layout.row_bytes, rows, layout.row_words, DEAL_SITES));)
-            for (uint32_t consumer = 0; consumer < consumers; consumer++) {
-                Tile tile = tile_of(layout, consumer);
-                uint64_t *end = piece;
-                for (uint64_t *row = rows; row < rows + sites * layout.row_words; row += layout.row_words) {
-                    end = append_panel(end, row, tile.rows);
-                    if (!tile.is_diagonal) end = append_panel(end, row, tile.columns);
-                }
-                assay_write(consumer, piece, 8 * (end - piece));
-            }
+        for (uint32_t sites; (sites = read_sites(input, layout.row_bytes, rows, layout.row_words, BATCH_SITES_MAX));)
+            for (uint32_t panel = 0; panel < layout.panels; panel++) deal_panel(layout, panel, rows, sites);
 }
 
 // ---- compare: counts the differences of every pair in a tile
@@ -123,7 +119,7 @@ KERNEL(compare) {
     for (uint32_t input = 0; input < inputs;) {
         uint32_t sites = 0;
         while (input < inputs && sites < BLOCK_SITES) {
-            sites += read_sites(input, 8 * tile.words, block + sites * stride, stride, BLOCK_SITES - sites);
+            sites += read_tile_sites(input, &tile, block + sites * stride, stride, BLOCK_SITES - sites);
             input += sites < BLOCK_SITES;
         }
         if ((all_sites += sites) >> 31) REJECT("there are over 2^31 sites");

@@ -14,12 +14,19 @@ typedef struct {
 
 // All pairs of a sample of `rows` with a sample of `columns`. On the diagonal, only up to each sample with itself.
 //
-// Its task reads, for each site, the words of `rows` and then, off the diagonal, those of `columns`. It writes a file
-// of the number of sites and then a Cell for each pair, row by row; and for the last stage, a Neighbour for each sample.
+// Its task reads pairs of Batches: one of `columns` and then, off the diagonal, one of `rows` at the same sites. It writes a
+// file of the number of sites and then a Cell for each pair, row by row; and for the last stage, a Neighbour for each sample.
 typedef struct {
     uint32_t row, column, is_diagonal, words;
     Panel rows, columns;
 } Tile;
+
+// One panel at a run of sites: its words at the first site, then at the second, and so on. A mapper writes the very same batch
+// to each tile that has the panel, and the grid stores such repeats once. The grid passes on 256 KiB at a time, which it must fit.
+enum { BATCH_SITES_MAX = 255 };
+typedef struct {
+    uint64_t sites, words[BATCH_SITES_MAX * PANEL_SAMPLES_MAX / WORD_SAMPLES];
+} Batch;
 
 // In the low half, how many alleles differ between two samples. In the high half, at how many sites both were called.
 typedef uint64_t Cell;
@@ -82,6 +89,38 @@ static inline uint32_t read_sites(uint32_t input, uint32_t bytes, uint64_t *into
     }
     return most;
 }
+
+// Like read_sites, for an input of `tile`. A site's record is the words of `rows` and then, off the diagonal, of `columns`.
+#ifdef __wasm__
+static inline uint64_t read_batch(uint32_t input, Panel panel, Batch *batch) {
+    uint32_t read = assay_read(input, &batch->sites, sizeof batch->sites);
+    if (!read) return batch->sites = 0;
+    if (read != sizeof batch->sites || !batch->sites || batch->sites > BATCH_SITES_MAX) REJECT("a batch has no such length");
+    uint32_t bytes = 8 * batch->sites * panel.words;
+    if (assay_read(input, batch->words, bytes) != bytes) REJECT("an input ends within a batch");
+    return batch->sites;
+}
+
+static inline uint32_t read_tile_sites(uint32_t input, const Tile *tile, uint64_t *into, uint32_t stride, uint32_t most) {
+    static Batch rows, columns;
+    static uint32_t next;
+    for (uint32_t site = 0; site < most; site++, next++) {
+        if (next == columns.sites) {
+            next = 0;
+            if (!read_batch(input, tile->columns, &columns)) return site;
+            if (!tile->is_diagonal && read_batch(input, tile->rows, &rows) != columns.sites) REJECT("two batches differ in length");
+        }
+        uint64_t *record = into + site * stride;
+        uint32_t column_words = tile->columns.words, row_words = tile->words - column_words;
+        __builtin_memcpy(record, rows.words + next * row_words, 8 * row_words);
+        __builtin_memcpy(record + row_words, columns.words + next * column_words, 8 * column_words);
+    }
+    return most;
+}
+#else
+// tool.c takes them straight from the .bed file.
+static uint32_t read_tile_sites(uint32_t input, const Tile *tile, uint64_t *into, uint32_t stride, uint32_t most);
+#endif
 
 // ---- Nearest neighbours
 

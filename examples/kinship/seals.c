@@ -107,7 +107,7 @@ IMPLIES(compare) {
     uint64_t *block = allocate(8 * BLOCK_SITES_MAX * stride);
     static Sums rows, columns;
     rows.u = secrets_of(tile.rows), columns.u = secrets_of(tile.columns);
-    for (uint32_t sites; (sites = read_sites(0, 8 * tile.words, block, stride, BLOCK_SITES_MAX));) {
+    for (uint32_t sites; (sites = read_tile_sites(0, &tile, block, stride, BLOCK_SITES_MAX));) {
         sum_panel(&rows, block, tile.rows.words, stride, sites);
         if (!tile.is_diagonal) sum_panel(&columns, block + tile.rows.words, tile.columns.words, stride, sites);
         add_tile(0, &rows, tile.is_diagonal ? &rows : &columns, sites);

@@ -78,7 +78,6 @@ static struct {
     const char *params;
     const uint8_t *next_row, *end;
     Layout layout;
-    Tile tile;
     FILE *file;
 } host;
 
@@ -87,13 +86,13 @@ static uint8_t *gather(uint8_t *into, Panel panel) {
     return into + 8 * panel.words;
 }
 
-// The kernel asks for one site at a time.
-uint32_t assay_read(uint32_t input, void *into, uint32_t bytes) {
-    if (host.next_row == host.end) return 0;
-    uint8_t *rest = gather(into, host.tile.rows);
-    if (!host.tile.is_diagonal) gather(rest, host.tile.columns);
-    host.next_row += host.layout.row_bytes;
-    return bytes;
+static uint32_t read_tile_sites(uint32_t input, const Tile *tile, uint64_t *into, uint32_t stride, uint32_t most) {
+    uint32_t site = 0;
+    for (; site < most && host.next_row < host.end; site++, host.next_row += host.layout.row_bytes) {
+        uint8_t *rest = gather((uint8_t *)(into + site * stride), tile->rows);
+        if (!tile->is_diagonal) gather(rest, tile->columns);
+    }
+    return site;
 }
 
 void assay_write(uint32_t output, const void *from, uint32_t bytes) {
@@ -101,6 +100,7 @@ void assay_write(uint32_t output, const void *from, uint32_t bytes) {
 }
 
 uint32_t assay_params(void *into, uint32_t bytes) { return strlen(strncpy(into, host.params, bytes)); }
+uint32_t assay_read(uint32_t input, void *into, uint32_t bytes) { abort(); }
 uint64_t assay_side_bytes(uint32_t side) { abort(); }
 uint32_t assay_read_side(uint32_t side, uint64_t offset, void *into, uint32_t bytes) { abort(); }
 void assay_reject(const char *reason, uint32_t bytes) { fprintf(stderr, "%s\n", reason), exit(1); }
@@ -109,7 +109,7 @@ static int run_tile(const char *prefix, const char *samples, uint32_t tiles, uin
     size_t bytes;
     const uint8_t *bed = map_file(prefix, ".bed", &bytes);
     host.params = samples, host.next_row = bed + sizeof BED_HEADER, host.end = bed + bytes;
-    host.layout = layout_of(atoi(samples), tiles), host.tile = tile_of(host.layout, index);
+    host.layout = layout_of(atoi(samples), tiles);
     host.file = open_file(path, "", "wb");
     compare(index, tiles, 1, 1);
     return fclose(host.file);

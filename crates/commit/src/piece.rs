@@ -80,7 +80,7 @@ impl Piece {
     /// Checks a stretch of a file, by reading it once.
     pub fn verify_file(name: PieceRef, at: Extent) -> io::Result<Self> {
         // The tree is allocated up front, so a claimed size must be backed by real bytes first.
-        if at.open(0)?.metadata()?.len() < at.offset.saturating_add(name.bytes) {
+        if at.bytes()? < name.bytes {
             return Err(Mismatch(name).into());
         }
         Ok(Self::from_file(at, name.bytes)?.named(name)?)

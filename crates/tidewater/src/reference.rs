@@ -267,9 +267,6 @@ impl Output {
 
     /// The piece, left on disk.
     fn open(&self, piece: u32) -> io::Result<Piece> {
-        Piece::from_file(
-            Extent { file: self.file.clone(), offset: self.pieces[piece as usize].start },
-            self.bytes(piece),
-        )
+        Piece::from_file(Extent::at(self.file.clone(), self.pieces[piece as usize].start), self.bytes(piece))
     }
 }

@@ -230,7 +230,7 @@ impl Shelf {
         if let Some(held) = rack.get(task).filter(|held| made_from.is_none() && suffices(held)) {
             return Ok(held);
         }
-        let label = Label { job: rack.job, task, made_from, table, omitted };
+        let label = Label { job: rack.job, task, made_from, table, omitted, layout: None };
         pieces.truncate(label.held().len());
         let (file, offset) =
             self.write(rack, &label, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;

@@ -22,7 +22,8 @@ pub struct Output {
     label: Label,
     root: Root,
     file: Arc<ShelfFile>,
-    /// Each piece's offset in the file, and the piece itself once it has been checked.
+    /// Each piece's offset in the file, and the piece itself once it has been checked. Under a layout, all have the offset
+    /// that their ranges count from.
     pieces: Vec<(u64, OnceLock<Piece>)>,
     /// Present if the pieces are in memory as well.
     _memory: Option<Lease>,
@@ -39,8 +40,8 @@ impl Output {
     ) -> Self {
         let mut known = known.into_iter();
         let locate = |name: &PieceRef| {
-            let at = Extent { file: file.clone(), offset };
-            offset += name.bytes;
+            let at = Extent::at(file.clone(), offset);
+            offset += if label.layout.is_some() { 0 } else { name.bytes };
             let start = at.offset;
             let stays = |piece: &Piece| memory.is_some() && piece.in_memory().is_some();
             let piece = known.next().map(|piece| if stays(&piece) { piece } else { piece.moved_to(at) });
@@ -90,7 +91,8 @@ impl Output {
         if let Some(piece) = checked.get() {
             return Ok(piece.clone());
         }
-        let at = Extent { file: self.file.clone(), offset: *offset };
+        let ranges = self.label.layout.as_ref().and_then(|layout| layout.get(index as usize).cloned());
+        let at = Extent { ranges, ..Extent::at(self.file.clone(), *offset) };
         let piece = Piece::verify_file(self.label.table.0[index as usize], at)?;
         Ok(checked.get_or_init(|| piece).clone())
     }

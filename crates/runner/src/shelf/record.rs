@@ -1,10 +1,12 @@
-//! Outputs on disk. A file is a run of records: a length, a checksum, a [`Label`], then the pieces end to end.
+//! Outputs on disk. A file is a run of records: a length, a checksum, a [`Label`], then the pieces end to end,
+//! or as the label's [`Layout`] says.
 //!
 //! Nothing is synced. A torn record is skipped at the next start, and damaged pieces fail when they are read.
 
 use std::{
     fs::{self, File},
     io::{self, BufReader, Read},
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -32,7 +34,15 @@ pub struct Label {
     pub table: Arc<PieceTable>,
     /// How many of the table's last pieces were left out.
     pub omitted: usize,
+    /// Present if the pieces have bytes in common, which are stored once.
+    pub layout: Option<Layout>,
 }
+
+/// For each piece, the ranges that it is made of, counted from the end of the label.
+pub type Layout = Vec<Arc<[Range<u64>]>>;
+
+/// The most ranges in a layout. At up to 16 bytes each, they fit in a label beside the longest piece table.
+pub const LAYOUT_RANGES_MAX: usize = 65_536;
 
 impl Label {
     /// The names of the pieces that follow the label.
@@ -40,9 +50,14 @@ impl Label {
         &self.table.0[..self.table.0.len().saturating_sub(self.omitted)]
     }
 
-    /// Their size in all.
+    /// The bytes that they take on disk.
     pub fn held_bytes(&self) -> u64 {
-        self.held().iter().fold(0, |sum, name| sum.saturating_add(name.bytes))
+        match &self.layout {
+            Some(layout) => {
+                layout.iter().flat_map(|ranges| &**ranges).map(|range| range.end).max().unwrap_or(0)
+            }
+            None => self.held().iter().fold(0, |sum, name| sum.saturating_add(name.bytes)),
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -126,7 +141,7 @@ mod tests {
         #[test]
         fn damage_loses_records_and_never_changes_one(at: usize, flip in 1..=255u8, cut: bool) {
             let table = Arc::new(PieceTable(vec![PieceRef::of(b"one"), PieceRef::of(b"two")]));
-            let label = Label { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0 };
+            let label = Label { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0, layout: None };
             let mut bytes = [&label.encode()[..], b"onetwo"].concat().repeat(3);
             let (at, record_bytes) = (at % bytes.len(), bytes.len() / 3);
             if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
