@@ -119,3 +119,17 @@ tests:
           - { labels: '{alertname="AssayNotaryNotReady",instance="n"}', value: 1 }
           - { labels: '{alertname="AssayCopiesMissing"}', value: 1 }
           - { labels: '{alertname="AssayDataLost"}', value: 1 }
+
+  - name: the public page's certificate is not renewed
+    interval: 1m
+    input_series:
+      - *leader
+      - { series: 'assay_website_certificate_expiry_timestamp_seconds{instance="a"}', values: 0x10 606600x30 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 20m
+        exp_samples: []
+      - expr: *fired
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="AssayWebsiteCertificateExpiring"}', value: 1 }

@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "A worker signed a wrong answer, and its account is suspended. See `assay conviction list`."
 
+      - alert: AssayWebsiteCertificateExpiring
+        expr: (max(assay_website_certificate_expiry_timestamp_seconds) > 0) - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The public page's certificate expires within a week. The leader's log says why it was not renewed."
+
   - name: assay-notaries
     rules:
       - alert: AssayDataLost

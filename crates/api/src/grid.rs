@@ -114,6 +114,26 @@ pub struct Account {
     pub anonymous: bool,
 }
 
+/// A worker that is online. Its release, platform and cores are its own claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OnlineWorker {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub account: String,
+    /// The release of assay that it runs, such as `0.2.0`.
+    pub release: String,
+    /// Such as `linux-x86_64`.
+    pub platform: String,
+    /// The version of the protocol that its session uses.
+    pub protocol: u32,
+    /// 0 while it is paused.
+    pub cores: u32,
+    /// The name of the coordinator that it is connected to.
+    pub coordinator: String,
+    /// When its session began, in Unix time.
+    pub connected_at: u64,
+}
+
 /// Two signed answers for the same program and inputs: the worker's, and a notary's that differs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Conviction {

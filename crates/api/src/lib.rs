@@ -23,7 +23,9 @@ pub use admin::{
     Suspension, TokenInfo,
 };
 pub use explain::{Explanation, StageTaint, Taint};
-pub use grid::{Account, Activation, Cluster, Conviction, Fleet, NodeHealth, NodeState, StoreHealth};
+pub use grid::{
+    Account, Activation, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, StoreHealth,
+};
 pub use problem::{Cause, Problem};
 pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,

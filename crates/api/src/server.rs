@@ -23,7 +23,11 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::{
+    ConfigBuilder, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{ResolvesServerCert, WantsServerCert},
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -82,6 +86,15 @@ impl Server {
         Ok(Self { listener, door: Door { tls, lodger: None } })
     }
 
+    /// Serves TLS with certificates that may change while it runs: `certificates` is asked at each handshake.
+    pub fn with_certificates(
+        mut self,
+        certificates: Arc<dyn ResolvesServerCert>,
+    ) -> Result<Self, StartError> {
+        self.door.tls = Some(Arc::new(tls_builder()?.with_cert_resolver(certificates)).into());
+        Ok(self)
+    }
+
     /// Hands `serve` the connections that begin with `first_byte`. They take seats like any other, and are never
     /// asked to leave, so it must not wait long for a stranger.
     pub fn share_port<F: Future<Output = ()> + Send + 'static>(
@@ -126,14 +139,16 @@ impl Tls {
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|why| unreadable(&self.certificate, why))?;
         let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|why| unreadable(&self.key, why))?;
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        Ok(Arc::new(config).into())
+        Ok(Arc::new(tls_builder()?.with_single_cert(chain, key)?).into())
     }
+}
+
+fn tls_builder() -> Result<ConfigBuilder<ServerConfig, WantsServerCert>, rustls::Error> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    Ok(ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth())
 }
 
 /// Ends a little after the server is next crowded.

@@ -1,12 +1,12 @@
 //! The coordinators' API, a method for each route.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
     Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, Cause, Cluster, Conviction,
     Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken,
-    NewUpload, NodeHealth, NodeState, Pardon, PendingRequest, Scope, SignedReceipt, StoreHealth, Submission,
-    Suspension, TokenInfo, Upload,
+    NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest, Scope, SignedReceipt,
+    StoreHealth, Submission, Suspension, TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commit::Hash;
@@ -175,6 +175,27 @@ impl Client {
     /// Raises the grid's format, unless some coordinator or notary is offline or lacks it.
     pub async fn activate(&self, format: u32) -> Result<Activation, Error> {
         self.post("/v1/cluster/format", &Activation { format }).await
+    }
+
+    /// The workers that are online, by account, and the coordinators that could not be asked for theirs.
+    pub async fn workers(&self) -> Result<(Vec<OnlineWorker>, Vec<String>), Error> {
+        let Cluster { coordinators, .. } = self.get("/v1/cluster").await?;
+        let ask = async |node: &NodeHealth| {
+            let request = self.http.get(format!("{}/v1/workers", node.url)).bearer_auth(&self.token);
+            Ok::<Vec<OnlineWorker>, Miss>(send(request.timeout(PATIENCE)).await?.json().await?)
+        };
+        let (mut workers, mut silent) = (Vec::new(), Vec::new());
+        for (node, reply) in coordinators.iter().zip(join_all(coordinators.iter().map(ask)).await) {
+            match reply {
+                Ok(found) => workers.extend(found),
+                Err(why) => silent.push(format!("{}: {why}", node.name)),
+            }
+        }
+        // A worker that has just moved may still be known to its old coordinator.
+        workers
+            .sort_by_cached_key(|worker| (worker.account.clone(), worker.id, Reverse(worker.connected_at)));
+        workers.dedup_by_key(|worker| worker.id);
+        Ok((workers, silent))
     }
 
     /// Forces recovery on every coordinator that can be reached, and says how each took it.

@@ -14,6 +14,8 @@ use assay_ledger::AuditPolicy;
 use assay_protocol::{Member, Peer, Roster};
 use serde::{Deserialize, Serialize};
 
+use crate::WebsiteConfig;
+
 const ROOT_TOKEN_CHARS_MIN: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub struct Config {
     pub http: SocketAddr,
     pub tls: Option<Tls>,
     pub roster: Roster,
+    /// Serves the public page under a domain name of its own, with a certificate from a public authority.
+    pub website: Option<WebsiteConfig>,
     #[cfg(feature = "lab")]
     #[serde(default, skip_serializing_if = "crate::Weakening::is_none")]
     pub lab: crate::Weakening,
@@ -59,6 +63,7 @@ impl Config {
             council,
             http: bind,
             tls: None,
+            website: None,
             roster,
             #[cfg(feature = "lab")]
             lab: crate::Weakening::default(),
@@ -101,7 +106,7 @@ impl Config {
             roster.coordinators.len()
         );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
-        Ok(())
+        self.website.iter().try_for_each(WebsiteConfig::check)
     }
 
     /// This node's place among the roster's coordinators.

@@ -23,8 +23,9 @@ use std::{
     time::Duration,
 };
 
+use assay_api::OnlineWorker;
 use assay_commit::NodeId;
-use assay_ledger::Refusal;
+use assay_ledger::{Members, Refusal};
 use assay_net::{Endpoint, Limiter};
 use assay_protocol::alpn;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -96,6 +97,25 @@ impl Gateway {
     /// The side that faces the leader.
     pub async fn follow(self: Arc<Self>, council: Endpoint, lobby: Lobby) {
         uplink::maintain(&self, &council, &lobby).await;
+    }
+
+    /// The admitted workers that have a session here, and have not fallen silent.
+    pub fn workers(&self, members: &Members) -> Vec<OnlineWorker> {
+        let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+        let coordinator = &self.shared.config.member().name;
+        let describe = |session: &Arc<Session>| {
+            Some(OnlineWorker {
+                id: session.runner,
+                account: members.account(members.admit(session.runner).ok()?).name.clone(),
+                release: session.handshake.build.release.clone(),
+                platform: session.handshake.build.platform.clone(),
+                protocol: session.handshake.protocol,
+                cores: session.cores()?,
+                coordinator: coordinator.clone(),
+                connected_at: session.connected_at,
+            })
+        };
+        sessions.iter().filter_map(describe).collect()
     }
 
     fn sessions(&self) -> MutexGuard<'_, Sessions> {

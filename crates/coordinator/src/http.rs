@@ -24,7 +24,7 @@ use assay_ledger::{Command, Outcome, Refusal};
 use assay_protocol::{Access, Pass};
 use assay_replica::ProposeError;
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::to_bytes,
     extract::{DefaultBodyLimit, State},
     http::header::CONTENT_TYPE,
@@ -43,6 +43,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub(crate) use self::rate_limit::RateLimits;
 use crate::{
+    gateway::Gateway,
     scrape,
     shared::{Shared, unix_time},
 };
@@ -63,7 +64,7 @@ type Reply<T> = Result<Json<T>, Problem>;
 )]
 struct Document;
 
-pub(crate) fn router(shared: Arc<Shared>) -> Router {
+pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>) -> Router {
     let (router, document) = routes();
     let router = router
         .route("/v1/openapi.json", get(Json(document)))
@@ -71,7 +72,12 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router {
         .merge(assay_website::page());
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
     let router = router.fallback(unknown).layer(map_response(as_problem)).with_state(shared.clone());
-    router.merge(scrape::router(shared.clone())).layer(from_fn_with_state(shared, rate_limit::limit))
+    rate_limited(router.layer(Extension(gateway)).merge(scrape::router(shared.clone())), shared)
+}
+
+/// Puts every route that `router` has so far under the limit for requests with no valid token.
+pub(crate) fn rate_limited(router: Router, shared: Arc<Shared>) -> Router {
+    router.layer(from_fn_with_state(shared, rate_limit::limit))
 }
 
 /// Routes and their documentation come from the same declarations, so neither can go stale.
@@ -91,6 +97,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(grid::health))
         .routes(routes!(grid::cluster))
         .routes(routes!(grid::fleet))
+        .routes(routes!(grid::workers))
         .routes(routes!(grid::accounts))
         .routes(routes!(grid::leaderboard))
         .routes(routes!(grid::convictions))

@@ -23,6 +23,7 @@ use tokio::{sync::mpsc, time::timeout};
 use crate::{
     link::{self, LeaderEnd},
     shared::{Shared, unix_time},
+    website::acme,
 };
 
 /// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
@@ -92,6 +93,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, lobby: &Lobby) {
                 }
             }
             () = abandon_old_uploads(shared) => {}
+            () = acme::keep_renewed(shared) => {}
         }
         tracing::info!(term = elected.term, "no longer leading");
     }

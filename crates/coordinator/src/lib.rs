@@ -29,9 +29,11 @@ mod scrape;
 mod shared;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod troubles;
 #[cfg(feature = "lab")]
 mod weakening;
+mod website;
 
 use std::{sync::Arc, time::Duration};
 
@@ -43,10 +45,10 @@ use assay_protocol::Build;
 use assay_replica::Replica;
 use tokio::{sync::watch, task::JoinSet};
 
-pub use crate::config::Config;
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
-use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared};
+pub use crate::{config::Config, website::WebsiteConfig};
+use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared, threads::Threads};
 
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
@@ -61,6 +63,7 @@ pub struct Coordinator {
     council: Endpoint,
     parts: JoinSet<()>,
     porch: Porch,
+    _website: Option<Threads>,
 }
 
 impl Coordinator {
@@ -101,9 +104,11 @@ impl Coordinator {
         parts.spawn(old_members::refuse(shared.clone(), council.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
+        let api = http::router(shared.clone(), gateway.clone());
         parts.spawn(gateway.follow(council.clone(), lobby));
-        parts.spawn(server.serve(http::router(shared.clone())));
-        Ok(Self { shared, council, parts, porch })
+        let _website = website::start(&shared, api.clone(), &mut parts).await?;
+        parts.spawn(server.serve(api));
+        Ok(Self { shared, council, parts, porch, _website })
     }
 
     /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.

@@ -4,11 +4,11 @@
 //! tasks, its heartbeats were lost among their handshakes. With no leader nobody was let in, so all went on
 //! dialling, and the grid never came back. Now a crowd can delay only itself.
 
-use std::io;
-
 use assay_commit::SecretKey;
 use assay_net::Endpoint;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
+
+use crate::threads::Threads;
 
 /// On a sixth of a core these are done within about a second, which is what a runner first allows for a dial. At a
 /// round trip of 100 ms they still let in 1,300 a second, which is all that a whole core can do.
@@ -19,13 +19,10 @@ pub(crate) struct Porch {
     threads: Threads,
 }
 
-/// A runtime that may be dropped from within another.
-struct Threads(Option<Runtime>);
-
 impl Porch {
     pub async fn open(config: assay_net::Config, key: SecretKey) -> anyhow::Result<Self> {
         let config = assay_net::Config { handshakes_max: HANDSHAKES_MAX, ..config };
-        let threads = Threads::start()?;
+        let threads = Threads::start(Builder::new_multi_thread().thread_name("porch"))?;
         // An endpoint's tasks run on the runtime that bound it.
         let endpoint = threads.handle().spawn(async move { Endpoint::bind(&config, &key).await }).await??;
         Ok(Self { endpoint, threads })
@@ -33,21 +30,5 @@ impl Porch {
 
     pub fn threads(&self) -> &Handle {
         self.threads.handle()
-    }
-}
-
-impl Threads {
-    fn start() -> io::Result<Self> {
-        Builder::new_multi_thread().thread_name("porch").enable_all().build().map(Some).map(Self)
-    }
-
-    fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("it is taken only when dropped").handle()
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -79,14 +79,25 @@ fn node_figures(shared: &Shared) -> [Figure; 7] {
     ]
 }
 
-fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 5] {
+fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 7] {
     let ledger = shared.replica.peek(Clone::clone);
+    let expiry = ledger.acme().certificate.as_ref().map_or(0, |certificate| certificate.not_after);
     let progress = || ledger.running_jobs().map(|job| job.progress);
     [
         ("ledger_bytes", "The size of a snapshot of the ledger, when last weighed", bytes),
         ("jobs_running", "Jobs that have not ended", progress().count() as u64),
         ("tasks", "Their tasks", progress().map(|job| job.tasks).sum()),
         ("tasks_committed", "Those that have had a commitment", progress().map(|job| job.committed).sum()),
+        (
+            "account_requests",
+            "Requests for accounts that wait for the operator",
+            ledger.account_requests().pending().len() as u64,
+        ),
+        (
+            "website_certificate_expiry_timestamp_seconds",
+            "When the public page's certificate expires, or 0 if it has none",
+            expiry,
+        ),
         ("convictions", "Convictions ever made", ledger.convictions().len() as u64),
     ]
 }

@@ -177,7 +177,11 @@ fn unit(role: &str) -> String {
     let is_relay = role == "relay";
     let lines = include_str!("assay.service").split_inclusive('\n');
     let unit: String = lines.filter(|line| !(is_relay && line.starts_with("StateDirectory"))).collect();
-    unit.replace("@ROLE@", role).replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
+    // A coordinator serves the public page on ports 80 and 443.
+    let capabilities = if role == "coordinator" { "CAP_NET_BIND_SERVICE" } else { "" };
+    unit.replace("@CAPABILITIES@", capabilities)
+        .replace("@ROLE@", role)
+        .replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
 }
 
 fn node(role: &str, name: String, host: &Host, port: u16) -> Node {

@@ -20,6 +20,8 @@ pub struct Grid {
     pub coordinators: Vec<Node>,
     pub notaries: Vec<Node>,
     pub relay: Option<Node>,
+    /// Gives the public page a domain name, and a certificate that browsers trust.
+    pub website: Option<assay_coordinator::WebsiteConfig>,
     /// Keeps the store in this bucket, and not on the notaries' disks.
     pub store: Option<Bucket>,
     /// The buckets that clients may name in `s3://` URLs.
@@ -51,6 +53,7 @@ impl Grid {
             coordinators,
             notaries,
             relay,
+            website: None,
             store: None,
             imports: Vec::new(),
         }
@@ -80,6 +83,7 @@ impl Grid {
             self.coordinators.iter().map(Node::council_address).collect(),
             self.roster(),
         );
+        config.website = self.website.clone();
         config.tls = node.tls.clone();
         config
     }

@@ -4,6 +4,8 @@
 
 #![cfg(feature = "lab")]
 
+#[cfg(target_os = "linux")]
+mod acme;
 mod alerts;
 mod client;
 mod coordinators;
@@ -20,6 +22,7 @@ mod machines;
 mod memory;
 mod outages;
 mod pipelines;
+mod public;
 mod scientist;
 mod user_seals;
 mod volunteer;

@@ -20,6 +20,12 @@ pub enum Cluster {
     /// Until this is run, a new release stores and sends everything as the previous one did, and any host can go
     /// back. It is refused unless every coordinator and notary is online and upgraded. Jobs go on meanwhile.
     Activate,
+    /// List the workers that are online, with their accounts, releases and platforms
+    Workers {
+        /// Only this account's
+        #[arg(long)]
+        account: Option<String>,
+    },
     /// After a restart, go on with a bare majority of coordinators rather than wait for the rest
     ///
     /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
@@ -37,6 +43,7 @@ impl Cluster {
         match self {
             Self::Status => cluster_status(client, output).await,
             Self::Activate => activate::run(client, output).await,
+            Self::Workers { account } => list_workers(client, account, output).await,
             Self::Recover { .. } => recover(client, output).await,
         }
     }
@@ -50,6 +57,15 @@ async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
     let all = cluster.coordinators.len();
     ensure!(ready > all / 2, "{ready} of {all} coordinators are ready, and jobs are paused until most are");
     Ok(())
+}
+
+async fn list_workers(client: &Client, account: Option<String>, output: Output) -> anyhow::Result<()> {
+    let (mut workers, silent) = client.workers().await?;
+    workers.retain(|worker| account.as_ref().is_none_or(|account| *account == worker.account));
+    for coordinator in silent {
+        eprintln!("The list lacks any workers that are connected to {coordinator}");
+    }
+    output.print(&workers, show::workers(&workers))
 }
 
 async fn recover(client: &Client, output: Output) -> anyhow::Result<()> {

@@ -7,7 +7,8 @@ use std::{
 
 use assay_api::{
     Account, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobInput,
-    JobStatus, NodeHealth, NodeState, PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest, SignedReceipt, StoreHealth, TokenInfo,
+    numeric_params,
 };
 use assay_kernel::InputSummary;
 use assay_protocol::Project;
@@ -256,6 +257,21 @@ pub fn accounts(accounts: &[Account]) -> String {
             HumanBytes(*bytes)
         )
     })
+}
+
+/// The count for each release comes last, where it is still on the screen after 25,000 rows.
+pub fn workers(workers: &[OnlineWorker]) -> String {
+    let heading = "WORKER\tACCOUNT\tRELEASE\tPLATFORM\tCORES\tCOORDINATOR\tCONNECTED";
+    let rows = table(heading, workers, "No worker is online.", |worker| {
+        let OnlineWorker { id, account, release, platform, cores, coordinator, connected_at, .. } = worker;
+        let cores = if *cores == 0 { "paused".into() } else { cores.to_string() };
+        format!("{id:.12}\t{account}\t{release}\t{platform}\t{cores}\t{coordinator}\t{}", time(*connected_at))
+    });
+    let mut releases = BTreeMap::<_, u64>::new();
+    workers.iter().for_each(|worker| *releases.entry(&worker.release).or_default() += 1);
+    let totals =
+        releases.iter().map(|(release, &on_it)| format!("\n{} on {release}", count(on_it, "worker")));
+    format!("{rows}\n{}", totals.collect::<String>())
 }
 
 pub fn project(Project { name, description, website, releases, sign_up_open }: &Project) -> String {

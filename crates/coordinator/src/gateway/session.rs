@@ -19,7 +19,7 @@ use assay_net::{
 };
 use assay_protocol::{
     Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, Incompatible, Join, OLDEST_SUPPORTED_RELEASE, RELEASE,
-    Ticket, ToCoordinator, ToRunner, Welcome,
+    Report, Ticket, ToCoordinator, ToRunner, Welcome,
 };
 use bytes::Bytes;
 use tokio::{
@@ -62,7 +62,11 @@ const BATCH_MESSAGES_MAX: usize = 64;
 pub(super) struct Session {
     pub runner: NodeId,
     pub is_notary: bool,
-    handshake: Handshake,
+    pub handshake: Handshake,
+    /// In Unix time.
+    pub connected_at: u64,
+    /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
+    cores: Mutex<Option<u32>>,
     outbox: mpsc::Sender<Outgoing>,
     /// The beat that the runner was last told.
     beat: Mutex<Duration>,
@@ -74,9 +78,9 @@ pub(super) struct Session {
 }
 
 /// What a runner said of itself in its `Join`, and the version of the protocol that follows from it.
-struct Handshake {
-    protocol: u32,
-    build: Arc<Build>,
+pub(super) struct Handshake {
+    pub protocol: u32,
+    pub build: Arc<Build>,
 }
 
 pub(super) enum Outgoing {
@@ -186,6 +190,8 @@ impl Session {
             runner,
             is_notary: gateway.shared.config.roster.is_notary(runner),
             handshake,
+            connected_at: unix_time(),
+            cores: Mutex::default(),
             outbox,
             beat: Mutex::new(gateway.beat()),
             slack: AtomicU32::new(1),
@@ -207,6 +213,14 @@ impl Session {
     pub fn end(&self, ending: Ending) {
         let _ = self.ending.set(ending);
         self.ended.notify_one();
+    }
+
+    pub fn cores(&self) -> Option<u32> {
+        *self.cores.lock().unwrap()
+    }
+
+    fn set_cores(&self, cores: Option<u32>) {
+        *self.cores.lock().unwrap() = cores;
     }
 
     fn beat(&self) -> Duration {
@@ -257,11 +271,15 @@ impl Session {
             let news = match message {
                 ToCoordinator::Inventory(mut inventory) => {
                     vet_inventory(roster, self.runner, &mut inventory).await?;
+                    self.set_cores(Some(inventory.cores));
                     uplink.clone_from(&gateway.uplink.borrow());
                     Some(Up::Inventory(id, Box::new(inventory), self.handshake.build.clone()))
                 }
                 ToCoordinator::Report(mut report) => {
                     vet_report(roster, self.runner, &mut report)?;
+                    if let Report::Cores(cores) = report {
+                        self.set_cores(Some(cores));
+                    }
                     Some(Up::Report(id, report))
                 }
                 ToCoordinator::Beat | ToCoordinator::Join(_) => {
@@ -294,6 +312,7 @@ impl Session {
         if let Some(in_time) = pulse.within(|| self.patience(), &mut length).await {
             return in_time;
         }
+        self.set_cores(None);
         take_leave(id, uplink, pulse.stalled_lately()).await;
         let late = pulse.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
         gateway.shared.metrics.false_alarms.inc();

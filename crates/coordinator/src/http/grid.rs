@@ -1,18 +1,18 @@
 //! The grid as a whole: its own machines, its volunteers, and those who lied.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
-use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, Problem};
+use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, Problem};
 use assay_ledger::Ledger;
 use assay_protocol::Member;
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 
 use super::{
     Api, Reply,
     auth::{self, Reader},
     report,
 };
-use crate::shared::View;
+use crate::{gateway::Gateway, shared::View};
 
 const LEADERBOARD_ROWS: usize = 100;
 
@@ -65,6 +65,15 @@ fn nodes(members: &[Member], online: &[usize], view: &View) -> Vec<NodeHealth> {
 #[utoipa::path(get, path = "/v1/fleet", tag = "grid", responses((status = OK, body = Fleet)))]
 pub async fn fleet(State(shared): Api, _: Reader) -> Json<Fleet> {
     Json(shared.view().fleet)
+}
+
+/// List the workers that are connected to this coordinator. For the whole fleet, ask each coordinator.
+#[utoipa::path(get, path = "/v1/workers", tag = "grid", responses((status = OK, body = Vec<OnlineWorker>)))]
+pub async fn workers(
+    Extension(gateway): Extension<Arc<Gateway>>,
+    Reader(ledger): Reader,
+) -> Json<Vec<OnlineWorker>> {
+    Json(gateway.workers(ledger.members()))
 }
 
 /// List every account, those with the most proven work first.
