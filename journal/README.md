@@ -1,10 +1,11 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
-Entries record what was true when they were written. Start with the first three.
+Entries record what was true when they were written. Start with the first.
 
 | | |
 |---|---|
+| [why-seals](why-seals.md) | The main decision: why sampling cannot keep the promise, and what does, with a small example. |
 | [baseline](baseline.md) | The price of trust and the cost against KMC, first version against last. |
 | [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
 | [kmer-seals](kmer-seals.md) | What a seal checks, and why that leaves a liar no room. |

@@ -25,6 +25,7 @@
 | Largest notary and worker, GB of memory | 1.95, 1.35 | 0.80, 1.44 | 0.86, 1.48 |
 
 The last column's lines are log-normal with a spread of 0.5, which gives a little more bandwidth in all. Its four liars all lied, and were all convicted.
+Its result passed an independent count: the exact total of 383,841,274,314 k-mers, 224,822 sampled ones equal and 549,484 rightly absent.
 The middle column's result passed an independent count: the exact total of 383,841,360,869 k-mers, 226,041 sampled k-mers with equal counts and 549,440 rightly absent,
 from 19,137 of its 19,200 shards. The first column's reads came from another generator of the same kind, so its bytes are not quite comparable.
 
