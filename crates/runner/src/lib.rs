@@ -36,6 +36,6 @@ pub use kernel::Outcome;
 #[cfg(feature = "lab")]
 pub use mischief::{Direction, Mischief, Serving};
 pub use office::{Input, Office};
-pub use runner::{Runner, Status};
+pub use runner::{Runner, Status, release};
 pub use setup::{Limits, Role, Setup};
 pub use shelf::Output;

@@ -42,6 +42,12 @@ pub struct Status {
     pub received_bytes: u64,
 }
 
+/// The name of this release. In a build with the lab, `ASSAY_LAB_RELEASE` lets a test pose as another.
+pub fn release() -> String {
+    let pose = if cfg!(feature = "lab") { std::env::var("ASSAY_LAB_RELEASE").ok() } else { None };
+    pose.unwrap_or_else(|| assay_protocol::RELEASE.to_owned())
+}
+
 impl Runner {
     /// Returns once the shelf is read. The session is made, and remade, in the background.
     pub async fn start(setup: Setup) -> io::Result<Self> {
@@ -55,7 +61,7 @@ impl Runner {
             key: setup.key,
             roster: RwLock::new(Arc::new(setup.role.first_roster())),
             role: setup.role,
-            build: Build::current(setup.catalog.programs()),
+            build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
             contact: watch::Sender::new(Contact::default()),
             agenda: Agenda::new(limits.cores, started),
             shelf,

@@ -98,6 +98,7 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     match command {
         Command::Run(run) => {
+            crate::update::hand_over_to_newer(run.folder.home()?.path())?;
             let known_answers = known_answers()?;
             run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
         }

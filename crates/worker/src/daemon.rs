@@ -30,6 +30,7 @@ use crate::{
     sensors::Sensors,
     settings::{Changes, Settings},
     signals::StopSignals,
+    update::Updater,
 };
 
 /// How often the daemon looks around.
@@ -66,6 +67,7 @@ struct Daemon {
     /// The first request to stop begins the hand-over, and the second ends it.
     stop_requests: u32,
     blocked: Option<Blocked>,
+    updater: Updater,
     narrator: Narrator,
     reports: watch::Sender<Report>,
     credit: Arc<CreditCache>,
@@ -146,6 +148,7 @@ impl Daemon {
         let report = Report::new(State::Starting, settings, usage.month(&settings, today()), None);
         Ok(Self {
             credit: Arc::new(CreditCache::load(&home)),
+            updater: Updater::new(home.path()),
             home,
             options,
             settings,
@@ -213,6 +216,7 @@ impl Daemon {
             refusal = worker.runner().stopped() => Err(refusal.into()),
         };
         self.credit.ask_through(None);
+        self.updater.stop();
         let closed = worker.close().await;
         self.usage.add(closed.traffic_bytes.saturating_sub(std::mem::take(&mut self.counted_bytes)), today());
         if let Err(error) = self.usage.settle(today()) {
@@ -255,6 +259,7 @@ impl Daemon {
                 _ if allowance == Allowance::Spent || (allowance == Allowance::Closing && has_drained) => {
                     break;
                 }
+                State::Updating if has_drained => self.updater.restart(),
                 State::Running => worker.runner().set_paused(false),
                 _ if has_drained => worker.runner().set_paused(true),
                 _ => worker.runner().drain(),
@@ -268,6 +273,7 @@ impl Daemon {
 
     fn reason_to_pause(&self, allowance: Allowance) -> Option<State> {
         let reasons = [
+            (self.updater.is_ready(), State::Updating),
             (self.home.has(Note::Paused), State::Paused),
             (allowance >= Allowance::Low, State::DataLow),
             (!self.settings.hours.contain(ZonedDateTime::now().time()), State::OutOfHours),
@@ -290,6 +296,8 @@ impl Daemon {
         let status = worker.status();
         let traffic_bytes = status.sent_bytes + status.received_bytes;
         self.usage.add(traffic_bytes - std::mem::replace(&mut self.counted_bytes, traffic_bytes), today());
+        self.updater.follow(&status, &self.settings);
+        self.usage.add(self.updater.take_downloaded_bytes(), today());
         self.save_data_count()?;
         let allowance = self.usage.allowance(&self.settings, today(), status.disk_bytes);
         Ok((status, allowance))
@@ -324,7 +332,11 @@ impl Daemon {
 
     fn publish_for(&mut self, worker: &Worker, state: State, status: Status) {
         let month = self.usage.month(&self.settings, today());
-        self.send(Report { id: Some(worker.id()), ..Report::new(state, self.settings, month, Some(status)) });
+        self.send(Report {
+            id: Some(worker.id()),
+            update: self.updater.describe(),
+            ..Report::new(state, self.settings, month, Some(status))
+        });
     }
 
     fn send(&mut self, report: Report) {

@@ -17,6 +17,7 @@ mod self_test;
 mod sensors;
 mod settings;
 mod signals;
+mod update;
 mod worker;
 
 pub use limits::{Hours, Rate};

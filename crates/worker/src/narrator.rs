@@ -19,6 +19,7 @@ pub struct Narrator {
     period: Duration,
     next_progress: Instant,
     finished: u64,
+    update: Option<String>,
     /// `None` once the worker has joined, or the advice has been given.
     advise_at: Option<Instant>,
 }
@@ -26,7 +27,14 @@ pub struct Narrator {
 impl Narrator {
     pub fn new() -> Self {
         let period = if io::stderr().is_terminal() { TERMINAL_PERIOD } else { LOG_FILE_PERIOD };
-        Self { state: State::Starting, period, next_progress: Instant::now(), finished: 0, advise_at: None }
+        Self {
+            state: State::Starting,
+            period,
+            next_progress: Instant::now(),
+            finished: 0,
+            update: None,
+            advise_at: None,
+        }
     }
 
     /// Logs whatever in the report is news.
@@ -37,6 +45,9 @@ impl Narrator {
             (State::Starting, State::Running) => self.advise_at = Some(Instant::now() + JOIN_PATIENCE),
             (_, State::Running) => tracing::info!("Resumed"),
             _ => tracing::info!("{}", report.summary),
+        }
+        if self.update != report.update {
+            self.update = report.update.clone().inspect(|news| tracing::info!("{news}"));
         }
         self.tell_progress(report);
         self.advise(report);

@@ -26,6 +26,9 @@ pub struct Report {
     pub credit: Option<Credit>,
     /// Whether a coordinator confirmed the credit for this report.
     pub is_credit_current: bool,
+    /// What is being done about it, if this release is too old for the grid.
+    #[serde(default)]
+    pub update: Option<String>,
     #[serde(flatten)]
     pub status: Status,
 }
@@ -48,6 +51,8 @@ pub enum State {
     Blocked,
     Leaving,
     Stopped,
+    /// About to restart as a newer release.
+    Updating,
 }
 
 impl Report {
@@ -55,7 +60,17 @@ impl Report {
     pub fn new(state: State, settings: Settings, month: Month, status: Option<Status>) -> Self {
         let status = status.unwrap_or_else(|| offline("it is not connected"));
         let summary = summarize(state, &settings, &month, &status);
-        Self { id: None, state, summary, settings, month, credit: None, is_credit_current: false, status }
+        Self {
+            id: None,
+            state,
+            summary,
+            settings,
+            month,
+            credit: None,
+            is_credit_current: false,
+            update: None,
+            status,
+        }
     }
 }
 
@@ -86,6 +101,7 @@ fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) 
         (State::Blocked, why) => format!("Cannot work: {}", why.unwrap_or_default()),
         (State::Leaving, _) => return "Passing its results on to other PCs, before it disconnects".into(),
         (State::Stopped, _) => "Stopped".into(),
+        (State::Updating, _) => "Restarting as a newer release".into(),
     };
     match status.attempts.len() {
         0 => reason,
@@ -114,6 +130,9 @@ impl fmt::Display for Report {
                 f,
                 "release  the grid runs assay {release}; this one cannot take its jobs of {program}"
             )?;
+        }
+        if let Some(update) = &self.update {
+            writeln!(f, "update   {update}")?;
         }
         self.write_credit(f)?;
         if let Some(id) = self.id {

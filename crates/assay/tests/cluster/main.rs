@@ -24,6 +24,7 @@ mod outages;
 mod pipelines;
 mod public;
 mod scientist;
+mod self_update;
 mod user_seals;
 mod volunteer;
 

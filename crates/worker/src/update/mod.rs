@@ -1,0 +1,135 @@
+//! Self-update: how a worker that is too old for its grid gets a newer program.
+//!
+//! The release keys and the release folder's URL are compiled into the program. A coordinator can only say "too
+//! old", so whoever controls the grid's hosts, or the download site, can get nothing run but a genuine newer release.
+//!
+//! The installed program is never replaced, since it may belong to root or, on Windows, be locked. An update goes
+//! into the worker's own folder and takes over the running process. Only when it has reached the grid does it call
+//! `confirm`, and from then on `worker run` hands over to it at every start. If it never gets that far, the old
+//! program stays in charge, and can fetch a mended release. `journal/self-update.md` has the reasoning.
+
+mod release;
+mod store;
+mod updater;
+
+use std::{
+    env::consts::{ARCH, EXE_SUFFIX, OS},
+    io,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::{Duration, SystemTime},
+};
+
+use assay_net::Limiter;
+use release::Publisher;
+use semver::Version;
+use store::Store;
+use tokio::{process::Command, time::timeout};
+pub use updater::Updater;
+
+/// A virus scanner may hold up a new program's first start.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Why a worker has not updated itself. Each message is shown to the PC's owner.
+#[derive(Debug, thiserror::Error)]
+enum Error {
+    #[error("this program was not built as a release, so it has no key to check an update with")]
+    NotARelease,
+    #[error("the download failed")]
+    Network(#[from] reqwest::Error),
+    #[error("{url} answered {status}")]
+    Status { url: String, status: reqwest::StatusCode },
+    #[error("{0} is larger than any release's file can be")]
+    TooLarge(String),
+    #[error("the published release is not signed by a key that this program trusts")]
+    NotSigned,
+    #[error("the published release, {offered}, is not newer than {known}")]
+    NotNewer { offered: Version, known: Version },
+    #[error("the published release has no {0}")]
+    NoProgram(String),
+    #[error("{0} does not match its signed checksum")]
+    WrongChecksum(String),
+    #[error("release {0} does not start on this PC")]
+    DoesNotStart(Version),
+    #[error("the last attempt to update to {0} failed, and it is too soon for another")]
+    TriedRecently(Version),
+    #[error("cannot save the update")]
+    Disk(#[from] io::Error),
+}
+
+/// Downloads and verifies a newer release, and returns the program for the caller to hand over to.
+async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Error> {
+    let (publisher, store, running) = (publisher(limiter)?, Store::in_folder(worker_dir), running_version());
+    let release = publisher.latest().await?;
+    let version = release.version();
+    if *version <= running {
+        return Err(Error::NotNewer { offered: version.clone(), known: running });
+    }
+    store.begin_attempt(version, SystemTime::now())?;
+    let mut download = store.begin_download(&running)?;
+    publisher.download(&release, &format!("assay-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
+    let program = store.keep(download, version)?;
+    if !reports_version(&program, version).await {
+        return Err(Error::DoesNotStart(version.clone()));
+    }
+    Ok(program)
+}
+
+/// If a newer program than this one has been confirmed in the worker's folder, runs it in place of this process.
+///
+/// It is an error if that program cannot be started. Carrying on would bring back the flaws that it mended, and the
+/// trust in any release key that it dropped.
+pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
+    let store = Store::in_folder(worker_dir);
+    let Some(newer) = store.current().filter(|current| *current > running_version()) else { return Ok(()) };
+    let program = store.program(&newer);
+    let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
+    anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())
+}
+
+#[cfg(unix)]
+fn run_instead(program: &mut std::process::Command) -> io::Error {
+    std::os::unix::process::CommandExt::exec(program)
+}
+
+/// Windows cannot replace a process. Waiting keeps the terminal and the exit code as the owner expects them.
+#[cfg(not(unix))]
+fn run_instead(program: &mut std::process::Command) -> io::Error {
+    match program.status() {
+        Ok(status) => std::process::exit(status.code().unwrap_or(1)),
+        Err(error) => error,
+    }
+}
+
+/// Records that this program works. Call it once a coordinator has answered.
+fn confirm(worker_dir: &Path) {
+    if let Err(error) = Store::in_folder(worker_dir).confirm(&running_version()) {
+        tracing::warn!(%error, "cannot record the update, so it will be downloaded again after a restart");
+    }
+}
+
+/// Whether the program runs on this PC, and is the version that its signature says.
+async fn reports_version(program: &Path, version: &Version) -> bool {
+    let mut probe = Command::new(program);
+    probe.arg("-V").stdin(Stdio::null()).kill_on_drop(true);
+    let Ok(Ok(output)) = timeout(PROBE_TIMEOUT, probe.output()).await else { return false };
+    String::from_utf8_lossy(&output.stdout).split_whitespace().nth(1) == Some(&version.to_string())
+}
+
+/// `scripts/release` sets both variables while it compiles.
+fn publisher(limiter: Limiter) -> Result<Publisher, Error> {
+    let url = built_in("ASSAY_LAB_RELEASE_URL", option_env!("ASSAY_RELEASE_URL"));
+    let keys = built_in("ASSAY_LAB_RELEASE_KEYS", option_env!("ASSAY_RELEASE_KEYS"));
+    let (url, keys) = url.zip(keys).ok_or(Error::NotARelease)?;
+    Publisher::new(&url, &keys, limiter)
+}
+
+fn running_version() -> Version {
+    assay_runner::release().parse().expect("Cargo accepts only semantic versions")
+}
+
+/// In a build with the lab, a test can replace a compiled-in value through an environment variable.
+fn built_in(lab_variable: &str, value: Option<&str>) -> Option<String> {
+    let replacement = if cfg!(feature = "lab") { std::env::var(lab_variable).ok() } else { None };
+    replacement.or(value.map(str::to_owned))
+}

@@ -1,0 +1,155 @@
+//! Reading a release folder on a web server that is not trusted.
+//!
+//! `SHA256SUMS` gives each platform's program a checksum, and a minisign signature covers that file together with
+//! the release's version. So one signature ties a program's bytes to its platform and its version.
+
+use std::{io::Write, time::Duration};
+
+use assay_net::Limiter;
+use bytes::Bytes;
+use data_encoding::HEXLOWER;
+use minisign_verify::{PublicKey, Signature};
+use reqwest::{Client, Response, StatusCode, redirect};
+use semver::Version;
+use sha2::{Digest, Sha256};
+
+use super::Error;
+
+const CHECKSUMS: &str = "SHA256SUMS";
+/// While the release key is being changed, a release is signed with both the old and the new key.
+const SIGNATURES: [&str; 3] = ["SHA256SUMS.minisig", "SHA256SUMS.minisig.2", "SHA256SUMS.minisig.3"];
+/// The checksums and a signature take under 1 kB each.
+const METADATA_BYTES_MAX: u64 = 16 * 1024;
+/// A program takes about 50 MB.
+const PROGRAM_BYTES_MAX: u64 = 200_000_000;
+const METADATA_TIMEOUT: Duration = Duration::from_secs(60);
+/// The largest program takes 27 minutes at the lowest download limit that a worker accepts, 1 Mbit/s.
+const PROGRAM_TIMEOUT: Duration = Duration::from_secs(3600);
+const REDIRECTS_MAX: usize = 5;
+
+/// A release folder, and the keys that may sign what is in it.
+pub(super) struct Publisher {
+    url: String,
+    keys: Vec<PublicKey>,
+    client: Client,
+    limiter: Limiter,
+}
+
+/// A release whose signature has been verified. Only [`Publisher::latest`] makes one.
+pub(super) struct SignedRelease {
+    version: Version,
+    checksums: String,
+}
+
+impl Publisher {
+    /// `keys` are minisign public keys in Base64, with spaces between them. All downloads pass through `limiter`.
+    pub fn new(url: &str, keys: &str, limiter: Limiter) -> Result<Self, Error> {
+        let keys = keys.split_whitespace().filter_map(|key| PublicKey::from_base64(key).ok()).collect();
+        let client = Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
+        // Loading the system's certificate authorities fails on a machine that has none.
+        let client = if url.starts_with("http:") { client.tls_certs_only([]) } else { client };
+        Ok(Self { url: url.trim_end_matches('/').to_owned(), keys, client: client.build()?, limiter })
+    }
+
+    /// The release that the folder holds now, if one of the trusted keys has signed it.
+    pub async fn latest(&self) -> Result<SignedRelease, Error> {
+        let checksums = self.metadata(CHECKSUMS).await?;
+        for name in SIGNATURES {
+            let signature = match self.metadata(name).await {
+                // Buckets answer 403 for a file that does not exist.
+                Err(Error::Status { status: StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, .. }) => continue,
+                other => other?,
+            };
+            if let Some(version) = self.signed_version(&checksums, &signature) {
+                return Ok(SignedRelease { version, checksums });
+            }
+        }
+        Err(Error::NotSigned)
+    }
+
+    /// Writes the release's file `name` to `out`, which must be discarded if this fails.
+    pub async fn download(
+        &self,
+        release: &SignedRelease,
+        name: &str,
+        out: &mut impl Write,
+    ) -> Result<(), Error> {
+        let expected = release.checksum(name).ok_or_else(|| Error::NoProgram(name.to_owned()))?;
+        let mut body = self.get(name, PROGRAM_BYTES_MAX, PROGRAM_TIMEOUT).await?;
+        let mut hasher = Sha256::new();
+        while let Some(chunk) = body.chunk().await? {
+            hasher.update(&chunk);
+            out.write_all(&chunk)?;
+        }
+        if HEXLOWER.encode(&hasher.finalize()) != expected {
+            return Err(Error::WrongChecksum(name.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// The version in the signature's trusted comment, which is `assay VERSION`. A file that the same key signed
+    /// for another purpose has another comment.
+    fn signed_version(&self, checksums: &str, signature: &str) -> Option<Version> {
+        let signature = Signature::decode(signature).ok()?;
+        self.keys.iter().find(|key| key.verify(checksums.as_bytes(), &signature, false).is_ok())?;
+        signature.trusted_comment().strip_prefix("assay ")?.parse().ok()
+    }
+
+    async fn metadata(&self, name: &str) -> Result<String, Error> {
+        let (mut body, mut bytes) = (self.get(name, METADATA_BYTES_MAX, METADATA_TIMEOUT).await?, Vec::new());
+        while let Some(chunk) = body.chunk().await? {
+            bytes.extend(chunk);
+        }
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    async fn get(&self, name: &str, bytes_max: u64, timeout: Duration) -> Result<BoundedBody, Error> {
+        let url = format!("{}/{name}", self.url);
+        let response = self.client.get(&url).timeout(timeout).send().await?;
+        match response.status() {
+            StatusCode::OK => {
+                Ok(BoundedBody { response, url, bytes_left: bytes_max, limiter: self.limiter.clone() })
+            }
+            status => Err(Error::Status { url, status }),
+        }
+    }
+}
+
+impl SignedRelease {
+    pub fn version(&self) -> &Version {
+        &self.version
+    }
+
+    fn checksum(&self, name: &str) -> Option<&str> {
+        let mut lines = self.checksums.lines().filter_map(|line| line.split_once("  "));
+        lines.find(|(_, listed)| *listed == name).map(|(checksum, _)| checksum)
+    }
+}
+
+/// A response that is cut off at a limit, whatever length its headers claim.
+struct BoundedBody {
+    response: Response,
+    url: String,
+    bytes_left: u64,
+    limiter: Limiter,
+}
+
+impl BoundedBody {
+    async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(chunk) = self.response.chunk().await? else { return Ok(None) };
+        let left = self.bytes_left.checked_sub(chunk.len() as u64);
+        self.bytes_left = left.ok_or_else(|| Error::TooLarge(self.url.clone()))?;
+        self.limiter.take(chunk.len()).await;
+        Ok(Some(chunk))
+    }
+}
+
+/// Download sites redirect to their mirrors. A subverted one must not be able to aim workers at the routers and
+/// printers on their home networks, which have no public certificate.
+fn follow_to_https_only(redirect: redirect::Attempt) -> redirect::Action {
+    if redirect.url().scheme() == "https" && redirect.previous().len() <= REDIRECTS_MAX {
+        redirect.follow()
+    } else {
+        redirect.stop()
+    }
+}

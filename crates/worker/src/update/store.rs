@@ -1,0 +1,140 @@
+//! The `updates` folder inside the worker's folder.
+//!
+//! | File | Meaning |
+//! |---|---|
+//! | `assay-VERSION` | A verified program. It gets this name only when it is complete and on disk. |
+//! | `current` | The version that `worker run` starts. That program writes it, once it has reached the grid. |
+//! | `attempts.json` | How often the latest download has been tried, so that a bad release is not fetched in a loop. |
+//!
+//! Each file appears by one rename, so a crash at any moment leaves a program that has worked before in charge.
+
+use std::{
+    env::consts::EXE_SUFFIX,
+    fs, io,
+    io::Write,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use semver::Version;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::Error;
+
+const CURRENT: &str = "current";
+const ATTEMPTS: &str = "attempts.json";
+const PARTIAL: &str = "download.partial";
+/// The wait before the same version is downloaded again. It doubles with each attempt.
+const RETRY_MIN: Duration = Duration::from_secs(10 * 60);
+const RETRY_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The programs that a worker has downloaded.
+pub(super) struct Store(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Attempts {
+    version: Version,
+    count: u32,
+    last: SystemTime,
+}
+
+impl Store {
+    pub fn in_folder(worker_dir: &Path) -> Self {
+        Self(worker_dir.join("updates"))
+    }
+
+    pub fn program(&self, version: &Version) -> PathBuf {
+        self.0.join(format!("assay-{version}{EXE_SUFFIX}"))
+    }
+
+    /// The newest downloaded version that has reached the grid.
+    pub fn current(&self) -> Option<Version> {
+        let version = fs::read_to_string(self.0.join(CURRENT)).ok()?.trim().parse().ok()?;
+        self.program(&version).exists().then_some(version)
+    }
+
+    /// Records that `version` works, and deletes the programs that it supersedes.
+    pub fn confirm(&self, version: &Version) -> io::Result<()> {
+        if self.program(version).exists() && self.current().is_none_or(|current| current < *version) {
+            self.replace(CURRENT, format!("{version}\n").as_bytes())?;
+        }
+        self.delete_programs(|other| other < version);
+        Ok(())
+    }
+
+    /// Counts an attempt at `version` before it is made, since a program that crashes cannot count it afterwards.
+    ///
+    /// Refuses a version that is older than one attempted before, or that was attempted too recently.
+    pub fn begin_attempt(&self, version: &Version, now: SystemTime) -> Result<(), Error> {
+        let earlier = fs::read(self.0.join(ATTEMPTS)).ok();
+        let count = match earlier.and_then(|json| serde_json::from_slice::<Attempts>(&json).ok()) {
+            Some(earlier) if earlier.version > *version => {
+                return Err(Error::NotNewer { offered: version.clone(), known: earlier.version });
+            }
+            Some(earlier) if earlier.version == *version => {
+                // If the clock has been set back, the wait counts as over.
+                if now.duration_since(earlier.last).is_ok_and(|waited| waited < retry_delay(earlier.count)) {
+                    return Err(Error::TriedRecently(version.clone()));
+                }
+                earlier.count.saturating_add(1)
+            }
+            _ => 1,
+        };
+        let attempts = Attempts { version: version.clone(), count, last: now };
+        Ok(self.replace(ATTEMPTS, &serde_json::to_vec(&attempts).map_err(io::Error::other)?)?)
+    }
+
+    /// A file to download into, which is deleted when dropped. What earlier attempts left behind is deleted first.
+    pub fn begin_download(&self, running: &Version) -> io::Result<NamedTempFile> {
+        self.delete_programs(|other| other > running);
+        let _absent = fs::remove_file(self.0.join(PARTIAL));
+        tempfile::Builder::new().prefix(PARTIAL).rand_bytes(0).tempfile_in(&self.0)
+    }
+
+    /// Makes a verified download executable, and gives it its name.
+    pub fn keep(&self, download: NamedTempFile, version: &Version) -> io::Result<PathBuf> {
+        #[cfg(unix)]
+        download.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+        download.as_file().sync_all()?;
+        download.persist(self.program(version))?;
+        Ok(self.program(version))
+    }
+
+    /// Windows will not delete a program that is still running. It goes at the next start.
+    fn delete_programs(&self, is_unwanted: impl Fn(&Version) -> bool) {
+        for entry in fs::read_dir(&self.0).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            let version = || name.to_str()?.strip_prefix("assay-")?.strip_suffix(EXE_SUFFIX)?.parse().ok();
+            if version().is_some_and(|version| is_unwanted(&version)) {
+                let _in_use = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.0)?;
+        let mut file = NamedTempFile::new_in(&self.0)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(self.0.join(name)).map(drop)?)
+    }
+}
+
+fn retry_delay(attempts: u32) -> Duration {
+    RETRY_MIN.saturating_mul(2u32.saturating_pow(attempts.saturating_sub(1))).min(RETRY_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_that_always_fails_is_downloaded_13_times_in_a_month() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, version) = (Store::in_folder(dir.path()), Version::new(2, 0, 0));
+        let minutes =
+            (0..30 * 24 * 60).map(|minute| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minute));
+        assert_eq!(minutes.filter(|&now| store.begin_attempt(&version, now).is_ok()).count(), 13);
+    }
+}
