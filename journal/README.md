@@ -70,6 +70,8 @@ Entries record what was true when they were written. Start with the first.
 
 | | |
 |---|---|
+| [releases](releases.md) | Static programs for three platforms, and what their allocator costs. |
+| [self-update](self-update.md) | Updating workers without trusting the grid or the download site. |
 | [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |
 | [libraries](libraries.md) | What is still written by hand, and why. |

@@ -1,0 +1,51 @@
+# Updating workers without trusting the grid
+
+- **Problem.** A grid that drops an old protocol loses every volunteer who does not reinstall by hand. But an updater runs new code on 25,000 home PCs,
+  which makes it a better prize than any result, and the grid's hosts face the internet.
+- **Decision.** The release keys and the download URL are compiled in, and the grid can only say "too old". One minisign signature covers the version and every platform's
+  checksum. An update goes beside the installed program, never over it, and is kept in charge only once it has reached the grid.
+- **Result.** Nine tests with real processes play a hostile download site, crashes, broken releases and a change of key.
+- **Status.** Current. A site can still withhold updates, and one stolen key is enough to sign. [releasing.md](../docs/releasing.md) is the guide.
+
+## Where the key is pinned
+
+| Option | Why not |
+|---|---|
+| The coordinator names it | One subverted host would own every PC. |
+| The invitation carries it | Coordinators make invitations, so a subverted host would own every later volunteer. |
+| Remember the first one seen | The same. |
+| **Compiled in** | Chosen. Whoever runs the program already trusts whoever built it, so this adds no party. |
+
+The URL is compiled in too. The first plan was to take it from the grid's public settings, since the signature protects the content anyway. But a subverted coordinator could then
+aim 25,000 PCs at any server, or at the router in each of their homes. For the same reason redirects lead only to `https`. The price is that a URL which dies without
+a redirect ends updates.
+
+## Why not TUF itself
+
+[The Update Framework](https://theupdateframework.io) lists the attacks, and its answer is four roles, with metadata that expires. That needs an online key, or
+somebody who signs again every few weeks. When a small project forgets to, updates stop for all. Minisign needs one command for each release, and volunteers can check it with a program from their
+distribution. This was argued, and not measured. Each of TUF's attacks, here:
+
+| Attack | Answer |
+|---|---|
+| Arbitrary software | The checksums must be signed by a compiled-in key. |
+| Wrong software, mix and match | One signature covers the version, and every file's name and checksum. Its comment must begin with `assay`. |
+| Rollback | The version must be above the running one, and not below any that this PC has tried. |
+| Endless data | 16 KiB for the checksums or a signature, and 200 MB for a program. A release that keeps failing is fetched 13 times in its first month. |
+| Slow retrieval | A minute for the small files, and an hour for the program. |
+| Fast-forward | It needs the key, and whoever has that can run code anyway. |
+| Freeze | **Not prevented.** A site can offer nothing, or a genuine release that is newer than the worker's but not the newest. The worker says that it is still too old. |
+| A stolen key | **No threshold.** A release can drop a key, but until a worker has that release the key is good. |
+
+## Why the installed program stays
+
+The usual way is to rename the new program over the old. It needs a special case for each of three things. A `.deb` puts the program where the worker cannot write. Windows
+locks a running program, so it takes two renames, and a crash between them leaves no program at all. And a release that does not start has then
+destroyed the only program that could fetch a mended one.
+
+Leaving the installed program alone answers all three with one rule: *`worker run` starts the newest program that has been seen to work.* Only the new program
+can declare that, and it does so when a coordinator has answered it. This is how phones with two system partitions update. It costs a second copy on disk, and commands other than `worker run` stay at the
+installed version.
+
+A parent process that watches the new program would notice later crashes too. It was not built: it must forward signals without doubling Ctrl-C, and it leaves an orphan when it is
+killed. Falling back *after* a release has been seen to work was rejected as well, since a crash that an attacker can cause would then bring back a dropped key.
