@@ -6,6 +6,11 @@ use assay_protocol::{Build, Commitment};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// In every reply of a coordinator: the revision of the roster that it runs.
+pub const REVISION_HEADER: &str = "assay-revision";
+/// Likewise, once the grid has been changed: the URLs of all its coordinators, comma-separated.
+pub const COORDINATORS_HEADER: &str = "assay-coordinators";
+
 /// Who is online, by the leader's latest word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
@@ -85,6 +90,15 @@ pub struct NodeHealth {
     /// A notary's share of the store, if it was asked and has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreHealth>,
+    /// The revision of the grid's settings that it runs, if it was asked and has answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+    /// It is on its way out of the grid.
+    #[serde(default)]
+    pub draining: bool,
+    /// Whether a coordinator counts toward a majority. A new one does once it has caught up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub votes: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -24,7 +24,8 @@ pub use admin::{
 };
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
-    Account, Activation, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, StoreHealth,
+    Account, Activation, COORDINATORS_HEADER, Cluster, Conviction, Fleet, NodeHealth, NodeState,
+    OnlineWorker, REVISION_HEADER, StoreHealth,
 };
 pub use problem::{Cause, Problem};
 pub use public::{

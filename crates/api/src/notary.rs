@@ -98,6 +98,9 @@ pub struct Health {
     pub not_ready: Option<String>,
     /// Its own share of the store.
     pub store: StoreHealth,
+    /// The revision of the grid's settings that it runs.
+    #[serde(default)]
+    pub revision: u64,
 }
 
 /// Payload bytes between this notary and workers, since it started.

@@ -1,12 +1,13 @@
 //! The grid's signed word on a finalized job.
 //!
 //! A receipt is a function of the ledger's frozen record, and Ed25519 signs deterministically, so every
-//! coordinator gives the same bytes for ever. There is one way to write it, so no byte of the file can change
+//! coordinator gives the same bytes for as long as the grid keeps its key. There is one way to write it, so no byte of the file can change
 //! unnoticed: not even white space.
 
 use assay_commit::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
 use assay_dataflow::{Cover, JobId, Listing, Pipeline, ProgramRef, ResultFile};
 use assay_kernel::InputSummary;
+use assay_protocol::KeyChain;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -128,6 +129,10 @@ pub struct SignedReceipt {
     pub grid_key: NodeId,
     #[schema(value_type = Vec<String>)]
     pub signature: [Hash; 2],
+    /// How `grid_key` follows from the grid's earlier keys, for those who have pinned one of them.
+    #[serde(default, skip_serializing_if = "KeyChain::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub key_changes: KeyChain,
     /// The listing spelled out, so that a check can name the file at fault. Coordinators never see it, so
     /// they leave this empty; it is signed through its hash.
     #[schema(value_type = Vec<Object>)]
@@ -144,22 +149,33 @@ pub enum BadReceipt {
     Rewritten,
     #[error("its signature does not match its contents")]
     Forged,
-    #[error("it is signed by grid key {signer}, not by the pinned key {pinned}")]
+    #[error("it is signed by grid key {signer}, not by the pinned key {pinned} or a successor of it")]
     OtherGrid { signer: NodeId, pinned: NodeId },
 }
 
 impl SignedReceipt {
     pub fn sign(receipt: Receipt, grid: &SecretKey) -> Self {
         let Signed { body, signer, signature } = grid.sign(receipt);
-        Self { receipt: body, grid_key: signer, signature, files: Vec::new() }
+        Self {
+            receipt: body,
+            grid_key: signer,
+            signature,
+            key_changes: KeyChain::default(),
+            files: Vec::new(),
+        }
     }
 
-    /// Without a `pinned` key, this shows only that the key named in the receipt signed it.
+    /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key
+    /// accepts its own receipts and those of its successors, but not those of the keys before it.
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
         let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
         signed.verify(self.grid_key).map_err(|_| BadReceipt::Forged)?;
+        let first = self.key_changes.0.first().map_or(self.grid_key, |change| change.signer);
+        let is_whole = self.key_changes.up_to(self.grid_key) == self.key_changes
+            && self.key_changes.leads(first, self.grid_key);
         match pinned {
-            Some(pinned) if pinned != self.grid_key => {
+            _ if !is_whole => Err(BadReceipt::Forged),
+            Some(pinned) if !self.key_changes.leads(pinned, self.grid_key) => {
                 Err(BadReceipt::OtherGrid { signer: self.grid_key, pinned })
             }
             _ => Ok(()),

@@ -65,7 +65,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
         Command::Worker(command) => assay_worker::cli::run(command, catalog, self_test::known_answers).await,
         Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
-        Command::Setup(command) => assay_setup::cli::run(command),
+        Command::Setup(command) => assay_setup::cli::run(command).await,
         Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
         Command::Relay(command) => assay_relay::cli::run(command).await,
         #[cfg(feature = "lab")]

@@ -125,7 +125,7 @@ fn the_operators_example_of_a_bucket_reaches_the_notaries() {
     let settings = dir.path().join("grid/grid.toml");
     let imports = example.replace("[store]", "[[imports]]");
     fs::write(&settings, format!("{}\n{example}\n{imports}\n", read(&settings))).unwrap();
-    run("reconfigure");
+    run("reconfigure --forget-store");
     assert_eq!(read(dir.path().join("grid/192.0.2.3/notary.toml")).matches("s3.example.org").count(), 2);
 }
 

@@ -3,10 +3,10 @@
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
-    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, Cause, Cluster, Conviction,
-    Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken,
-    NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest, Scope, SignedReceipt,
-    StoreHealth, Submission, Suspension, TokenInfo, Upload,
+    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
+    Cluster, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus,
+    NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest,
+    REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commit::Hash;
@@ -19,8 +19,9 @@ use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    error::{Error, Miss, send},
+    error::{Error, Miss, send, successful},
     failover::Failover,
+    known::KnownCoordinators,
 };
 
 /// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
@@ -60,7 +61,19 @@ impl Client {
             return Err(Error::Settings("the token has characters that no token has; paste it again".into()));
         }
         let http = http_client(settings.ca, urls.iter().any(|url| url.starts_with("https:")))?;
-        Ok(Self { http, coordinators: Arc::new(Failover::new(urls)), token: token.into() })
+        Ok(Self {
+            http,
+            coordinators: Arc::new(Failover::new(KnownCoordinators::new(urls, None))),
+            token: token.into(),
+        })
+    }
+
+    /// Keeps the coordinators that it learns of in a file in `folder`, and begins with those that are there.
+    pub fn remembering_in(self, folder: &std::path::Path) -> Self {
+        let urls = self.coordinators.known.configured().to_vec();
+        let grid = Hash::of_value("assay client settings", &(&urls, &*self.token));
+        let known = KnownCoordinators::new(urls, Some(folder.join(format!("coordinators-{grid:.16}"))));
+        Self { coordinators: Arc::new(Failover::new(known)), ..self }
     }
 
     pub async fn status(&self, job: JobId) -> Result<JobStatus, Error> {
@@ -154,9 +167,11 @@ impl Client {
     async fn check_notary(&self, node: &mut NodeHealth) {
         let request = self.http.get(format!("{}{HEALTH_PATH}", node.url)).timeout(HEALTH_TIMEOUT);
         let asking = async { Ok::<Health, Miss>(send(request).await?.json().await?) };
-        (node.state, node.detail, node.store) = match asking.await {
-            Ok(Health { not_ready: None, store }) => (NodeState::Ready, None, Some(store)),
-            Ok(Health { not_ready, store }) => (NodeState::NotReady, not_ready, Some(store)),
+        let answer = asking.await;
+        node.revision = answer.as_ref().ok().map(|health| health.revision);
+        (node.state, node.detail, node.store) = match answer {
+            Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
+            Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
             Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
             Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why), None),
         };
@@ -164,7 +179,9 @@ impl Client {
 
     async fn check_coordinator(&self, node: &mut NodeHealth) {
         let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
-        (node.state, node.detail) = match send(request).await {
+        let answer = send(request).await;
+        node.revision = answer.as_ref().ok().and_then(|answer| header(answer, REVISION_HEADER)?.parse().ok());
+        (node.state, node.detail) = match answer {
             Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
             Ok(_) => (NodeState::Ready, None),
             Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
@@ -199,13 +216,13 @@ impl Client {
     }
 
     /// Forces recovery on every coordinator that can be reached, and says how each took it.
-    pub async fn force_recovery(&self) -> Vec<(&str, Result<(), String>)> {
+    pub async fn force_recovery(&self) -> Vec<(String, Result<(), String>)> {
         let force = async |url: &String| {
             let request = self.http.post(format!("{url}/v1/admin/recover")).bearer_auth(&self.token);
             send(request.timeout(PATIENCE)).await.map(drop).map_err(|miss| miss.to_string())
         };
-        let urls = self.coordinators.urls();
-        urls.iter().map(String::as_str).zip(join_all(urls.iter().map(force)).await).collect()
+        let urls = self.coordinators.known.urls();
+        urls.iter().cloned().zip(join_all(urls.iter().map(force)).await).collect()
     }
 
     pub async fn accounts(&self) -> Result<Vec<Account>, Error> {
@@ -324,10 +341,18 @@ impl Client {
         let request = |url: &str| {
             let request = self.http.request(method.clone(), format!("{url}{path}")).bearer_auth(&self.token);
             let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
-            async move { Ok(send(request).await?.json().await?) }
+            async move {
+                let response = request.send().await?;
+                header(&response, COORDINATORS_HEADER).inspect(|list| self.coordinators.known.learn(list));
+                Ok(successful(response).await?.json().await?)
+            }
         };
         self.coordinators.ask(expected, PATIENCE, request).await
     }
+}
+
+fn header<'a>(response: &'a reqwest::Response, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
 }
 
 fn parse_url(text: &str) -> Result<String, Error> {

@@ -63,7 +63,11 @@ impl From<reqwest::Error> for Miss {
 
 /// Turns a reply that is not a success into its [`Problem`], even if a proxy wrote it.
 pub(crate) async fn send(request: reqwest::RequestBuilder) -> Result<reqwest::Response, Miss> {
-    let response = request.send().await?;
+    successful(request.send().await?).await
+}
+
+/// The second half of [`send`].
+pub(crate) async fn successful(response: reqwest::Response) -> Result<reqwest::Response, Miss> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);

@@ -14,7 +14,10 @@ use assay_api::Cause;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::error::{Error, Miss, Outage};
+use crate::{
+    error::{Error, Miss, Outage},
+    known::KnownCoordinators,
+};
 
 /// A healthy coordinator answers within a few round trips. Four frozen ones in a row cost 2 s.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
@@ -23,18 +26,14 @@ const RETRY_AFTER: Duration = Duration::from_millis(150);
 const UNAVAILABLE: &str = "the grid is unavailable: a majority of its coordinators must be up and reachable";
 
 pub(crate) struct Failover {
-    urls: Vec<String>,
+    pub known: KnownCoordinators,
     /// The node that answered last is asked first.
     preferred: AtomicUsize,
 }
 
 impl Failover {
-    pub fn new(urls: Vec<String>) -> Self {
-        Self { urls, preferred: AtomicUsize::new(0) }
-    }
-
-    pub fn urls(&self) -> &[String] {
-        &self.urls
+    pub fn new(known: KnownCoordinators) -> Self {
+        Self { known, preferred: AtomicUsize::new(0) }
     }
 
     /// Sends `request` to one node after another until one gives a final answer, or `patience` runs out.
@@ -45,9 +44,10 @@ impl Failover {
         patience: Duration,
         request: impl Fn(&str) -> F,
     ) -> Result<T, Error> {
+        let urls = self.known.urls();
         let deadline = Instant::now() + expected + patience;
         let attempt = |node: usize, pause: Duration| {
-            let reply = request(&self.urls[node]);
+            let reply = request(&urls[node]);
             async move {
                 if !pause.is_zero() {
                     sleep(pause).await;
@@ -55,10 +55,10 @@ impl Failover {
                 (node, reply.await)
             }
         };
-        let mut untried: VecDeque<usize> = (0..self.urls.len()).collect();
-        untried.rotate_left(self.preferred.load(Relaxed));
+        let mut untried: VecDeque<usize> = (0..urls.len()).collect();
+        untried.rotate_left(self.preferred.load(Relaxed) % urls.len());
         let mut pending = FuturesUnordered::new();
-        let mut outage = Outage::of(UNAVAILABLE, &self.urls);
+        let mut outage = Outage::of(UNAVAILABLE, &urls);
         loop {
             pending.extend(untried.pop_front().map(|node| attempt(node, Duration::ZERO)));
             let (node, reply) = tokio::select! {
@@ -110,7 +110,7 @@ mod tests {
     }
 
     fn nodes(names: &[&str]) -> Failover {
-        Failover::new(names.iter().map(ToString::to_string).collect())
+        Failover::new(KnownCoordinators::new(names.iter().map(ToString::to_string).collect(), None))
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ mod error;
 mod failover;
 mod fetch;
 mod input;
+mod known;
 mod notaries;
 mod plan;
 mod selection;

@@ -32,6 +32,10 @@ pub struct Config {
     pub bind: SocketAddr,
     /// UDP: where each coordinator, in the roster's order, hears the others. Nobody else need reach these.
     pub council: Vec<SocketAddr>,
+    /// Each coordinator's number in the ledger's log, in the roster's order. Until a grid gains or loses a coordinator
+    /// this is empty, and they are numbered from 0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seats: Vec<usize>,
     /// TCP, for clients.
     pub http: SocketAddr,
     pub tls: Option<Tls>,
@@ -61,6 +65,7 @@ impl Config {
             dir,
             bind,
             council,
+            seats: Vec::new(),
             http: bind,
             tls: None,
             website: None,
@@ -105,27 +110,46 @@ impl Config {
             "council must have one address for each of the roster's {} coordinators",
             roster.coordinators.len()
         );
+        ensure!(
+            self.seats.is_empty() || self.seats.len() == self.council.len(),
+            "seats must have one number for each coordinator, or be left out"
+        );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
         self.website.iter().try_for_each(WebsiteConfig::check)
     }
 
-    /// This node's place among the roster's coordinators.
+    /// This node's number in the ledger's log.
     pub fn seat(&self) -> usize {
-        let seat = self.roster.coordinators.iter().position(|member| member.peer.id == self.key.id());
-        seat.expect("a checked configuration lists its own node")
+        self.seat_at(self.place())
     }
 
     pub fn member(&self) -> &Member {
-        &self.roster.coordinators[self.seat()]
+        &self.roster.coordinators[self.place()]
     }
 
-    /// A coordinator, as the others reach it.
-    pub(crate) fn councillor(&self, seat: usize) -> Peer {
-        Peer { id: self.roster.coordinators[seat].peer.id, addresses: vec![self.council[seat]] }
+    /// This node's place among the roster's coordinators.
+    fn place(&self) -> usize {
+        let place = self.roster.coordinators.iter().position(|member| member.peer.id == self.key.id());
+        place.expect("a checked configuration lists its own node")
+    }
+
+    fn seat_at(&self, place: usize) -> usize {
+        self.seats.get(place).copied().unwrap_or(place)
+    }
+
+    /// The coordinators in the roster's order, as they reach each other.
+    pub(crate) fn councillors(&self) -> impl Iterator<Item = assay_replica::Member> {
+        self.roster.coordinators.iter().zip(&self.council).enumerate().map(|(place, (member, &address))| {
+            assay_replica::Member {
+                seat: self.seat_at(place),
+                peer: Peer { id: member.peer.id, addresses: vec![address] },
+                is_leaving: self.roster.is_draining(member.peer.id),
+            }
+        })
     }
 
     pub(crate) fn council_bind(&self) -> SocketAddr {
-        SocketAddr::new(self.bind.ip(), self.council[self.seat()].port())
+        SocketAddr::new(self.bind.ip(), self.council[self.place()].port())
     }
 
     /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.

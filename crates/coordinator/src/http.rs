@@ -27,8 +27,8 @@ use axum::{
     Extension, Json, Router,
     body::to_bytes,
     extract::{DefaultBodyLimit, State},
-    http::header::CONTENT_TYPE,
-    middleware::{from_fn_with_state, map_response},
+    http::{HeaderMap, header::CONTENT_TYPE},
+    middleware::{from_fn_with_state, map_response, map_response_with_state},
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -71,7 +71,9 @@ pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>) -> Router {
         .merge(assay_dashboard::page())
         .merge(assay_website::page());
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
-    let router = router.fallback(unknown).layer(map_response(as_problem)).with_state(shared.clone());
+    let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
+    let router =
+        router.fallback(unknown).layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
     rate_limited(router.layer(Extension(gateway)).merge(scrape::router(shared.clone())), shared)
 }
 
@@ -143,6 +145,23 @@ fn document_what_all_share(document: &mut openapi::OpenApi) {
     }
 }
 
+/// Tells clients which settings this coordinator runs, and where the others are if that has changed.
+fn roster_headers(config: &crate::Config) -> HeaderMap {
+    let (mut headers, roster) = (HeaderMap::new(), &config.roster);
+    headers.insert(assay_api::REVISION_HEADER, roster.changes.revision.into());
+    let staying = roster.coordinators.iter().filter(|member| !roster.is_draining(member.peer.id));
+    let urls: Vec<_> = staying.map(|member| member.url.as_str()).collect();
+    if let Some(urls) = urls.join(",").parse().ok().filter(|_| roster.changes.revision > 0) {
+        headers.insert(assay_api::COORDINATORS_HEADER, urls);
+    }
+    headers
+}
+
+async fn add_headers(State(headers): State<HeaderMap>, mut response: Response) -> Response {
+    response.headers_mut().extend(headers);
+    response
+}
+
 /// axum refuses wrong methods and malformed bodies in plain text. Clients get one kind of error.
 async fn as_problem(response: Response) -> Response {
     let status = response.status();
@@ -187,8 +206,9 @@ fn invalid(why: impl ToString) -> Problem {
 fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
     let pass =
         shared.config.grid_key.sign(Pass { job, access, submitter, expires: unix_time() + PASS_LIFETIME_S });
-    let notaries = shared.config.roster.notaries.iter().map(|notary| notary.url.clone()).collect();
-    let notary_ids = shared.config.roster.notaries.iter().map(|notary| notary.peer.id).collect();
+    let roster = &shared.config.roster;
+    let staying = roster.notaries.iter().filter(|notary| !roster.is_draining(notary.peer.id));
+    let (notaries, notary_ids) = staying.map(|notary| (notary.url.clone(), notary.peer.id)).unzip();
     Admission { notaries, notary_ids, pass: bearer(&pass) }
 }
 

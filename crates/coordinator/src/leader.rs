@@ -67,8 +67,7 @@ pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
 }
 
 async fn accept_link(shared: Arc<Shared>, lobby: Lobby, connection: Connection) {
-    let coordinators = &shared.config.roster.coordinators;
-    let seat = coordinators.iter().position(|member| member.peer.id == connection.remote());
+    let seat = shared.config.councillors().find(|it| it.peer.id == connection.remote()).map(|it| it.seat);
     let (Some(seat), Ok(streams)) = (seat, connection.accept().await) else { return };
     let (gateways, ours) = link::pair();
     lobby.enter(seat, ours);

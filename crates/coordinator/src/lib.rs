@@ -37,12 +37,13 @@ mod website;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use assay_api::server::Server;
 use assay_kernel::Catalog;
 use assay_net::Endpoint;
 use assay_protocol::Build;
 use assay_replica::Replica;
+pub use assay_replica::SEATS_MAX;
 use tokio::{sync::watch, task::JoinSet};
 
 #[cfg(feature = "lab")]
@@ -53,6 +54,10 @@ use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared, threa
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
+    ensure!(
+        config.seats.is_empty(),
+        "this grid is not new: it has gained or lost hosts. Start this one with an empty folder, and it catches up"
+    );
     folder_format::check(&config.dir)?;
     Ok(assay_replica::format(&config.dir, config.roster.coordinators.len())?)
 }
@@ -77,7 +82,7 @@ impl Coordinator {
             assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let porch = Porch::open(net, config.key.clone()).await?;
         let council = Endpoint::bind(&assay_net::Config::at(config.council_bind()), &config.key).await?;
-        let members = (0..config.council.len()).map(|seat| config.councillor(seat)).collect();
+        let members = config.councillors().collect();
         let replica =
             Replica::start(assay_replica::Config { dir: config.dir.clone(), members }, &council).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());

@@ -4,7 +4,8 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// Drawn at random when an upload opens. People see it as 16 hexadecimal digits.
+/// Drawn at random when an upload opens, apart from its [last byte](Self::tally_generation). People see it as 16
+/// hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
@@ -12,6 +13,19 @@ pub struct JobId(pub u64);
 pub struct TaskId {
     pub stage: u8,
     pub index: u32,
+}
+
+impl JobId {
+    /// A new id, for a job that is to be checked with the grid's tally secret of this number.
+    pub fn new(random: u64, tally_generation: u8) -> Self {
+        Self(random << u8::BITS | u64::from(tally_generation))
+    }
+
+    /// The number of the job's tally secret. Being part of the id, it never changes, and no two notaries can disagree on
+    /// it, however old their settings are.
+    pub fn tally_generation(self) -> u8 {
+        self.0 as u8
+    }
 }
 
 impl TaskId {

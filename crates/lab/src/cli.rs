@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Assay, Cluster, Spec, bench, campaign, check,
-    cluster::{scratch, supervisor},
+    cluster::{Change, Ports, scratch, supervisor},
     demo, hosts, reads, waiting, worker,
 };
 
@@ -36,6 +36,13 @@ pub enum Lab {
     },
     /// Stop every process of a lab. Its files stay
     Down { dir: PathBuf },
+    /// Add or drain a lab's nodes, or rotate a secret. Each node learns of it when its `argv` is next run
+    Change {
+        /// The folder of `lab up`
+        dir: PathBuf,
+        #[command(subcommand)]
+        change: Change,
+    },
     /// Run a grid on many machines, a job of any size on it, and draw its timeline
     #[command(subcommand)]
     Hosts(hosts::Command),
@@ -78,6 +85,10 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
         }
         Lab::Hosts(command) => interruptible(move || hosts::run(&assay, command)).await,
         Lab::Check(command) => check::run(command),
+        Lab::Change { dir, change } => {
+            interruptible(move || change.make(&assay, &dir.canonicalize()?, &mut Ports::claim()?).map(drop))
+                .await
+        }
         Lab::Down { dir } => supervisor::down(&dir),
         Lab::Bench(args) => interruptible(move || bench::run(&assay, *args)).await,
         Lab::Liars(args) => interruptible(move || campaign::run(&assay, &args)).await,

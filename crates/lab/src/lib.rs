@@ -27,12 +27,13 @@ mod traffic;
 pub mod waiting;
 mod worker;
 
+pub use assay_setup::Secret;
 pub use bench::empty::WithEmpty;
 pub use binary::{Assay, Run};
 pub use bucket::Bucket;
 pub use campaign::Trial;
 pub use cluster::{
-    Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, Troubles,
+    Change, Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, Troubles,
     census::register,
 };
 pub use liar::{Kind, Liar, Liars, Lie};

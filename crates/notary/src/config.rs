@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub key: SecretKey,
     pub tally_secret: TallySecret,
-    /// Written when the grid is founded. A notary whose secret was changed since refuses to start.
+    /// The secrets that rotations have added, oldest first. A job keeps the one that it began with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_tally_secrets: Vec<TallySecret>,
+    /// Written with the secrets. A notary whose secrets were edited since refuses to start.
     pub tally_fingerprint: Option<Hash>,
     /// Made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
@@ -39,12 +42,6 @@ pub struct Config {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TallySecret(pub Hash);
 
-impl TallySecret {
-    fn fingerprint(&self) -> Hash {
-        Hash::of_value("tally fingerprint", &self.0)
-    }
-}
-
 impl fmt::Debug for TallySecret {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("the tally secret")
@@ -62,12 +59,11 @@ impl Config {
         roster: Roster,
     ) -> Self {
         let (link_mbit, cores, tls, store, imports) = Default::default();
-        let tally_secret = TallySecret(tally_secret);
-        let tally_fingerprint = Some(tally_secret.fingerprint());
         Self {
             key,
-            tally_secret,
-            tally_fingerprint,
+            tally_secret: TallySecret(tally_secret),
+            new_tally_secrets: Vec::new(),
+            tally_fingerprint: None,
             dir,
             bind,
             http,
@@ -78,6 +74,25 @@ impl Config {
             imports,
             roster,
         }
+        .with_new_tally_secrets(&[])
+    }
+
+    /// The same, for a grid that has rotated its tally secret.
+    pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {
+        self.new_tally_secrets = secrets.iter().copied().map(TallySecret).collect();
+        Self { tally_fingerprint: Some(self.fingerprint()), ..self }
+    }
+
+    /// Every tally secret, by its [number](assay_dataflow::JobId::tally_generation).
+    pub(crate) fn tally_secrets(&self) -> Vec<TallySecret> {
+        [&self.tally_secret].into_iter().chain(&self.new_tally_secrets).cloned().collect()
+    }
+
+    fn fingerprint(&self) -> Hash {
+        let first = Hash::of_value("tally fingerprint", &self.tally_secret.0);
+        self.new_tally_secrets
+            .iter()
+            .fold(first, |sum, next| Hash::of_value("tally fingerprint", &(sum, next.0)))
     }
 
     pub(crate) fn cores(&self) -> u32 {
@@ -91,8 +106,8 @@ impl Config {
             "the roster lists no notary with this node's id, {id}: add it there"
         );
         ensure!(
-            self.tally_fingerprint.is_none_or(|expected| expected == self.tally_secret.fingerprint()),
-            "tally_secret is not the one that this grid was founded with: copy it from another notary"
+            self.tally_fingerprint.is_none_or(|expected| expected == self.fingerprint()),
+            "tally_secret or new_tally_secrets is not this grid's: copy them from another notary"
         );
         ensure!(self.link_mbit.is_none_or(|mbit| mbit > 0.0), "link_mbit must be above 0, or left out");
         ensure!(self.cores() > 0, "cores must be above 0, or left out");
@@ -111,7 +126,7 @@ mod tests {
         let (key, secret, at) = (SecretKey::from_bytes([1; 32]), Hash([2; 32]), ([127, 0, 0, 1], 0).into());
         let peer = Peer { id: key.id(), addresses: vec![] };
         let notaries = vec![Member { name: String::new(), peer, url: String::new() }];
-        let roster = Roster { grid_key: key.id(), relay: None, coordinators: vec![], notaries };
+        let roster = Roster::new(key.id(), None, vec![], notaries);
         let file = toml::to_string(&Config::new(key, secret, PathBuf::new(), at, at, roster)).unwrap();
         let check = |file: &str| toml::from_str::<Config>(file).unwrap().check();
 

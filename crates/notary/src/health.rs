@@ -34,7 +34,7 @@ impl Notary {
             lost_jobs: share.lost.len() as u64,
             format: self.store.format(),
         };
-        Health { not_ready, store }
+        Health { not_ready, store, revision: self.revision }
     }
 
     /// Keeps the coordinators told of what is wrong, so that the dashboard and jobs' statuses show it. It never returns,

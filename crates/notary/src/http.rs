@@ -17,9 +17,9 @@ use assay_api::{
     Cause, Problem,
     notary::{HEALTH_PATH, Health, TRAFFIC_PATH, Traffic, parse_bearer},
 };
-use assay_commit::{Hash, NodeId, PieceRef};
+use assay_commit::{Hash, PieceRef};
 use assay_dataflow::JobId;
-use assay_protocol::{Access, Pass};
+use assay_protocol::{Access, Pass, Roster};
 use axum::{
     Json, Router,
     extract::{FromRequestParts, Path, State},
@@ -37,7 +37,7 @@ use crate::notary::Notary;
 
 struct Api {
     notary: Arc<Notary>,
-    grid_key: NodeId,
+    roster: Roster,
     buckets: Buckets,
     hall: Hall,
     imports: Turns,
@@ -46,7 +46,7 @@ struct Api {
 /// The buckets that input may be imported from, by name.
 pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 
-pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) -> Router {
+pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> Router {
     let (hall, imports) = (Hall::new(notary.scratch.clone()), Turns::default());
     // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
@@ -67,7 +67,7 @@ pub(crate) fn router(notary: Arc<Notary>, grid_key: NodeId, buckets: Buckets) ->
         .route(HEALTH_PATH, get(health))
         .route("/healthz", get(is_ready))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
-        .with_state(Arc::new(Api { notary, grid_key, buckets, hall, imports }))
+        .with_state(Arc::new(Api { notary, roster, buckets, hall, imports }))
 }
 
 async fn traffic(State(api): State<Arc<Api>>) -> Json<Traffic> {
@@ -138,7 +138,7 @@ impl Api {
         let Scope { job } = in_path(request).await?;
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
-        let Some(pass) = signed.as_ref().and_then(|signed| signed.verify(self.grid_key).ok()) else {
+        let Some(pass) = signed.as_ref().and_then(|signed| self.roster.verify_pass(signed).ok()) else {
             return Err(Cause::Unauthorized.because("this needs a pass from one of this grid's coordinators"));
         };
         if pass.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {

@@ -139,8 +139,7 @@ mod tests {
             nodes.push((key, endpoint, server));
         }
         let ids: Vec<_> = notaries.iter().map(|member| member.peer.id).collect();
-        let (roster, mut stores) =
-            (Roster { grid_key: ids[0], relay: None, coordinators: vec![], notaries }, Vec::new());
+        let (roster, mut stores) = (Roster::new(ids[0], None, vec![], notaries), Vec::new());
         for (key, endpoint, mut server) in nodes {
             let links = Arc::new(Links::new(&endpoint, &key, &roster));
             let store =

@@ -64,7 +64,7 @@ impl Node {
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
         let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
 
-        services.spawn(server.serve(http::router(notary.clone(), roster.grid_key, buckets)));
+        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
         let kept = notary.clone();
         services.spawn(async move {
             tokio::join!(
@@ -136,6 +136,7 @@ async fn open_store(config: &Config, links: Arc<Links>) -> anyhow::Result<Store>
     let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
     let dir = config.dir.join("store");
     Store::on_disks(&dir, config.key.id(), &notaries, links)
+        .map(|store| store.without(&config.roster.changes.draining))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }
 

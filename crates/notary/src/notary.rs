@@ -28,7 +28,9 @@ pub(crate) struct Notary {
     pub has_session: AtomicBool,
     /// How many cores it was told to use.
     pub core_count: usize,
-    tally_secret: TallySecret,
+    /// Of the roster in its configuration.
+    pub revision: u64,
+    tally_secrets: Vec<TallySecret>,
     cores: Arc<Semaphore>,
 }
 
@@ -44,13 +46,20 @@ impl Notary {
             caches: Caches::new(),
             has_session: AtomicBool::new(false),
             core_count: config.cores() as usize,
-            tally_secret: config.tally_secret.clone(),
+            revision: config.roster.changes.revision,
+            tally_secrets: config.tally_secrets(),
             cores: Arc::new(Semaphore::new(config.cores() as usize)),
         }
     }
 
-    pub fn vault(&self, job: JobId, round: u8) -> Vault {
-        Vault::new(&self.tally_secret, job, round)
+    /// Fails if the job is newer than this notary's settings. Another notary then does the work.
+    pub fn vault(&self, job: JobId, round: u8) -> Result<Vault, Error> {
+        let secret = self.tally_secrets.get(usize::from(job.tally_generation())).ok_or_else(|| {
+            Error::Local(
+                "this notary has old settings, without the job's tally secret: install its folder".into(),
+            )
+        })?;
+        Ok(Vault::new(secret, job, round))
     }
 
     /// Runs `work` on a thread of its own once a core is free. The core stays taken even if the caller leaves.

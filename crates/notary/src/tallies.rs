@@ -114,7 +114,7 @@ impl Notary {
             Cover::NotaryRun | Cover::FullAudit(_) => false,
         };
         if is_tallied {
-            self.tally_part(draft, &self.vault(job, 0), part.clone()).await?;
+            self.tally_part(draft, &self.vault(job, 0)?, part.clone()).await?;
         }
         Ok(())
     }

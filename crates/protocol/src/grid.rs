@@ -10,6 +10,8 @@ use assay_commit::{Hash, NodeId};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
+use crate::RosterChanges;
+
 /// What a new connection between peers takes of each one's uplink. It takes 1.5 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 10 << 10;
 
@@ -36,6 +38,9 @@ pub struct Roster {
     pub relay: Option<String>,
     pub coordinators: Vec<Member>,
     pub notaries: Vec<Member>,
+    /// What the operator has changed since the grid was founded.
+    #[serde(default)]
+    pub changes: RosterChanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,16 @@ pub struct Member {
 }
 
 impl Roster {
+    /// The roster of a grid that has not been changed.
+    pub fn new(
+        grid_key: NodeId,
+        relay: Option<String>,
+        coordinators: Vec<Member>,
+        notaries: Vec<Member>,
+    ) -> Self {
+        Self { grid_key, relay, coordinators, notaries, changes: RosterChanges::default() }
+    }
+
     pub fn is_notary(&self, id: NodeId) -> bool {
         self.notaries.iter().any(|member| member.peer.id == id)
     }
@@ -57,7 +72,7 @@ impl Roster {
 
     pub fn invitation(&self, secret: Hash) -> Invitation {
         let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
-        Invitation { grid_key: self.grid_key, relay: self.relay.clone(), coordinators, secret }
+        Invitation { grid_key: self.first_key(), relay: self.relay.clone(), coordinators, secret }
     }
 }
 

@@ -7,6 +7,7 @@
 mod answer;
 mod ask;
 mod assignment;
+mod changes;
 mod failure;
 mod grid;
 pub mod placement;
@@ -19,6 +20,7 @@ mod version;
 pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
 pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved, Trouble};
 pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
+pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use progress::{Missing, Progress};
@@ -35,4 +37,6 @@ pub mod alpn {
     pub const SESSION: &[u8] = b"assay/session";
     /// One stream for each [`Ask`](crate::Ask) and its [`Reply`](crate::Reply).
     pub const ASK: &[u8] = b"assay/ask";
+    /// Accepted by the relay, not by a coordinator: an empty request, answered with a signed [`Roster`](crate::Roster).
+    pub const ROSTER: &[u8] = b"assay/roster";
 }

@@ -23,7 +23,7 @@ impl Roster {
     /// equally good. The rest must first fetch it, unless they stood in for a holder that was down.
     pub fn notaries_for(&self, part: Hash) -> Vec<&Member> {
         let mut notaries: Vec<_> = self.notaries.iter().collect();
-        notaries.sort_by_cached_key(|notary| score(notary.peer.id, part));
+        notaries.sort_by_cached_key(|notary| (self.is_draining(notary.peer.id), score(notary.peer.id, part)));
         notaries
     }
 }

@@ -129,7 +129,7 @@ pub struct Welcome {
     pub protocol: u32,
     /// The coordinator's own build, from which a runner can tell that it is out of date.
     pub build: Build,
-    pub roster: Roster,
+    pub roster: Box<Roster>,
     pub beat: Duration,
     /// In seconds since 1970. Tickets expire by this, since a volunteer's own clock may say anything.
     pub time: u64,

@@ -20,6 +20,7 @@ const CONNECTIONS_PER_KEY_MAX: usize = 8;
 const CONNECTIONS_PER_INVITATION_MAX: usize = 20_000;
 
 pub(crate) struct Door {
+    own_id: NodeId,
     roster: Roster,
     coordinators: Asker,
     questions: Semaphore,
@@ -40,8 +41,15 @@ enum Denial {
 
 impl Door {
     pub fn new(endpoint: Endpoint, roster: Roster) -> Self {
+        let own_id = endpoint.id();
         let coordinators = Asker::new(endpoint, roster.coordinators.iter().map(|member| member.peer.clone()));
-        Self { roster, coordinators, questions: Semaphore::new(QUESTIONS_MAX), inside: Mutex::default() }
+        Self {
+            own_id,
+            roster,
+            coordinators,
+            questions: Semaphore::new(QUESTIONS_MAX),
+            inside: Mutex::default(),
+        }
     }
 
     /// Asks about one connection at a time, so that a whole fleet is no burden to the coordinators.
@@ -66,7 +74,7 @@ impl Door {
 
     async fn admits(&self, Papers { key, invitation }: Papers) -> Result<(), Denial> {
         let node = NodeId::from_bytes(*key.as_bytes());
-        if self.roster.is_coordinator(node) || self.roster.is_notary(node) {
+        if node == self.own_id || self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
         }
         let _turn =

@@ -4,13 +4,14 @@
 //! the invitations that it is shown. It keeps no state, and can be restarted or moved at any time.
 
 pub mod cli;
+mod directory;
 mod door;
 mod lobby;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use assay_commit::SecretKey;
+use assay_commit::{SecretKey, Signed};
 use assay_net::Endpoint;
 use assay_protocol::Roster;
 use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
@@ -34,6 +35,9 @@ pub struct Config {
     /// Used for both TCP and UDP.
     pub bind: SocketAddr,
     pub roster: Roster,
+    /// The same, signed with the grid key, for workers that know only coordinators which have since been retired. A grid
+    /// that has never been changed needs none.
+    pub signed_roster: Option<Signed<Roster>>,
 }
 
 /// A running relay. It stops when dropped.
@@ -46,7 +50,7 @@ pub struct Relay {
 
 impl Relay {
     pub async fn start(config: Config) -> anyhow::Result<Self> {
-        let Config { key, bind, roster } = config;
+        let Config { key, bind, roster, signed_roster } = config;
         let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
         let expected = named.parse::<assay_net::Relay>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
@@ -74,6 +78,9 @@ impl Relay {
             service.clone(),
             server.metrics().server.clone(),
         ));
+        if let Some(roster) = signed_roster {
+            lobby.spawn(directory::serve(&key, bind, roster).await?);
+        }
         Ok(Self { server, service, door, lobby })
     }
 

@@ -48,12 +48,13 @@ impl Grid {
         let url = relay_url(&bind.to_string(), key(2).id());
         let member = Member { name: "coordinator".into(), peer: coordinator.peer(), url: String::new() };
         let roster = Roster {
+            changes: Default::default(),
             grid_key: key(0).id(),
             relay: Some(url.clone()),
             coordinators: vec![member],
             notaries: vec![],
         };
-        let relay = Relay::start(Config { key: key(2), bind, roster }).await.unwrap();
+        let relay = Relay::start(Config { key: key(2), bind, roster, signed_roster: None }).await.unwrap();
 
         let holder = relayed(3, &url, INVITATION).await;
         tokio::spawn(

@@ -41,7 +41,7 @@ impl Process {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let replica = runtime.block_on(async {
-            let net = assay_net::Config::at(config.members[seat].addresses[0]);
+            let net = assay_net::Config::at(config.members[seat].peer.addresses[0]);
             Replica::start(config, &Endpoint::bind(&net, key).await.unwrap()).await.unwrap()
         });
         Self { runtime, replica }
@@ -83,8 +83,13 @@ fn main() {
         keys.iter().map(|key| Peer { id: key.id(), addresses: vec![free_port()] }).collect();
     let root = TempDir::new().unwrap();
     let dir = |seat: usize| root.path().join(seat.to_string());
-    let start =
-        |seat: usize| Process::start(&keys[seat], seat, Config { dir: dir(seat), members: members.clone() });
+    let start = |seat: usize| {
+        Process::start(
+            &keys[seat],
+            seat,
+            Config { dir: dir(seat), members: assay_replica::Member::founders(members.clone()) },
+        )
+    };
 
     (0..3).for_each(|seat| format(&dir(seat), 3).unwrap());
     let mut processes: Vec<_> = (0..3).map(start).collect();

@@ -4,7 +4,10 @@ use std::{io, path::PathBuf};
 
 use assay_commit::NodeId;
 
-use crate::types::MEMBERS_MAX;
+use crate::{
+    seats::{SEATS_MAX, Seat},
+    types::MEMBERS_MAX,
+};
 
 /// Nothing happened. Try another member, or this one later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,8 +42,10 @@ pub enum StartError {
     NotAMember(NodeId),
     #[error("{0} is listed as a member twice; give each member a key of its own")]
     Duplicate(NodeId),
-    #[error("{dir} belongs to a cluster of {stored} members, but {listed} are listed; that number is fixed")]
-    Resized { dir: PathBuf, stored: usize, listed: usize },
+    #[error(
+        "seat {0} is given twice, or is not below {SEATS_MAX}; use the configuration that was made for this host"
+    )]
+    BadSeat(Seat),
     #[error("{0} already holds a member's data; formatting is only for a brand-new cluster")]
     AlreadyFormatted(PathBuf),
     #[error("{0} is in use by another process; stop that one first")]

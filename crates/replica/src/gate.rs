@@ -19,13 +19,16 @@
 //!
 //! An absent member may hold the only copy of a write, so a roll usually has to wait for it. The exception is a member
 //! that the log had already struck from the [`Voters`].
+//!
+//! The voters change as a cluster grows, and an old disk names old voters: a backup from when there was one member says
+//! that this one is a majority. So a roll also goes by the members that the *configurations* list. Those are not on the
+//! disks that are backed up, and they list a member before the log does.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-/// A member's place in the list of members.
-pub type Seat = usize;
+pub use crate::seats::{Seat, Seats};
 
 /// Names one spell of being closed. Random, since a counter on disk would roll back with the disk.
 pub type Nonce = u64;
@@ -48,47 +51,42 @@ pub enum Trust {
     Proven,
 }
 
-/// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is always a
-/// [`majority`] of all members; this only says which of them it may include.
+/// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is a
+/// [`majority`] of each of the two sets. They differ only in Raft's joint configuration.
+///
+/// A joint entry does not tell a roll that `old` is out of date, since it may never have been committed. The steady entry
+/// after it does, even uncommitted: it is written only once the joint one is committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Voters {
-    #[default]
-    All,
-    /// Raft's joint configuration, on the way to or from `Without`. No quorum may rely on this member. That proves
-    /// nothing to a roll, since the entry may never have been committed.
-    Joint(Seat),
-    /// This member is a learner. The entry is written only after a `Joint` one is committed, and another `Joint` must
-    /// be committed before the member counts again. So even an uncommitted one shows that the rest have everything.
-    Without(Seat),
+pub struct Voters {
+    /// The voters before the change that is under way.
+    pub old: Seats,
+    /// The voters after it.
+    pub new: Seats,
 }
 
 impl Voters {
-    /// The member that no quorum may rely on.
-    pub fn left_out(self) -> Option<Seat> {
-        match self {
-            Self::All => None,
-            Self::Joint(seat) | Self::Without(seat) => Some(seat),
-        }
+    /// These voters, with no change under way.
+    pub fn steady(voters: Seats) -> Self {
+        Self { old: voters, new: voters }
     }
 
-    /// The next membership entry to write, if `learner` is to be the only member without a vote.
-    pub fn step_toward(self, learner: Option<Seat>) -> Option<Self> {
-        match self {
-            Self::All => learner.map(Self::Joint),
-            Self::Joint(seat) if learner == Some(seat) => Some(Self::Without(seat)),
-            Self::Joint(_) => Some(Self::All),
-            Self::Without(seat) => (learner != Some(seat)).then_some(Self::Joint(seat)),
-        }
+    /// Whether a change is under way.
+    pub fn is_joint(self) -> bool {
+        self.old != self.new
+    }
+
+    /// The members of either set. The rest are learners, and hold nothing that these lack.
+    pub fn any(self) -> Seats {
+        self.old | self.new
     }
 
     /// The voters in the newest of these members' logs.
     pub fn newest(reports: &[Report]) -> Self {
-        reports.iter().max_by_key(|report| report.last).map_or(Self::All, |report| report.voters)
+        reports.iter().max_by_key(|report| report.last).map_or(Self::default(), |report| report.voters)
     }
 
-    /// Whether this member is known to hold nothing that the rest lack.
-    pub fn is_learner(self, seat: Seat) -> bool {
-        self == Self::Without(seat)
+    fn sets(self) -> impl Iterator<Item = Seats> {
+        [self.old, self.new].into_iter()
     }
 }
 
@@ -219,9 +217,16 @@ impl Gate {
         self.forced = !self.is_open();
     }
 
-    pub fn report(&self, seat: Seat, term: u64, last: Option<Position>, voters: Voters) -> Report {
+    pub fn report(
+        &self,
+        seat: Seat,
+        listed: Seats,
+        term: u64,
+        last: Option<Position>,
+        voters: Voters,
+    ) -> Report {
         let (closed, open) = (self.ticket(), self.is_open());
-        Report { seat, closed, open, trust: self.trust, forced: self.forced, term, last, voters }
+        Report { seat, listed, closed, open, trust: self.trust, forced: self.forced, term, last, voters }
     }
 }
 
@@ -229,6 +234,8 @@ impl Gate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub seat: Seat,
+    /// The members in its configuration.
+    pub listed: Seats,
     pub closed: Option<Ticket>,
     pub open: bool,
     pub trust: Trust,
@@ -242,47 +249,61 @@ pub fn majority(members: usize) -> usize {
     members / 2 + 1
 }
 
-/// Whether most disks are plainly empty: the cluster is new, or has lost more than it can survive.
-pub fn is_mostly_wiped(members: usize, reports: &[Report]) -> bool {
-    reports.iter().filter(|report| report.trust == Trust::Wiped).count() >= majority(members)
+/// The members whose reports satisfy `counts`.
+fn seats(reports: &[Report], counts: impl Fn(&Report) -> bool) -> Seats {
+    reports.iter().filter(|report| counts(report)).map(|report| report.seat).collect()
 }
 
-/// The voters that have not reported.
-pub fn absent(members: usize, reports: &[Report]) -> Vec<Seat> {
-    let voters = Voters::newest(reports);
-    let has_reported = |seat| reports.iter().any(|report| report.seat == seat);
-    (0..members).filter(|&seat| !voters.is_learner(seat) && !has_reported(seat)).collect()
+/// Every member that may be a voter by now, however old the logs in these reports are.
+fn everybody(reports: &[Report]) -> Seats {
+    reports.iter().fold(Voters::newest(reports).any(), |all, report| all | report.listed)
+}
+
+/// Whether most voters' disks are plainly empty: the cluster is new, or has lost more than it can survive.
+pub fn is_mostly_wiped(reports: &[Report]) -> bool {
+    let (voters, wiped) = (Voters::newest(reports), seats(reports, |report| report.trust == Trust::Wiped));
+    let voters = if voters.any().is_empty() { Voters::steady(everybody(reports)) } else { voters };
+    voters.sets().any(|set| (set & wiped).len() >= majority(set.len()))
+}
+
+/// The members that a roll is waiting for: the absent voters, or if there are none, all who might have become voters.
+pub fn absent(reports: &[Report]) -> Vec<Seat> {
+    let present = seats(reports, |_| true);
+    let voters = Voters::newest(reports).any() - present;
+    if voters.is_empty() { everybody(reports) - present } else { voters }.iter().collect()
 }
 
 /// Whether these members between them remember everything that was ever committed.
 ///
-/// They do unless a whole quorum could consist of voters that are absent and voters that have forgotten. Any minority
-/// of disks may have been rolled back, and only a [proven](Trust::Proven) one is known not to be among them. The same
-/// count shows that the list of voters is current: a change to it would have been committed by such a quorum.
-pub fn is_enough(members: usize, reports: &[Report]) -> bool {
-    let voters = Voters::newest(reports);
-    let unproven =
-        reports.iter().filter(|report| !voters.is_learner(report.seat) && report.trust != Trust::Proven);
-    let forgetful = unproven.count().min((members - 1) / 2);
+/// They do if nobody is absent. Otherwise they do unless a whole quorum could consist of voters that are absent and
+/// voters that have forgotten. Any minority of *everybody's* disks may have been rolled back, and only a
+/// [proven](Trust::Proven) one is known not to be among them. The same count shows that the list of voters is current:
+/// a change to it would have been committed by such a quorum.
+pub fn is_enough(reports: &[Report]) -> bool {
+    let (everybody, present) = (everybody(reports), seats(reports, |_| true));
+    let unproven = seats(reports, |report| report.trust != Trust::Proven);
+    // Two members have no minority to spare, but neither may go on alone from a backup of when it was the only one.
+    let forgetful_max = if everybody.len() == 2 { 1 } else { everybody.len().saturating_sub(1) / 2 };
+    let remembers =
+        |set: Seats| (set - present).len() + (set & unproven).len().min(forgetful_max) < majority(set.len());
     let is_safe =
-        absent(members, reports).len() + forgetful < majority(members) && !is_mostly_wiped(members, reports);
-    (is_safe || reports.iter().any(|report| report.forced)) && can_elect(members, reports)
+        (everybody == present || Voters::newest(reports).sets().all(remembers)) && !is_mostly_wiped(reports);
+    (is_safe || reports.iter().any(|report| report.forced)) && can_elect(reports)
 }
 
 /// Whether these members could elect a leader, if their disks were taken on trust.
-pub fn can_elect(members: usize, reports: &[Report]) -> bool {
-    has_quorum(members, reports, |_| true) && reports.iter().any(|report| report.last.is_some())
+pub fn can_elect(reports: &[Report]) -> bool {
+    has_quorum(reports, |_| true) && reports.iter().any(|report| report.last.is_some())
 }
 
 /// Whether the members that are not closed should close: they cannot elect a leader, but a roll could.
-pub fn needs_roll(members: usize, reports: &[Report]) -> bool {
-    !has_quorum(members, reports, |report| report.open) && is_enough(members, reports)
+pub fn needs_roll(reports: &[Report]) -> bool {
+    !has_quorum(reports, |report| report.open) && is_enough(reports)
 }
 
-fn has_quorum(members: usize, reports: &[Report], counts: impl Fn(&Report) -> bool) -> bool {
-    let left_out = Voters::newest(reports).left_out();
-    reports.iter().filter(|report| Some(report.seat) != left_out && counts(report)).count()
-        >= majority(members)
+fn has_quorum(reports: &[Report], counts: impl Fn(&Report) -> bool) -> bool {
+    let counted = seats(reports, counts);
+    Voters::newest(reports).sets().all(|set| (set & counted).len() >= majority(set.len()))
 }
 
 /// Enough members that were closed, and the election that they are to hold.
@@ -294,13 +315,13 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn call(members: usize, reports: &[Report]) -> Option<Self> {
+    pub fn call(reports: &[Report]) -> Option<Self> {
         let closed: Vec<_> = reports.iter().copied().filter(|report| report.closed.is_some()).collect();
-        if !is_enough(members, &closed) {
+        if !is_enough(&closed) {
             return None;
         }
         let voters = Voters::newest(&closed);
-        let eligible = closed.iter().filter(|report| !voters.is_learner(report.seat));
+        let eligible = closed.iter().filter(|report| voters.any().contains(report.seat));
         Some(Self {
             convener: eligible.max_by_key(|report| (report.last, Reverse(report.seat)))?.seat,
             // The convener needs the term in between to get there: see `Node::abstain`.
@@ -310,12 +331,12 @@ impl Roll {
     }
 
     /// The roll as the pledges give it, counting only members that have stayed closed since it was called.
-    pub fn confirm(&self, members: usize, pledges: &[Report]) -> Option<Self> {
+    pub fn confirm(&self, pledges: &[Report]) -> Option<Self> {
         let unmoved = |report: &Report| {
             let now = report.closed.map(|ticket| (report.seat, ticket.nonce));
             self.present.iter().any(|&(seat, then)| now == Some((seat, then.nonce)))
         };
         let pledges: Vec<_> = pledges.iter().copied().filter(unmoved).collect();
-        Self::call(members, &pledges).filter(|roll| roll.convener == self.convener)
+        Self::call(&pledges).filter(|roll| roll.convener == self.convener)
     }
 }

@@ -37,6 +37,8 @@ pub enum Health {
     /// A write to the log has been waiting for seconds, so this member cannot help to make a majority.
     DiskHung,
     Stopped(String),
+    /// Is listed as leaving, and has given up its vote.
+    Retired,
 }
 
 impl Health {
@@ -51,7 +53,10 @@ impl fmt::Display for Health {
             Self::Ready(Leader { seat, term }) => write!(f, "ready; seat {seat} leads in term {term}"),
             Self::NoLeader => write!(f, "no leader: an election is under way, or no majority can be reached"),
             Self::Rejoining => {
-                write!(f, "was restarted or out of touch, and is asking the other members to let it back in")
+                write!(
+                    f,
+                    "is new, restarted or was out of touch, and is asking the other members to let it in"
+                )
             }
             Self::CatchingUp { applied, needed } => write!(f, "catching up: at entry {applied} of {needed}"),
             Self::Waiting { absent, can_force } => {
@@ -75,6 +80,7 @@ impl fmt::Display for Health {
                  Otherwise restore their disks, or force recovery to go on from the newest that is left"
             ),
             Self::DiskHung => write!(f, "its disk does not answer, so it cannot help to make a majority"),
+            Self::Retired => write!(f, "retired: it no longer votes or answers"),
             Self::Stopped(why) => write!(f, "stopped: {why}"),
         }
     }

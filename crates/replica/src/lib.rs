@@ -10,10 +10,14 @@
 //! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [gate], which keeps a member
 //! out after every boot until whatever it may have forgotten no longer matters.
 //!
-//! # Replacing a member
-//! A member is a *seat*, its place in [`Config::members`], and seats never change. To replace a dead member,
-//! start a new host in its seat with an empty folder. If it has the old key and address, that is all.
-//! Otherwise put the new ones in every member's list and restart them, which also locks the old key out.
+//! # Changing the members
+//! Change [`Config::members`] on each member, and restart them one at a time.
+//!
+//! - To add a member, list it in a new seat and start it with an empty folder. It votes once it has caught up.
+//! - To remove one, list it as [leaving](Member::is_leaving), and drop it from the lists once it no longer
+//!   [votes](Replica::voters). At least three must stay.
+//! - To replace a dead one, start a new host in its seat with an empty folder. If it has another key or address, put
+//!   those in every list, which also locks the old key out.
 
 mod error;
 mod feed;
@@ -26,6 +30,7 @@ mod quic;
 mod rejoin;
 mod replica;
 mod requests;
+mod seats;
 mod serve;
 mod storage;
 #[cfg(test)]
@@ -42,7 +47,8 @@ pub use crate::{
     error::{ProposeError, StartError, Unavailable},
     feed::{Feed, Lapsed},
     health::{Health, Leader},
-    replica::{Config, Replica},
+    replica::{Config, Member, Replica},
+    seats::SEATS_MAX,
     storage::{format, holds_data},
 };
 

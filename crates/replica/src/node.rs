@@ -14,12 +14,13 @@ use tokio::sync::watch;
 use crate::{
     Health, Leader, Machine, Unavailable,
     feed::Published,
-    gate::{self, Gate, Report, Seat, Voters},
+    gate::{self, Gate, Report, Seat, Seats, Voters},
     incoming::Incoming,
     link::Links,
     storage::{Applier, Log, Snapshots, Storage},
     transport::{Failure, Transport},
     types::{LogId, Types, Vote},
+    voters::Plan,
     wire::{Reply, Request},
 };
 
@@ -34,7 +35,7 @@ const NOBODY: u64 = u64::MAX;
 
 pub struct Node<M: Machine> {
     pub seat: Seat,
-    pub members: usize,
+    pub plan: Plan,
     pub raft: Raft<Types, Applier<M>>,
     pub gate: watch::Sender<Gate>,
     pub leader: watch::Sender<Option<Leader>>,
@@ -77,7 +78,7 @@ fn raft_config() -> openraft::Config {
 impl<M: Machine> Node<M> {
     pub async fn start(
         seat: Seat,
-        members: usize,
+        plan: Plan,
         storage: Storage<M>,
         gate: Gate,
         transport: Arc<dyn Transport>,
@@ -89,7 +90,7 @@ impl<M: Machine> Node<M> {
         let raft = Raft::new(seat as u64, config, links, log.clone(), applier).await;
         Ok(Self {
             seat,
-            members,
+            plan,
             raft: raft.map_err(std::io::Error::other)?,
             gate,
             leader: watch::Sender::new(None),
@@ -132,14 +133,15 @@ impl<M: Machine> Node<M> {
 
     /// Whether a quorum may rely on us, as far as our log says.
     pub fn is_voter(&self) -> bool {
-        self.metrics(|metrics| Voters::of(metrics.membership_config.membership())).left_out()
-            != Some(self.seat)
+        let voters = self.metrics(|metrics| Voters::of(metrics.membership_config.membership()));
+        (voters.old & voters.new).contains(self.seat)
     }
 
     /// How long since we heard from a leader or, if we are one, from a majority. `None` if we have not.
     pub fn silence(&self) -> Option<Duration> {
+        let is_alone = self.possible_voters() == Seats::only(self.seat);
         self.metrics(|metrics| match metrics.state {
-            ServerState::Leader if self.members == 1 => Some(Duration::ZERO),
+            ServerState::Leader if is_alone => Some(Duration::ZERO),
             ServerState::Leader => metrics.last_quorum_acked.map(|at| at.into_inner().elapsed()),
             _ => metrics.last_leader_contact.map(|at| at.into_inner().elapsed()),
         })
@@ -179,6 +181,10 @@ impl<M: Machine> Node<M> {
         if self.log.is_hung() {
             return Health::DiskHung;
         }
+        let voters = self.possible_voters();
+        if self.plan.leaving.contains(self.seat) && !voters.is_empty() && !voters.contains(self.seat) {
+            return Health::Retired;
+        }
         let gate = self.gate.borrow().clone();
         if let Some(leader) = self.leader.borrow().filter(|_| gate.is_open()) {
             return Health::Ready(leader);
@@ -187,14 +193,14 @@ impl<M: Machine> Node<M> {
         if gate.is_open() {
             // A majority that is up and still has no leader is waiting for somebody.
             let is_stuck =
-                survey.len() >= gate::majority(self.members) && !gate::is_enough(self.members, &survey);
+                survey.len() >= gate::majority(self.plan.listed.len()) && !gate::is_enough(&survey);
             if is_stuck {
                 return self.shortfall(&survey);
             }
             return if self.is_voter() { Health::NoLeader } else { Health::Rejoining };
         }
         match gate.barrier() {
-            _ if !survey.is_empty() && !gate::is_enough(self.members, &survey) => self.shortfall(&survey),
+            _ if !survey.is_empty() && !gate::is_enough(&survey) => self.shortfall(&survey),
             Some(barrier) => {
                 let applied = self.published.applied().borrow().map_or(0, |applied| applied.index);
                 Health::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
@@ -204,12 +210,9 @@ impl<M: Machine> Node<M> {
     }
 
     fn shortfall(&self, survey: &[Report]) -> Health {
-        if gate::is_mostly_wiped(self.members, survey) {
+        if gate::is_mostly_wiped(survey) {
             return Health::Unformatted;
         }
-        Health::Waiting {
-            absent: gate::absent(self.members, survey),
-            can_force: gate::can_elect(self.members, survey),
-        }
+        Health::Waiting { absent: gate::absent(survey), can_force: gate::can_elect(survey) }
     }
 }

@@ -1,6 +1,7 @@
 //! The real transport: a QUIC connection to each member, and a stream for each request.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -31,7 +32,7 @@ pub struct Quic {
     pool: Pool,
     seat: Seat,
     boot: u64,
-    members: Vec<Member>,
+    members: BTreeMap<Seat, Member>,
 }
 
 struct Member {
@@ -56,8 +57,9 @@ struct Envelope<T> {
 }
 
 impl Quic {
-    pub fn new(endpoint: &Endpoint, seat: Seat, peers: Vec<Peer>) -> Self {
-        let members = peers.into_iter().map(|peer| Member { peer, process: Mutex::default() }).collect();
+    pub fn new(endpoint: &Endpoint, seat: Seat, listed: Vec<crate::Member>) -> Self {
+        let member = |it: crate::Member| (it.seat, Member { peer: it.peer, process: Mutex::default() });
+        let members = listed.into_iter().map(member).collect();
         Self { pool: Pool::new(endpoint.clone(), ALPN), seat, boot: rand::random(), members }
     }
 
@@ -67,11 +69,11 @@ impl Quic {
         endpoint: &Endpoint,
         node: Arc<Node<M>>,
     ) -> impl Future<Output = ()> + use<M> {
-        let ids: Vec<_> = self.members.iter().map(|member| member.peer.id).collect();
+        let ids: Vec<_> = self.members.values().map(|member| member.peer.id).collect();
         let listener = endpoint.listen_to(ALPN, CONNECTIONS_MAX, move |id| ids.contains(&id));
         listener.serve(move |connection| {
-            let from = self.members.iter().position(|member| member.peer.id == connection.remote());
-            let from = from.expect("only members are admitted");
+            let from = self.members.iter().find(|(_, member)| member.peer.id == connection.remote());
+            let (&from, _) = from.expect("only members are admitted");
             let (quic, node) = (self.clone(), node.clone());
             serve_requests(connection, FRAME_BYTES_MAX, move |request| quic.answer(node, from, request))
         })
@@ -87,7 +89,7 @@ impl Quic {
         let body = if request.route == (from, self.seat) {
             node.serve(request.body).await
         } else {
-            tracing::warn!(from, "a member lists the members in another order; make the lists the same");
+            tracing::warn!(from, "a member gives the members other seats; make the lists the same");
             Reply::Refused
         };
         self.envelope(from, body)
@@ -98,7 +100,7 @@ impl Quic {
     }
 
     fn heard(&self, from: Seat, boot: u64) {
-        let mut process = self.members[from].process.lock().unwrap();
+        let mut process = self.members[&from].process.lock().unwrap();
         if process.boot.replace(boot).is_some_and(|known| known != boot) {
             process.connection.take().inspect(|connection| self.pool.forget(connection));
             std::mem::take(&mut process.gone).cancel();
@@ -106,7 +108,7 @@ impl Quic {
     }
 
     async fn exchange(&self, to: Seat, request: Request, deadline: Instant) -> Result<Reply, Failure> {
-        let member = self.members.get(to).ok_or(Failure::NotSent)?;
+        let member = self.members.get(&to).ok_or(Failure::NotSent)?;
         let gone = member.process.lock().unwrap().gone.clone();
         let dial = self.pool.connection(&member.peer);
         let connection = within(deadline.min(Instant::now() + DIAL_TIMEOUT), &gone, dial).await;

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Machine,
-    gate::{self, Position, Report, Roll, Seat, Ticket},
+    gate::{self, Position, Report, Roll, Seat, Seats, Ticket},
     link::CALL_TIMEOUT,
     node::{FORKED, Node, SILENCE_MAX},
     wire::{Reply, Request},
@@ -24,7 +24,7 @@ const TERMS_SKIPPED_MAX: u64 = 1024;
 
 impl<M: Machine> Node<M> {
     pub async fn rejoin(&self) {
-        let others = (0..self.members).filter(|&seat| seat != self.seat);
+        let others = (self.plan.listed - Seats::only(self.seat)).iter();
         tokio::join!(join_all(others.map(|seat| self.seek_admission(seat))), self.seek_roll());
     }
 
@@ -59,14 +59,12 @@ impl<M: Machine> Node<M> {
         loop {
             if self.gate.borrow().ticket().is_some() {
                 let reports = self.take_survey().await;
-                if let Some(roll) =
-                    Roll::call(self.members, &reports).filter(|roll| roll.convener == self.seat)
-                {
+                if let Some(roll) = Roll::call(&reports).filter(|roll| roll.convener == self.seat) {
                     self.convene(roll).await;
                 }
                 last_closed = Instant::now();
             } else if last_closed.elapsed() > SILENCE_MAX && self.is_leaderless() {
-                if gate::needs_roll(self.members, &self.take_survey().await) && self.is_leaderless() {
+                if gate::needs_roll(&self.take_survey().await) && self.is_leaderless() {
                     self.close().await;
                 }
             } else {
@@ -81,18 +79,18 @@ impl<M: Machine> Node<M> {
     }
 
     async fn take_survey(&self) -> Vec<Report> {
-        let reports = self.ask_each(0..self.members, Request::Report).await;
+        let reports = self.ask_each(self.plan.listed, Request::Report).await;
         self.survey.lock().unwrap().clone_from(&reports);
         reports
     }
 
-    async fn ask_each(&self, seats: impl Iterator<Item = Seat>, request: Request) -> Vec<Report> {
+    pub async fn ask_each(&self, seats: Seats, request: Request) -> Vec<Report> {
         let ask = async |seat| match self.call(seat, request.clone(), CALL_TIMEOUT).await {
             Ok(Reply::Report(report)) if report.seat == seat => Some(report),
             _ => None,
         };
         let mut asks = Vec::new();
-        for seat in seats {
+        for seat in seats.iter() {
             asks.push(ask(seat));
         }
         join_all(asks).await.into_iter().flatten().collect()
@@ -105,9 +103,9 @@ impl<M: Machine> Node<M> {
     }
 
     async fn convene(&self, called: Roll) {
-        let seats: Vec<_> = called.present.iter().map(|&(seat, _)| seat).collect();
-        let pledges = self.ask_each(seats.into_iter(), Request::Pledge).await;
-        let Some(mut roll) = called.confirm(self.members, &pledges) else { return };
+        let seats = called.present.iter().map(|&(seat, _)| seat).collect();
+        let pledges = self.ask_each(seats, Request::Pledge).await;
+        let Some(mut roll) = called.confirm(&pledges) else { return };
         roll.term += rand::random_range(0..TERMS_SKIPPED_MAX);
         let (term, present) = (roll.term, roll.present.len());
         if self.with_gate(|gate| gate.convene(roll)) {

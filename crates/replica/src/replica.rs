@@ -14,8 +14,8 @@ use tokio_util::{
 };
 
 use crate::{
-    Feed, Health, Leader, Machine, ProposeError, StartError, Unavailable,
-    gate::Gate,
+    Feed, Health, Leader, Machine, ProposeError, SEATS_MAX, StartError, Unavailable,
+    gate::{Gate, Seat, Seats},
     node::Node,
     quic::Quic,
     requests::{PATIENCE, Proposal, QUEUED_MAX, Read},
@@ -23,6 +23,7 @@ use crate::{
     transport::Transport,
     types::{Batch, encode},
     upkeep::LOG_BYTES_MIN,
+    voters::Plan,
     wire::ENTRY_BYTES_MAX,
 };
 
@@ -30,8 +31,41 @@ use crate::{
 pub struct Config {
     /// This member's own folder. If it is missing or empty, the member catches up from the others.
     pub dir: PathBuf,
-    /// Everybody, this member included, in the same order on each.
-    pub members: Vec<Peer>,
+    /// Everybody, this member included.
+    pub members: Vec<Member>,
+}
+
+/// One entry in the list of members.
+#[derive(Clone, Debug)]
+pub struct Member {
+    /// The same in every list. The founders have the seats from 0 up.
+    pub seat: Seat,
+    /// Its key, and where the other members reach it.
+    pub peer: Peer,
+    /// It is to give up its vote.
+    pub is_leaving: bool,
+}
+
+impl Member {
+    /// The members of a cluster that has not changed since it was [formatted](crate::format).
+    pub fn founders(peers: impl IntoIterator<Item = Peer>) -> Vec<Self> {
+        peers.into_iter().enumerate().map(|(seat, peer)| Self { seat, peer, is_leaving: false }).collect()
+    }
+}
+
+fn plan_of(members: &[Member]) -> Result<Plan, StartError> {
+    for (at, member) in members.iter().enumerate() {
+        if members[..at].iter().any(|other| other.peer.id == member.peer.id) {
+            return Err(StartError::Duplicate(member.peer.id));
+        }
+        if member.seat >= SEATS_MAX || members[..at].iter().any(|other| other.seat == member.seat) {
+            return Err(StartError::BadSeat(member.seat));
+        }
+    }
+    Ok(Plan {
+        listed: members.iter().map(|member| member.seat).collect(),
+        leaving: members.iter().filter(|member| member.is_leaving).map(|member| member.seat).collect(),
+    })
 }
 
 /// One member of a cluster. Clones share it, and it stops when the last is dropped.
@@ -49,18 +83,13 @@ impl<M: Machine> Replica<M> {
     /// Loads the disk and starts listening on `endpoint`. The member then rejoins by itself: see [`Self::health`].
     pub async fn start(config: Config, endpoint: &Endpoint) -> Result<Self, StartError> {
         let Config { dir, members } = config;
-        let seat_of = |id| members.iter().position(|member| member.id == id);
-        if let Some((_, twice)) =
-            members.iter().enumerate().find(|(seat, peer)| seat_of(peer.id) != Some(*seat))
-        {
-            return Err(StartError::Duplicate(twice.id));
-        }
-        let seat = seat_of(endpoint.id()).ok_or(StartError::NotAMember(endpoint.id()))?;
-        let count = members.len();
-        let storage = Storage::open(&dir, count).await?;
+        let plan = plan_of(&members)?;
+        let own = members.iter().find(|member| member.peer.id == endpoint.id());
+        let seat = own.ok_or(StartError::NotAMember(endpoint.id()))?.seat;
+        let storage = Storage::open(&dir, members.len()).await?;
         let gate = Gate::boot(rand::random(), storage.trust);
         let quic = Arc::new(Quic::new(endpoint, seat, members));
-        let node = Node::start(seat, count, storage, gate, quic.clone() as Arc<dyn Transport>).await;
+        let node = Node::start(seat, plan, storage, gate, quic.clone() as Arc<dyn Transport>).await;
         let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
         replica.spawn(quic.serve(endpoint, replica.node.clone()));
         Ok(replica)
@@ -168,6 +197,11 @@ impl<M: Machine> Replica<M> {
 
     pub fn health(&self) -> Health {
         self.node.health()
+    }
+
+    /// The members that vote, or may yet, as far as this member's log says.
+    pub fn voters(&self) -> Seats {
+        self.node.possible_voters()
     }
 
     /// The operator's override for a member that is [waiting](Health::Waiting): lets a bare majority go on from the

@@ -141,6 +141,6 @@ impl<M: Machine> Node<M> {
             (state.vote_ref().leader_id.term, state.log_ids.last().copied(), voters)
         });
         let (term, last, voters) = state.await.ok()?;
-        Some(Reply::Report(gate.report(self.seat, term, last.map(position), voters)))
+        Some(Reply::Report(gate.report(self.seat, self.plan.listed, term, last.map(position), voters)))
     }
 }

@@ -68,7 +68,8 @@ pub fn position(id: LogId) -> Position {
 
 /// The first entry of every log. It is the same on every member, so each can be formatted on its own.
 pub fn genesis(members: usize) -> Entry {
-    let membership = Voters::All.membership(members);
+    let founders = (0..members).collect();
+    let membership = Voters::steady(founders).membership(founders);
     Entry { log_id: LogId::new_term_index(0, 0), payload: EntryPayload::Membership(membership) }
 }
 

@@ -34,6 +34,7 @@ impl<M: Machine> Node<M> {
                 last_not_leading = Instant::now();
             } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > SILENCE_MAX {
                 // Followers may still hear us, and would never elect another.
+                tracing::warn!("no majority answers");
                 self.resign().await;
             }
             self.open_if_caught_up();
@@ -49,7 +50,7 @@ impl<M: Machine> Node<M> {
     pub async fn resign(&self) {
         let (state, vote) = self.metrics(|metrics| (metrics.state, metrics.vote));
         if state == ServerState::Leader {
-            tracing::warn!(term = vote.leader_id.term, "no majority answers; no longer leading");
+            tracing::info!(term = vote.leader_id.term, "no longer leading");
             self.abstain(vote, vote.leader_id.term + 1).await;
         }
     }

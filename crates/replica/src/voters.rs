@@ -1,12 +1,17 @@
-//! Takes the vote away from a member that has long been silent, and gives it back when it returns.
+//! Keeps Raft's membership in line with the configuration, and with who answers.
 //!
-//! After a restart, the others must wait for an absent member if it may hold the only copy of a write. Once the log
-//! records that it is no voter, every write is on a majority *of the rest*, and they can recover without it. Kafka's
-//! in-sync replicas serve the same end. The change is an ordinary Raft membership change, by joint consensus, and the
-//! member stays on as a learner.
+//! The configuration [lists](Plan) the members. The log says which of them vote, and the leader changes that by joint
+//! consensus, for three reasons:
 //!
-//! Only one member is ever demoted, and only from an odd number of five or more. A quorum is then as large as before,
-//! and the cluster survives as many further failures.
+//! - **Growth.** A new member is added as a learner, once every configuration lists it. The [gate](crate::gate)
+//!   relies on that order. New members get their votes together, when all of them have caught up.
+//! - **Retirement.** A member that is listed as leaving loses its vote, and stays a learner until it is no longer
+//!   listed. They go one at a time, so that those who stay can always elect a leader without the one that left.
+//! - **Demotion.** After a restart, the others must wait for an absent member if it may hold the only copy of a write.
+//!   Once the log records that a long-silent member is no voter, every write is on a majority *of the rest*, and they
+//!   can recover without it. Kafka's in-sync replicas serve the same end. Only one member is ever demoted, and only from
+//!   an odd number of five or more. A quorum is then as large as before, and the cluster survives as many further
+//!   failures. The member gets its vote back as a new one does.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,9 +20,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Machine,
-    gate::{Seat, Voters},
+    gate::{Report, Seat, Seats, Voters},
     node::{Node, SILENCE_MAX},
     types::Membership,
+    wire::Request,
 };
 
 /// Longer than a restart or a brief cut. Demoting has a price: until the others have taken the member back, it cannot
@@ -25,8 +31,23 @@ use crate::{
 pub const DEMOTE_AFTER: Duration = Duration::from_secs(10);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
+/// The members, as one member's configuration has them.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    /// Every member that it talks to, itself included.
+    pub listed: Seats,
+    /// Those of them that are to give up their votes.
+    pub leaving: Seats,
+}
+
+impl Plan {
+    fn staying(self) -> Seats {
+        self.listed - self.leaving
+    }
+}
+
 impl<M: Machine> Node<M> {
-    /// While this member leads, keeps the voters in line with who answers.
+    /// While this member leads, takes the membership toward the plan, one entry at a time.
     pub async fn manage_voters(&self) {
         let mut leading_since = Instant::now();
         loop {
@@ -36,54 +57,88 @@ impl<M: Machine> Node<M> {
                 leading_since = Instant::now();
                 continue;
             }
-            let voters = Voters::of(current.membership());
-            let Some(next) = voters.step_toward(self.who_should_not_vote(voters, leading_since)) else {
+            if !self.possible_voters().contains(self.seat) {
+                tracing::info!("this member no longer votes, and so stops leading");
+                self.resign().await;
+                continue;
+            }
+            let Some((voters, nodes)) = self.next_membership(current.membership(), leading_since).await
+            else {
                 continue;
             };
             // Raft refuses until the last change, and an entry of our own term, are committed. We then try again.
             let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *current.log_id() };
-            let membership = next.membership(self.members);
+            let membership = voters.membership(nodes);
             if self.raft.append_membership(membership, EntryPayload::Blank, [unchanged]).await.is_ok() {
-                tracing::info!(voters = ?next, "the voters have changed");
+                tracing::info!(?voters, members = ?nodes, "the voters have changed");
             }
         }
     }
 
-    fn who_should_not_vote(&self, voters: Voters, leading_since: Instant) -> Option<Seat> {
+    /// The members whose votes count, or would again if the last change were never committed.
+    pub fn possible_voters(&self) -> Seats {
+        self.metrics(|metrics| {
+            Voters::of(metrics.membership_config.membership()).any()
+                | Voters::of(metrics.committed_membership_config.membership()).any()
+        })
+    }
+
+    /// The voters of the next membership entry, and all its members, if one is due.
+    async fn next_membership(&self, current: &Membership, leading_since: Instant) -> Option<(Voters, Seats)> {
+        let (voters, nodes) = (Voters::of(current), current.nodes().map(|(&id, _)| id as Seat).collect());
+        if voters.is_joint() {
+            return Some((Voters::steady(voters.new), nodes));
+        }
+        let (listed, staying) = (self.plan.listed, self.plan.staying());
+        if nodes != listed | voters.new && self.all(staying | voters.new, |it| it.listed == listed).await {
+            return Some((voters, listed | voters.new));
+        }
+        let new = self.next_voters(voters.new, leading_since).await?;
+        Some((Voters { old: voters.new, new }, nodes))
+    }
+
+    async fn next_voters(&self, voters: Seats, leading_since: Instant) -> Option<Seats> {
         let heard = self.metrics(|metrics| metrics.heartbeat.clone()).unwrap_or_default();
         let silence = |seat: Seat| Some(heard.get(&(seat as u64))?.as_ref()?.into_inner().elapsed());
-        let silent: Vec<_> = (0..self.members)
-            .filter(|&seat| seat != self.seat && silence(seat).is_none_or(|silence| silence > SILENCE_MAX))
+        let staying = self.plan.staying();
+        let silent: Seats = (staying - Seats::only(self.seat))
+            .iter()
+            .filter(|&seat| silence(seat).is_none_or(|silence| silence > SILENCE_MAX))
             .collect();
-        if let Some(demoted) = voters.left_out() {
-            return silent.contains(&demoted).then_some(demoted);
+        let learners = staying - voters;
+        if !learners.is_empty() {
+            let have_caught_up = (learners & silent).is_empty() && self.all(learners, |it| it.open).await;
+            return have_caught_up.then_some(voters | learners);
+        }
+        if let Some(leaver) = (voters & self.plan.leaving).iter().next() {
+            return silent.is_empty().then_some(voters - Seats::only(leaver));
         }
         // When several are silent, the network may be split, and the next majority may need any of them.
-        let [seat] = silent[..] else { return None };
+        let seat = silent.iter().next().filter(|_| silent.len() == 1)?;
         let is_gone = silence(seat).unwrap_or_else(|| leading_since.elapsed()) > DEMOTE_AFTER;
-        (is_gone && self.members >= 5 && self.members % 2 == 1).then_some(seat)
+        (is_gone && voters.len() >= 5 && voters.len() % 2 == 1).then_some(voters - silent)
+    }
+
+    /// Whether each of these members answers, with a report of which `holds` is true.
+    async fn all(&self, members: Seats, holds: impl Fn(&Report) -> bool) -> bool {
+        let reports = self.ask_each(members, Request::Report).await;
+        reports.len() == members.len() && reports.iter().all(holds)
     }
 }
 
 impl Voters {
     pub(crate) fn of(membership: &Membership) -> Self {
         let configs = membership.get_joint_config();
-        let is_left_out = |seat: &&u64| configs.iter().any(|config| !config.contains(seat));
-        match membership.nodes().map(|(seat, _)| seat).find(is_left_out) {
-            None => Self::All,
-            Some(&seat) if configs.len() > 1 => Self::Joint(seat as Seat),
-            Some(&seat) => Self::Without(seat as Seat),
-        }
+        let seats =
+            |config: Option<&BTreeSet<u64>>| config.into_iter().flatten().map(|&id| id as Seat).collect();
+        Self { old: seats(configs.first()), new: seats(configs.last()) }
     }
 
-    pub(crate) fn membership(self, members: usize) -> Membership {
-        let all: BTreeSet<u64> = (0..members as u64).collect();
-        let without = |seat: Seat| &all - &BTreeSet::from([seat as u64]);
-        let configs = match self {
-            Self::All => vec![all.clone()],
-            Self::Joint(seat) => vec![all.clone(), without(seat)],
-            Self::Without(seat) => vec![without(seat)],
-        };
-        Membership::new_with_defaults(configs, all)
+    /// Those of `nodes` that do not vote are learners.
+    pub(crate) fn membership(self, nodes: Seats) -> Membership {
+        let ids = |seats: Seats| seats.iter().map(|seat| seat as u64).collect::<BTreeSet<_>>();
+        let mut configs = vec![ids(self.old), ids(self.new)];
+        configs.dedup();
+        Membership::new_with_defaults(configs, ids(nodes))
     }
 }

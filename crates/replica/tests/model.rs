@@ -1,22 +1,22 @@
-//! Model-checks the real [`Gate`] around a sketch of Raft, with five members.
+//! Model-checks the real [`Gate`] around a sketch of Raft, with five members or three.
 //!
 //! A vote or an acknowledgement is one step, and stays with whoever received it even when the giver's disk forgets
 //! it. An admission may arrive however late. The two passes of a roll are taken as the one instant that they
-//! establish; its summonses may then arrive however late. A leader may demote any other member, and promote it again,
-//! at any time that Raft allows. The only limit on faults is the promise's own: no more than two disks at once have
-//! lost something.
+//! establish; its summonses may then arrive however late. At any time that Raft allows, a leader may take the vote from any
+//! other member or give it back, and give all new members theirs. The only limit on faults is the promise's own: the
+//! disks that have lost something are a minority, of all members and of the voters.
 
 use std::{
     fmt,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher},
 };
 
-use assay_replica::gate::{Ballot, Gate, Position, Report, Roll, Seat, Ticket, Trust, Voters};
+use assay_replica::gate::{
+    Ballot, Gate, Position, Report, Roll, Seat, Seats, Ticket, Trust, Voters, majority,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use stateright::{Checker, Model, Property};
 
-const MEMBERS: usize = 5;
-const MAJORITY: usize = 3;
 const CAMPAIGNS_MAX: usize = 6;
 const LOG_MAX: usize = 20;
 const SAFE: &str = "no committed entry is lost";
@@ -24,17 +24,19 @@ const SAFE: &str = "no committed entry is lost";
 /// Tells campaigns apart even if a forgetful member uses a term twice.
 type Campaign = u8;
 
-/// Logs speak of a member by name, so that members can be sorted. It is given one when it is first demoted.
+/// Logs speak of a member by name, so that members can be sorted. It is given one when it first loses its vote.
+/// New members share one, and so get their votes together.
 type Name = u8;
+
+const NEW_MEMBERS: Name = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Entry {
     term: u8,
     /// The campaign whose winner wrote it.
     campaign: Campaign,
-    /// The [`Voters`] from this entry on: who is left out, or 0, and whether that one is a learner yet.
-    left_out: Name,
-    is_learner: bool,
+    /// The [`Voters`] from this entry on, old and new: a bit for each name that is left out.
+    left_out: [u8; 2],
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -48,7 +50,7 @@ impl Hash for Log {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         hasher.write_u8(self.len);
         for entry in &self.entries[..usize::from(self.len)] {
-            hasher.write(&[entry.term, entry.campaign, entry.left_out, entry.is_learner.into()]);
+            hasher.write(&[entry.term, entry.campaign, entry.left_out[0], entry.left_out[1]]);
         }
     }
 }
@@ -136,7 +138,7 @@ struct Budget {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct State {
+struct State<const MEMBERS: usize> {
     members: [Member; MEMBERS],
     committed: Log,
     committed_in: u8,
@@ -155,15 +157,30 @@ enum Loss {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Write(Seat),
-    Replicate { leader: Seat, to: Seat },
+    Replicate {
+        leader: Seat,
+        to: Seat,
+    },
     Stand(Seat),
-    Canvass { candidate: Seat, voter: Seat },
+    Canvass {
+        candidate: Seat,
+        voter: Seat,
+    },
     Crash(Seat, Loss),
-    AskAdmission { leader: Seat, by: Seat },
+    AskAdmission {
+        leader: Seat,
+        by: Seat,
+    },
     HearAdmission(Seat),
     HearLateSummons(Seat),
-    CallRoll { absent: u8 },
-    ChangeVoters { leader: Seat, learner: Option<Seat> },
+    CallRoll {
+        absent: u8,
+    },
+    /// Begins to change whether `of` votes, or with `None`, ends the change.
+    ChangeVoters {
+        leader: Seat,
+        of: Option<Seat>,
+    },
     BackUp(Seat),
 }
 
@@ -173,6 +190,8 @@ enum Start {
     AllVote,
     /// The last seat has been demoted, and has not heard of it.
     OneDemoted,
+    /// Only this many seats vote. The rest have just caught up as learners, and their backups are empty.
+    Founders(usize),
 }
 
 fn open_gate() -> Gate {
@@ -190,12 +209,21 @@ fn require(holds: bool) -> Option<()> {
     holds.then_some(())
 }
 
-impl State {
+impl<const MEMBERS: usize> State<MEMBERS> {
     fn write(&mut self, seat: Seat) -> Option<()> {
+        self.write_with(seat, self.members[seat].disk.log.last_entry().left_out)
+    }
+
+    fn write_with(&mut self, seat: Seat, left_out: [u8; 2]) -> Option<()> {
         let leader = &mut self.members[seat];
         let Role::Leader(campaign) = leader.role else { return None };
-        leader.disk.log.push(Entry { term: leader.disk.term, campaign, ..leader.disk.log.last_entry() });
+        leader.disk.log.push(Entry { term: leader.disk.term, campaign, left_out });
         leader.promised[usize::from(campaign)] = leader.disk.log.len;
+        if self.voters(seat).any() == Seats::only(seat) {
+            let Disk { term, log, .. } = self.members[seat].disk;
+            self.commit(log, term);
+            self.members[seat].apply(log);
+        }
         Some(())
     }
 
@@ -222,20 +250,27 @@ impl State {
     }
 
     fn voters(&self, seat: Seat) -> Voters {
-        let Entry { left_out, is_learner, .. } = self.members[seat].disk.log.last_entry();
-        match self.members.iter().position(|member| left_out != 0 && member.name == left_out) {
-            None => Voters::All,
-            Some(seat) if is_learner => Voters::Without(seat),
-            Some(seat) => Voters::Joint(seat),
-        }
+        self.voters_in(self.members[seat].disk.log)
+    }
+
+    fn voters_in(&self, log: Log) -> Voters {
+        let votes =
+            |left_out: u8| move |&seat: &Seat| log.len > 0 && left_out >> self.members[seat].name & 1 == 0;
+        let [old, new] =
+            log.last_entry().left_out.map(|left_out| (0..MEMBERS).filter(votes(left_out)).collect());
+        Voters { old, new }
     }
 
     /// The most that a quorum has promised to the campaign of `seat`, by the voters in its own log.
     fn promised_by_quorum(&self, seat: Seat, campaign: Campaign) -> u8 {
-        let mut promised = self.members.each_ref().map(|member| member.promised[usize::from(campaign)]);
-        self.voters(seat).left_out().into_iter().for_each(|left_out| promised[left_out] = 0);
-        promised.sort_unstable();
-        promised[MEMBERS - MAJORITY]
+        let by_majority = |set: Seats| {
+            let mut promised = [0; MEMBERS];
+            set.iter().for_each(|seat| promised[seat] = self.members[seat].promised[usize::from(campaign)]);
+            promised.sort_unstable();
+            promised[MEMBERS - majority(set.len())]
+        };
+        let Voters { old, new } = self.voters(seat);
+        by_majority(old).min(by_majority(new))
     }
 
     /// What a leader knows to be committed, once that includes an entry of its own.
@@ -246,22 +281,21 @@ impl State {
     }
 
     /// As in Raft, the last change must be committed first, and so must an entry of the leader's own term.
-    fn change_voters(&mut self, leader: Seat, learner: Option<Seat>) -> Option<()> {
-        let voters_in = |log: Log| (log.last_entry().left_out, log.last_entry().is_learner);
+    fn change_voters(&mut self, leader: Seat, of: Option<Seat>) -> Option<()> {
+        let voters_in = |log: Log| log.last_entry().left_out;
         let (held, log) = (self.known_committed(leader)?, self.members[leader].disk.log);
         require((held.len..=log.len).all(|len| voters_in(log.prefix(len)) == voters_in(log)))?;
         require(self.members[leader].gate.is_open())?;
-        let next = self.voters(leader).step_toward(learner)?;
-        let unused_name = self.members.iter().map(|member| member.name).max()? + 1;
-        let left_out = next.left_out().map_or(0, |seat| {
+        let [old, new] = voters_in(log);
+        require((old == new) == of.is_some())?;
+        let unused_name = self.members.iter().map(|member| member.name).max()?.max(NEW_MEMBERS) + 1;
+        let changed = of.map_or(0, |seat| {
             let name = &mut self.members[seat].name;
             *name = if *name == 0 { unused_name } else { *name };
-            *name
+            1 << *name
         });
-        self.write(leader)?;
-        let entry = &mut self.members[leader].disk.log.entries[usize::from(log.len)];
-        (entry.left_out, entry.is_learner) = (left_out, matches!(next, Voters::Without(_)));
-        Some(())
+        self.write_with(leader, [new, new ^ changed])?;
+        require(self.voters(leader).new.len() >= 3)
     }
 
     fn commit(&mut self, log: Log, term: u8) {
@@ -272,13 +306,13 @@ impl State {
     }
 
     fn stand(&mut self, seat: Seat, term: u8) -> Option<()> {
-        require(self.members[seat].gate.campaigns(term.into()) && !self.voters(seat).is_learner(seat))?;
+        require(self.members[seat].gate.campaigns(term.into()) && self.voters(seat).any().contains(seat))?;
         self.step_down(seat);
         let candidate = &mut self.members[seat];
         (candidate.role, candidate.disk.term) = (Role::Candidate(self.campaigns), term);
         candidate.promised[usize::from(self.campaigns)] = 1;
         self.campaigns += 1;
-        Some(())
+        self.count_votes(seat, self.campaigns - 1)
     }
 
     fn canvass(&mut self, seat: Seat, voter: Seat) -> Option<()> {
@@ -297,6 +331,10 @@ impl State {
         self.step_down(voter);
         self.members[voter].disk.term = term;
         self.members[voter].promised[usize::from(campaign)] = 1;
+        self.count_votes(seat, campaign)
+    }
+
+    fn count_votes(&mut self, seat: Seat, campaign: Campaign) -> Option<()> {
         if self.promised_by_quorum(seat, campaign) > 0 {
             self.step_down(seat);
             self.members[seat].role = Role::Leader(campaign);
@@ -326,7 +364,10 @@ impl State {
         (member.admission, member.summons) = (None, None);
         let trust = if member.disk.whole { Trust::Unproven } else { Trust::Wiped };
         member.gate = if gated { Gate::boot(member.nonce.into(), trust) } else { open_gate() };
-        require(self.members.iter().filter(|member| member.forgetful).count() < MAJORITY)
+        let forgetful: Seats = (0..MEMBERS).filter(|&seat| self.members[seat].forgetful).collect();
+        let Voters { old, new } = self.voters_in(self.committed);
+        let is_minority = |set: Seats| (set & forgetful).len() < majority(set.len());
+        require([old, new, (0..MEMBERS).collect()].into_iter().all(is_minority))
     }
 
     fn ask_admission(&mut self, leader: Seat, by: Seat) -> Option<()> {
@@ -367,9 +408,9 @@ impl State {
             self.step_down(seat);
             self.members[seat].close();
         }
-        let called = Roll::call(MEMBERS, &self.reports(&present))?;
+        let called = Roll::call(&self.reports(&present))?;
         present.iter().for_each(|&seat| self.members[seat].gate.pledge());
-        let roll = called.confirm(MEMBERS, &self.reports(&present))?;
+        let roll = called.confirm(&self.reports(&present))?;
         let (convener, term) = (roll.convener, roll.term as u8);
         for &(seat, ticket) in &roll.present {
             self.members[seat].summons = Some((ticket, term));
@@ -381,7 +422,7 @@ impl State {
     fn reports(&self, seats: &[Seat]) -> Vec<Report> {
         let report = |&seat: &Seat| {
             let Member { gate, disk, .. } = &self.members[seat];
-            gate.report(seat, disk.term.into(), disk.log.last(), self.voters(seat))
+            gate.report(seat, (0..MEMBERS).collect(), disk.term.into(), disk.log.last(), self.voters(seat))
         };
         seats.iter().map(report).collect()
     }
@@ -425,19 +466,20 @@ impl Member {
     }
 }
 
-struct Rejoin {
+struct Rejoin<const MEMBERS: usize> {
     gated: bool,
     start: Start,
     budget: Budget,
 }
 
-impl Model for Rejoin {
-    type State = State;
+impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
+    type State = State<MEMBERS>;
     type Action = Step;
 
-    fn init_states(&self) -> Vec<State> {
+    fn init_states(&self) -> Vec<Self::State> {
         let mut log = Log::default();
-        log.push(Entry { term: 1, ..Entry::default() });
+        let left_out = if let Start::Founders(_) = self.start { 1 << NEW_MEMBERS } else { 0 };
+        log.push(Entry { term: 1, campaign: 0, left_out: [left_out; 2] });
         let disk = Disk { term: 1, log, whole: true };
         let mut members = std::array::from_fn(|_| Member {
             name: 0,
@@ -461,16 +503,21 @@ impl Model for Rejoin {
             left: self.budget,
         };
         if let Start::OneDemoted = self.start {
-            for _joint_then_without in 0..2 {
-                state.change_voters(0, Some(MEMBERS - 1)).unwrap();
+            for of in [Some(MEMBERS - 1), None] {
+                state.change_voters(0, of).unwrap();
                 (1..MEMBERS - 1).for_each(|to| state.replicate(0, to).unwrap());
             }
             state.members.iter_mut().for_each(|member| member.backup = member.disk);
         }
+        if let Start::Founders(founders) = self.start {
+            for member in &mut state.members[founders..] {
+                (member.name, member.backup) = (NEW_MEMBERS, Disk::default());
+            }
+        }
         vec![state]
     }
 
-    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+    fn actions(&self, state: &Self::State, steps: &mut Vec<Step>) {
         for (seat, member) in state.members.iter().enumerate() {
             let others = (0..MEMBERS).filter(|&other| other != seat);
             match member.role {
@@ -481,8 +528,8 @@ impl Model for Rejoin {
                 Role::Leader(_) => {
                     steps.push(Step::Write(seat));
                     steps.extend(others.clone().map(|to| Step::Replicate { leader: seat, to }));
-                    let learners = others.clone().map(Some).chain([None]);
-                    steps.extend(learners.map(|learner| Step::ChangeVoters { leader: seat, learner }));
+                    let changes = others.clone().map(Some).chain([None]);
+                    steps.extend(changes.map(|of| Step::ChangeVoters { leader: seat, of }));
                     steps.extend(others.map(|by| Step::AskAdmission { leader: seat, by }));
                 }
             }
@@ -496,11 +543,14 @@ impl Model for Rejoin {
                 [Loss::Nothing, Loss::Everything, Loss::SinceBackup].map(|loss| Step::Crash(seat, loss)),
             );
         }
-        let minorities = (0..1 << MEMBERS).filter(|absent: &u8| (absent.count_ones() as usize) < MAJORITY);
-        steps.extend(minorities.map(|absent| Step::CallRoll { absent }));
+        // No fewer could elect a leader, even by the oldest log.
+        let present_min = if let Start::Founders(founders) = self.start { majority(founders) } else { 2 };
+        let absences =
+            (0..1 << MEMBERS).filter(|absent: &u8| MEMBERS - absent.count_ones() as usize >= present_min);
+        steps.extend(absences.map(|absent| Step::CallRoll { absent }));
     }
 
-    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+    fn next_state(&self, before: &Self::State, step: Step) -> Option<Self::State> {
         let mut left = before.left;
         match step {
             Step::Write(_) => spend(&mut left.writes)?,
@@ -530,7 +580,7 @@ impl Model for Rejoin {
             Step::HearAdmission(seat) => state.hear_admission(seat),
             Step::HearLateSummons(seat) => state.hear_late_summons(seat),
             Step::CallRoll { absent } => state.call_roll(absent),
-            Step::ChangeVoters { leader, learner } => state.change_voters(leader, learner),
+            Step::ChangeVoters { leader, of } => state.change_voters(leader, of),
             Step::BackUp(seat) => {
                 state.members[seat].backup = state.members[seat].disk;
                 Some(())
@@ -543,9 +593,11 @@ impl Model for Rejoin {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFE, |_, state: &State| state.is_safe()),
+            Property::always(SAFE, |_, state: &Self::State| state.is_safe()),
             // A gate that never opened would be safe too.
-            Property::sometimes("every crash is recovered from", |_, state: &State| state.has_recovered()),
+            Property::sometimes("every crash is recovered from", |_, state: &Self::State| {
+                state.has_recovered()
+            }),
         ]
     }
 }
@@ -563,11 +615,11 @@ const NOTHING: Budget = Budget {
 
 /// Visits every state within the budget.
 fn exhaust(budget: Budget) {
-    exhaust_from(Start::AllVote, budget);
+    exhaust_from::<5>(Start::AllVote, budget);
 }
 
-fn exhaust_from(start: Start, budget: Budget) {
-    let checker = Rejoin { gated: true, start, budget }.checker().threads(2).spawn_dfs().join();
+fn exhaust_from<const MEMBERS: usize>(start: Start, budget: Budget) {
+    let checker = Rejoin::<MEMBERS> { gated: true, start, budget }.checker().threads(2).spawn_dfs().join();
     println!("{start:?}, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -575,7 +627,7 @@ fn exhaust_from(start: Start, budget: Budget) {
 #[test]
 fn without_the_gate_one_lost_disk_loses_a_write() {
     let budget = Budget { writes: 1, crashes: 1, elections: 1, ..NOTHING };
-    Rejoin { gated: false, start: Start::AllVote, budget }
+    Rejoin::<5> { gated: false, start: Start::AllVote, budget }
         .checker()
         .spawn_bfs()
         .join()
@@ -620,15 +672,27 @@ fn a_roll_without_a_demoted_member_misses_nothing() {
 
 #[test]
 fn a_roll_is_not_misled_by_backups_from_before_a_promotion() {
-    exhaust_from(
+    exhaust_from::<5>(
         Start::OneDemoted,
         Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING },
     );
 }
 
+#[test]
+fn a_backup_from_when_there_was_one_member_misleads_no_roll() {
+    let budget = Budget { writes: 1, crashes: 2, admissions: 1, rolls: 1, voter_changes: 2, ..NOTHING };
+    exhaust_from::<3>(Start::Founders(1), budget);
+}
+
+#[test]
+fn backups_from_when_there_were_three_members_mislead_no_roll() {
+    let budget = Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING };
+    exhaust_from::<5>(Start::Founders(3), budget);
+}
+
 /// Takes random steps until none is possible, and returns the last state and the way there. Stops early at an unsafe
 /// state. stateright's own simulation records the steps that were refused too, and then cannot replay its paths.
-fn walk(model: &Rejoin, rng: &mut StdRng) -> (State, Vec<Step>) {
+fn walk(model: &Rejoin<5>, rng: &mut StdRng) -> (State<5>, Vec<Step>) {
     let (mut state, mut path, mut steps) = (model.init_states().remove(0), Vec::new(), Vec::new());
     model.actions(&state, &mut steps);
     while state.is_safe() && !steps.is_empty() {
@@ -664,7 +728,7 @@ fn longer_stories_are_safe_as_far_as_random_walks_can_tell() {
         backups: 3,
         ..NOTHING
     };
-    for start in [Start::AllVote, Start::OneDemoted] {
+    for start in [Start::AllVote, Start::OneDemoted, Start::Founders(1), Start::Founders(3)] {
         let (model, mut rng) = (Rejoin { gated: true, start, budget }, StdRng::seed_from_u64(0));
         let (mut states, mut recoveries) = (0, 0);
         while states < 1_000_000 {

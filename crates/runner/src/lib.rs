@@ -21,6 +21,7 @@ mod office;
 mod peer;
 mod programs;
 mod progress;
+mod roster;
 mod runner;
 mod session;
 mod setup;

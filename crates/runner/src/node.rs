@@ -17,6 +17,7 @@ use crate::{
     gate::Gate,
     links::{Link, Peers},
     programs::Programs,
+    roster::SavedRoster,
     shelf::Shelf,
 };
 
@@ -26,6 +27,7 @@ pub(crate) struct Node {
     pub build: Build,
     pub limits: RwLock<Limits>,
     pub roster: RwLock<Arc<Roster>>,
+    pub saved_roster: Option<SavedRoster>,
     pub contact: watch::Sender<Contact>,
     pub agenda: Agenda,
     pub shelf: Shelf,
@@ -45,6 +47,13 @@ impl Node {
 
     pub fn limits(&self) -> Limits {
         self.limits.read().unwrap().clone()
+    }
+
+    pub fn set_roster(&self, roster: Roster) {
+        if *self.roster() != roster {
+            self.saved_roster.iter().for_each(|saved| saved.save(&roster));
+            *self.roster.write().unwrap() = Arc::new(roster);
+        }
     }
 
     pub fn beat(&self) -> Duration {

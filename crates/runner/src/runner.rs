@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Activity, Limits, Refusal, Setup, agenda::Agenda, contact::Contact, gate::Gate, links::Peers, node::Node,
-    peer, programs::Programs, progress, session, shelf::Shelf,
+    peer, programs::Programs, progress, roster::SavedRoster, session, shelf::Shelf,
 };
 
 /// Dropping it is a crash: attempts stop, peers are told nothing, and the shelf stays on disk.
@@ -51,6 +51,9 @@ pub fn release() -> String {
 impl Runner {
     /// Returns once the shelf is read. The session is made, and remade, in the background.
     pub async fn start(setup: Setup) -> io::Result<Self> {
+        let saved_roster = SavedRoster::of(&setup.role, &setup.dir);
+        let roster =
+            saved_roster.as_ref().and_then(SavedRoster::load).unwrap_or_else(|| setup.role.first_roster());
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let shelf = tokio::task::spawn_blocking(move || Shelf::open(&dir, &limits)).await??;
         let limits = setup.limits;
@@ -59,7 +62,8 @@ impl Runner {
         let started = Instant::now();
         let node = Arc::new(Node {
             key: setup.key,
-            roster: RwLock::new(Arc::new(setup.role.first_roster())),
+            roster: RwLock::new(Arc::new(roster)),
+            saved_roster,
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
             contact: watch::Sender::new(Contact::default()),
@@ -81,6 +85,11 @@ impl Runner {
             tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
+    }
+
+    /// The coordinators as they are now known, which may no longer be those of the invitation.
+    pub fn coordinators(&self) -> Vec<assay_protocol::Peer> {
+        self.node.roster().coordinators.iter().map(|member| member.peer.clone()).collect()
     }
 
     /// Waits for a session.

@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Attempt, Refusal, node::Node};
+use crate::{Attempt, Refusal, node::Node, roster};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -96,6 +96,13 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
                 }
             }
         }
+        if node.office().is_none()
+            && let Some(newer) = Box::pin(roster::newer_from_relay(endpoint, &node.roster())).await
+        {
+            tracing::info!("the relay names other coordinators");
+            node.set_roster(newer);
+            continue;
+        }
         let mut pause = FIRST_PAUSE * (1 << round);
         if let Some(why) = incompatible {
             note_incompatible(node, why);
@@ -142,12 +149,12 @@ async fn join(
 }
 
 fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome) -> Result<(), Break> {
-    let (expected, found) = (node.roster().grid_key, roster.grid_key);
-    if expected != found {
+    let (expected, found) = (node.roster().first_key(), roster.first_key());
+    if !roster.descends_from(expected) {
         return Err(Refusal::WrongGrid { expected, found }.into());
     }
     tracing::debug!(protocol, release = build.release, "welcomed");
-    *node.roster.write().unwrap() = Arc::new(roster);
+    node.set_roster(*roster);
     node.contact.send_modify(|contact| {
         (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())));
         (contact.incompatible, contact.coordinator) = (None, Some(build));

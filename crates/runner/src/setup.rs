@@ -74,6 +74,7 @@ impl Role {
                     relay: invitation.relay.clone(),
                     coordinators: invitation.coordinators.iter().map(member).collect(),
                     notaries: Vec::new(),
+                    changes: Default::default(),
                 }
             }
         }

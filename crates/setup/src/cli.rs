@@ -1,29 +1,69 @@
-//! `assay init`, `assay reconfigure` and `assay replace-host`.
+//! `assay init`, and the commands that change a grid afterwards.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use crate::{
+    Grid, Secret,
     folder::{Folder, folder_of},
     host::Host,
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Found a grid: write the keys, certificates, configuration and services of its 3 or 5 hosts
+    /// Found a grid: write the keys, certificates, configuration and services of its 1, 3 or 5 hosts
     Init(Init),
     /// Rewrite the hosts' folders after an edit to grid.toml
     Reconfigure {
-        /// The folder that `assay init` wrote
-        #[arg(long, default_value = "grid")]
-        dir: PathBuf,
+        /// Accept a change to [store], although nothing moves what is stored
+        #[arg(long)]
+        forget_store: bool,
+        #[command(flatten)]
+        dir: Dir,
     },
     /// Give a dead host's place in the grid to a new one
     ReplaceHost(ReplaceHost),
+    /// Add hosts to a running grid, each with a coordinator and a notary
+    AddHost {
+        /// Each as NAME, IP or NAME=IP
+        #[arg(required = true, value_name = "HOST")]
+        hosts: Vec<Host>,
+        /// Give them no coordinator
+        #[arg(long)]
+        notary_only: bool,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Begin to retire hosts that still run: their votes and their copies go to the others
+    DrainHost {
+        /// As their folders are named
+        #[arg(required = true, value_name = "HOST")]
+        hosts: Vec<String>,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Drop the drained hosts. It asks the grid, and refuses while anything depends on them
+    RemoveDrained(Dir),
+    /// Begin to replace a secret: every host is to learn the new one, and none uses it yet
+    Rotate {
+        secret: Secret,
+        #[command(flatten)]
+        dir: Dir,
+    },
+    /// Put new secrets to use. It asks the grid, and refuses while a host that is up lacks them
+    FinishRotation(Dir),
+}
+
+/// Where the operator's folder is.
+#[derive(clap::Args)]
+pub struct Dir {
+    /// The folder that `assay init` wrote
+    #[arg(long, default_value = "grid")]
+    dir: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Init {
-    /// Public machines, each as NAME, IP or NAME=IP. With five, any two may fail
+    /// Public machines, each as NAME, IP or NAME=IP. With three, any one may fail, and with five, any two
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
     /// The folder to write. Keep it safe: it holds every secret of the grid
@@ -45,18 +85,92 @@ pub struct ReplaceHost {
     dir: PathBuf,
 }
 
-pub fn run(command: Command) -> anyhow::Result<()> {
+pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Init(init) => init.run(),
-        Command::Reconfigure { dir } => {
-            Folder(dir).reconfigure()?;
+        Command::Init(init) => init.run()?,
+        Command::Reconfigure { forget_store, dir } => {
+            dir.folder().reconfigure(forget_store)?;
             println!(
                 "Copy each host's folder to it, and there run as root, one host at a time: sh install.sh"
             );
-            Ok(())
         }
-        Command::ReplaceHost(replace) => replace.run(),
+        Command::ReplaceHost(replace) => replace.run()?,
+        Command::AddHost { hosts, notary_only, dir } => add(&dir, &hosts, notary_only)?,
+        Command::DrainHost { hosts, dir } => {
+            dir.say_how_to_install(&dir.folder().drain(&hosts)?);
+            println!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
+        }
+        Command::RemoveDrained(dir) => remove_drained(&dir).await?,
+        Command::Rotate { secret, dir } => {
+            dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?);
+            println!(
+                "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."
+            );
+        }
+        Command::FinishRotation(dir) => {
+            let status = dir.folder().status().await?;
+            let grid = dir.folder().change(|grid| grid.finish_rotation(&status))?;
+            dir.say_how_to_install(&grid);
+            println!(
+                "Receipts are then signed with {}. Pinned keys and invitations stay good.",
+                grid.grid_key.id()
+            );
+        }
     }
+    Ok(())
+}
+
+impl Dir {
+    fn folder(&self) -> Folder {
+        Folder(self.dir.clone())
+    }
+
+    /// The notaries are in the order in which they were added, and a new host must come after those that are to know it.
+    fn say_how_to_install(&self, grid: &Grid) {
+        println!("Copy each of these folders to its host, and there run as root: sh install.sh");
+        println!("Go in this order, one host at a time.");
+        let mut hosts = Vec::new();
+        for host in grid.notaries.iter().chain(grid.nodes()).map(folder_of) {
+            if !hosts.contains(&host) {
+                println!("     {}/{host}", self.dir.display());
+                hosts.push(host);
+            }
+        }
+    }
+}
+
+fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
+    let grid = dir.folder().add(hosts, notary_only)?;
+    println!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
+    dir.say_how_to_install(&grid);
+    if grid.notaries.len() == hosts.len() + 1 {
+        println!(
+            "The grid pauses from the first of these steps until the last, so have the new hosts ready."
+        );
+    }
+    println!("It has grown once `assay cluster status` shows every node ready, and all copies.");
+    if !notary_only && grid.coordinators.len() % 2 == 0 {
+        println!(
+            "An even number of coordinators survives no more failures than one fewer. Add or drain another."
+        );
+    }
+    Ok(())
+}
+
+async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
+    let (grid, hosts) = dir.folder().remove_drained().await?;
+    println!("The drain has ended.");
+    for host in &hosts {
+        println!(
+            "On {host}: systemctl disable --now assay-coordinator assay-notary; rm -r /etc/assay /var/lib/assay"
+        );
+    }
+    dir.say_how_to_install(&grid);
+    if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
+        println!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
+        println!("     assay replace-host {relay} {relay}=NEW-IP");
+    }
+    Ok(())
 }
 
 impl Init {
@@ -77,6 +191,14 @@ impl Init {
         println!("3. export ASSAY_CONFIG={dir}/client.toml");
         println!("   assay cluster status");
         println!("   assay invitation create NAME-OF-A-VOLUNTEER");
+        if self.hosts.len() == 1 {
+            println!(
+                "\nOne host survives a crash or a power cut, but not the loss of its disk: jobs, results and"
+            );
+            println!(
+                "accounts then go back to your last backup. `assay add-host HOST HOST` grows it to three."
+            );
+        }
         Ok(())
     }
 }
@@ -87,8 +209,8 @@ impl ReplaceHost {
         let (dir, new) = (self.dir.display(), &self.new.name);
         println!("Copy each of these folders to its host, and there run as root: sh install.sh");
         println!("Go in this order, since the new host is turned away until the others know it.");
-        let others = grid.coordinators.iter().map(folder_of).filter(|host| host != new);
-        others.chain([new.as_str()]).for_each(|host| println!("     {dir}/{host}"));
+        let others: BTreeSet<_> = grid.nodes().map(folder_of).filter(|host| host != new).collect();
+        others.into_iter().chain([new.as_str()]).for_each(|host| println!("     {dir}/{host}"));
         if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {
             println!(
                 "The relay has moved too, so volunteers need new invitations. Reusing the old name avoids that."

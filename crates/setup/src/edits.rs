@@ -4,30 +4,48 @@
 //! invitation names the grid's key, the coordinators and the relay, and a receipt is signed with the grid's key.
 
 use anyhow::{Result, ensure};
+use assay_commit::{NodeId, SecretKey};
 
 use crate::Grid;
 
-/// Refuses to go from `before` to `after` if that would lock volunteers out, or void receipts or running jobs.
-pub fn check(before: &Grid, after: &Grid) -> Result<()> {
+/// Refuses to go from `before` to `after` if that would lock volunteers out, void receipts or running jobs, or lose
+/// results. With `forget_store`, the operator has accepted the last.
+pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
-        after.grid_key.id() == before.grid_key.id(),
+        keys(after) == keys(before),
         "grid_key has changed. Every volunteer would be locked out, and no receipt would match the grid any more. \
-         For a new key, found a new grid"
+         For a new key, run `assay rotate signing-key`"
     );
     ensure!(
-        after.tally_secret == before.tally_secret,
-        "tally_secret has changed. Notaries could no longer check the jobs that are running. For a new secret, found \
-         a new grid"
+        (after.tally_secret, &after.new_tally_secrets) == (before.tally_secret, &before.new_tally_secrets),
+        "tally_secret has changed. Notaries could no longer check the jobs that are running. For a new secret, run \
+         `assay rotate tally-secret`"
     );
-    let seats = before.coordinators.len();
     ensure!(
-        after.coordinators.len() == seats,
-        "this grid has {seats} coordinators for good. Add notaries, or use `assay replace-host`"
+        (&after.changes, after.seats_used) == (&before.changes, before.seats_used),
+        "[changes] or seats_used has been edited. They are the record of the operator's commands"
+    );
+    ensure!(
+        after.coordinators.len() == before.coordinators.len(),
+        "a coordinator was added or dropped by hand. Use `assay add-host` or `assay drain-host`"
+    );
+    for old in &before.notaries {
+        ensure!(
+            after.notaries.iter().any(|new| new.key.id() == old.key.id()),
+            "{} is gone, or has another key, and it may hold the last copies of results. Use `assay drain-host`, \
+             or if it is dead, `assay replace-host`",
+            old.name
+        );
+    }
+    ensure!(
+        forget_store || store(after) == store(before),
+        "[store] has changed, and nothing would move the stored results and inputs to the new place. If the grid \
+         has none, or you have moved them, run `assay reconfigure --forget-store`"
     );
     let pairs = || before.coordinators.iter().zip(&after.coordinators);
     for (old, new) in pairs() {
         ensure!(
-            new.key.id() == old.key.id(),
+            (new.key.id(), new.seat) == (old.key.id(), old.seat),
             "the key of {} has changed, or its place in the list. Invitations name the keys, and the ledger the \
              places. Use `assay replace-host`, one host at a time",
             old.name
@@ -44,4 +62,13 @@ pub fn check(before: &Grid, after: &Grid) -> Result<()> {
          locked out. Keep the name and change only the IP address, or use `assay replace-host`"
     );
     Ok(())
+}
+
+fn keys(grid: &Grid) -> (NodeId, Option<NodeId>) {
+    (grid.grid_key.id(), grid.next_grid_key.as_ref().map(SecretKey::id))
+}
+
+/// Where the store is. A bucket's credentials may change.
+fn store(grid: &Grid) -> Option<(&str, Option<&str>)> {
+    grid.store.as_ref().map(|bucket| (bucket.name.as_str(), bucket.endpoint.as_deref()))
 }

@@ -21,7 +21,7 @@ use assay_commit::NodeId;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use crate::{Grid, Node, authority::Authority, edits, host::Host};
+use crate::{Grid, Node, Status, authority::Authority, edits, host::Host};
 
 const CONFIG_DIR: &str = "/etc/assay";
 const APPLIED: &str = "grid.applied.toml";
@@ -40,7 +40,10 @@ struct ClientFile<'a> {
 impl Folder {
     /// The coordinators get `port`, the notaries the next, and the relay the one after.
     pub fn found(&self, hosts: &[Host], port: u16) -> Result<Grid> {
-        ensure!([3, 5].contains(&hosts.len()), "name 3 or 5 hosts: an even number survives no more failures");
+        ensure!(
+            [1, 3, 5].contains(&hosts.len()),
+            "name 1, 3 or 5 hosts: an even number survives no more failures"
+        );
         let is_unused = fs::read_dir(&self.0).map_or(true, |mut entries| entries.next().is_none());
         ensure!(
             is_unused,
@@ -70,19 +73,29 @@ impl Folder {
     /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The relay
     /// keeps its key, which every invitation names.
     pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
-        let mut grid = self.read_grid()?;
+        let mut grid = self.read_grid(false)?;
         let is_old = |node: &&mut Node| folder_of(node) == old;
-        ensure!(grid.coordinators.iter_mut().any(|node| is_old(&node)), "this grid has no host {old}");
+        ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
         for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
             for place in nodes.iter_mut().filter(is_old) {
-                *place = node(role, place.name.clone(), new, place.address.port());
+                let successor =
+                    Node { seat: place.seat, ..node(role, place.name.clone(), new, place.address.port()) };
+                grid.changes
+                    .draining
+                    .iter_mut()
+                    .filter(|id| **id == place.key.id())
+                    .for_each(|id| *id = successor.key.id());
+                *place = successor;
             }
         }
         for relay in grid.relay.iter_mut().filter(is_old) {
             (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
         }
+        grid.changes.revision += 1;
         ensure_distinct(&grid)?;
-        self.certify(&self.authority()?, new)?;
+        if grid.coordinators.iter().chain(&grid.notaries).any(|node| folder_of(node) == new.name) {
+            self.certify(&self.authority()?, new)?;
+        }
         self.write_grid(&grid)?;
         if new.name != old {
             let _ = fs::remove_dir_all(self.0.join(old));
@@ -90,20 +103,84 @@ impl Folder {
         Ok(grid)
     }
 
+    /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
+    pub fn add(&self, hosts: &[Host], notaries_only: bool) -> Result<Grid> {
+        let mut grid = self.read_grid(false)?;
+        let nodes = |role: &str, others: &[Node]| -> Vec<Node> {
+            let number = |node: &Node| node.name.rsplit('-').next()?.parse::<usize>().ok();
+            let first = others.iter().filter_map(number).max().map_or(others.len(), |last| last + 1);
+            let port = others[0].address.port();
+            hosts
+                .iter()
+                .zip(first..)
+                .map(|(host, number)| node(role, format!("{role}-{number}"), host, port))
+                .collect()
+        };
+        let coordinators = if notaries_only { Vec::new() } else { nodes("coordinator", &grid.coordinators) };
+        grid.add(coordinators, nodes("notary", &grid.notaries))?;
+        self.save(&grid).map(|()| grid)
+    }
+
+    /// Begins to take the coordinators and notaries of `hosts` out of the grid.
+    pub fn drain(&self, hosts: &[String]) -> Result<Grid> {
+        self.change(|grid| {
+            let mut nodes = Vec::new();
+            for host in hosts {
+                let here =
+                    grid.coordinators.iter().chain(&grid.notaries).filter(|node| folder_of(node) == host);
+                let here: Vec<_> = here.map(|node| node.key.id()).collect();
+                ensure!(!here.is_empty(), "this grid has no coordinator or notary on {host}");
+                nodes.extend(here);
+            }
+            grid.drain(&nodes)
+        })
+    }
+
+    /// Drops the drained hosts, and returns their names too. Of their folders, only a relay's part stays.
+    pub async fn remove_drained(&self) -> Result<(Grid, BTreeSet<String>)> {
+        let (status, mut hosts) = (self.status().await?, BTreeSet::new());
+        let grid = self.change(|grid| {
+            hosts.extend(grid.remove_drained(&status)?.iter().map(|node| folder_of(node).to_owned()));
+            Ok(())
+        })?;
+        for host in &hosts {
+            fs::remove_dir_all(self.0.join(host))
+                .with_context(|| format!("cannot delete the folder of {host}"))?;
+        }
+        self.write_grid(&grid)?;
+        Ok((grid, hosts))
+    }
+
+    /// Asks the running grid how it is.
+    pub async fn status(&self) -> Result<Status> {
+        self.read_grid(false)?.status(Some(self.0.join("ca.crt"))).await
+    }
+
+    /// Makes a change, and writes the hosts' folders anew. If it fails, nothing is written.
+    pub fn change(&self, change: impl FnOnce(&mut Grid) -> Result<()>) -> Result<Grid> {
+        let mut grid = self.read_grid(false)?;
+        change(&mut grid)?;
+        self.save(&grid).map(|()| grid)
+    }
+
     /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
-    ///
+    pub fn reconfigure(&self, forget_store: bool) -> Result<()> {
+        let mut grid = self.read_grid(forget_store)?;
+        grid.changes.revision += 1;
+        self.save(&grid)
+    }
+
     /// A host that has a certificate keeps it, since it may be from a public authority.
-    pub fn reconfigure(&self) -> Result<()> {
-        let grid = self.read_grid()?;
-        ensure_distinct(&grid)?;
-        for node in grid.nodes() {
+    fn save(&self, grid: &Grid) -> Result<()> {
+        ensure_distinct(grid)?;
+        for node in grid.coordinators.iter().chain(&grid.notaries) {
             let host: Host =
                 format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
             if !self.0.join(&host.name).join("tls.crt").exists() {
                 self.certify(&self.authority()?, &host)?;
             }
         }
-        self.write_grid(&grid)
+        self.write_grid(grid)
     }
 
     fn authority(&self) -> Result<Authority> {
@@ -111,13 +188,13 @@ impl Folder {
     }
 
     /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
-    fn read_grid(&self) -> Result<Grid> {
+    fn read_grid(&self, forget_store: bool) -> Result<Grid> {
         // Only the message: the whole error quotes a line, which may hold a secret.
         let parse = |name| {
             toml::from_str(&self.read(name)?).map_err(|why| anyhow!("{name} is wrong: {}", why.message()))
         };
         let (edited, applied): (Grid, Grid) = (parse("grid.toml")?, parse(APPLIED)?);
-        edits::check(&applied, &edited)
+        edits::check(&applied, &edited, forget_store)
             .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
         Ok(edited)
     }
@@ -133,7 +210,8 @@ impl Folder {
         let settings = toml::to_string(grid)?;
         ["grid.toml", APPLIED].into_iter().try_for_each(|name| self.write(name, &settings))?;
         let api = grid.coordinators.iter().map(Node::url).collect();
-        let client = ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.grid_key.id() };
+        let client =
+            ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.roster().first_key() };
         self.write("client.toml", &toml::to_string(&client)?)?;
         for node in &grid.coordinators {
             self.write_role("coordinator", node, &grid.coordinator_config(node))?;
@@ -196,13 +274,15 @@ pub fn folder_of(node: &Node) -> &str {
 }
 
 fn ensure_distinct(grid: &Grid) -> Result<()> {
-    for (at, node) in grid.coordinators.iter().enumerate() {
-        let is_same = |other: &Node| other.host == node.host || other.address == node.address;
-        ensure!(
-            !grid.coordinators[..at].iter().any(is_same),
-            "{} is named twice; each host must be a machine of its own",
-            node.host
-        );
+    for nodes in [&grid.coordinators, &grid.notaries] {
+        for (at, node) in nodes.iter().enumerate() {
+            let is_same = |other: &Node| other.host == node.host || other.address == node.address;
+            ensure!(
+                !nodes[..at].iter().any(is_same),
+                "{} is named twice; each host must be a machine of its own",
+                node.host
+            );
+        }
     }
     let mut keys = BTreeSet::new();
     match grid.nodes().find(|node| !keys.insert(node.key.id())) {
@@ -245,7 +325,9 @@ mod tests {
         let folder = Folder(dir.path().to_owned());
         let mut grid = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
         let edit = |grid: &Grid| {
-            folder.write("grid.toml", &toml::to_string(grid).unwrap()).and_then(|()| folder.reconfigure())
+            folder
+                .write("grid.toml", &toml::to_string(grid).unwrap())
+                .and_then(|()| folder.reconfigure(false))
         };
         let added = |role: &str| node(role, role.into(), &hosts("d.test=192.0.2.4")[0], 7401);
         let certificate = folder.read("192.0.2.1/tls.crt").unwrap();
@@ -263,8 +345,9 @@ mod tests {
         );
         assert_eq!(folder.read("192.0.2.1/tls.crt").unwrap(), certificate);
 
+        let mut grid = folder.read_grid(false).unwrap();
         grid.coordinators.push(added("coordinator"));
-        assert!(edit(&grid).unwrap_err().to_string().contains("3 coordinators for good"));
+        assert!(edit(&grid).unwrap_err().to_string().contains("assay add-host"));
     }
 
     #[test]
@@ -276,7 +359,7 @@ mod tests {
             let mut grid = grid.clone();
             change(&mut grid);
             folder.write("grid.toml", &toml::to_string(&grid).unwrap()).unwrap();
-            folder.reconfigure()
+            folder.reconfigure(false)
         };
         let refuses = |subject: &str, change| {
             let why = edit(change).unwrap_err().to_string();
@@ -288,6 +371,11 @@ mod tests {
         }
         refuses("grid_key", |grid| grid.grid_key = other_key());
         refuses("tally_secret", |grid| grid.tally_secret.0[0] ^= 1);
+        refuses("tally_secret", |grid| grid.new_tally_secrets.push(grid.tally_secret));
+        refuses("[changes]", |grid| grid.changes.draining.push(grid.notaries[0].key.id()));
+        refuses("notary-2", |grid| drop(grid.notaries.pop()));
+        refuses("notary-1", |grid| grid.notaries[1].key = other_key());
+        refuses("[store]", |grid| grid.store = Some(toml::from_str("name = 'bucket'").unwrap()));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
         refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));

@@ -7,7 +7,7 @@ use std::{
 
 use assay_api::server::Tls;
 use assay_commit::{Hash, SecretKey};
-use assay_protocol::{Member, Peer, Roster};
+use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,13 @@ pub struct Grid {
     pub grid_key: SecretKey,
     pub root_token: String,
     pub tally_secret: Hash,
+    /// Takes the place of `grid_key` when its rotation is finished.
+    pub next_grid_key: Option<SecretKey>,
+    /// Those that rotations have added, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_tally_secrets: Vec<Hash>,
+    /// How many coordinators it has had in all, once it has gained or lost any.
+    pub seats_used: Option<usize>,
     pub coordinators: Vec<Node>,
     pub notaries: Vec<Node>,
     pub relay: Option<Node>,
@@ -27,6 +34,9 @@ pub struct Grid {
     /// The buckets that clients may name in `s3://` URLs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub imports: Vec<Bucket>,
+    /// Kept by the operator's commands, and not to be edited.
+    #[serde(default)]
+    pub changes: RosterChanges,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +50,8 @@ pub struct Node {
     pub address: SocketAddr,
     pub dir: PathBuf,
     pub tls: Option<Tls>,
+    /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
+    pub seat: Option<usize>,
 }
 
 impl Grid {
@@ -50,12 +62,16 @@ impl Grid {
             grid_key: SecretKey::from_bytes(rand::random()),
             root_token,
             tally_secret,
+            next_grid_key: None,
+            new_tally_secrets: Vec::new(),
+            seats_used: None,
             coordinators,
             notaries,
             relay,
             website: None,
             store: None,
             imports: Vec::new(),
+            changes: RosterChanges::default(),
         }
     }
 
@@ -69,6 +85,7 @@ impl Grid {
             relay: self.relay.as_ref().map(|relay| assay_net::relay_url(&relay.authority(), relay.key.id())),
             coordinators: self.coordinators.iter().map(Node::member).collect(),
             notaries: self.notaries.iter().map(Node::member).collect(),
+            changes: self.changes.clone(),
         }
     }
 
@@ -85,12 +102,14 @@ impl Grid {
         );
         config.website = self.website.clone();
         config.tls = node.tls.clone();
+        config.seats = self.coordinators.iter().filter_map(|node| node.seat).collect();
         config
     }
 
     pub fn notary_config(&self, node: &Node) -> assay_notary::Config {
         let (key, dir, bind) = (node.key.clone(), node.dir.clone(), node.bind());
-        let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster());
+        let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster())
+            .with_new_tally_secrets(&self.new_tally_secrets);
         assay_notary::Config {
             tls: node.tls.clone(),
             store: self.store.clone(),
@@ -100,7 +119,8 @@ impl Grid {
     }
 
     pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
-        assay_relay::Config { key: node.key.clone(), bind: node.bind(), roster: self.roster() }
+        let signed_roster = (self.changes.revision > 0).then(|| self.grid_key.sign(self.roster()));
+        assay_relay::Config { key: node.key.clone(), bind: node.bind(), roster: self.roster(), signed_roster }
     }
 }
 
@@ -111,7 +131,7 @@ impl Node {
     /// A node with a fresh key and no TLS, known by its IP address.
     pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
         let host = if address.is_ipv6() { format!("[{}]", address.ip()) } else { address.ip().to_string() };
-        Self { name, key: SecretKey::from_bytes(rand::random()), host, address, dir, tls: None }
+        Self { name, key: SecretKey::from_bytes(rand::random()), host, address, dir, tls: None, seat: None }
     }
 
     pub fn url(&self) -> String {

@@ -17,7 +17,7 @@ for file in tls.crt tls.key coordinator.toml notary.toml; do
     [ ! -e $file ] || settings assay $file
 done
 [ ! -e relay.toml ] || settings assay-relay relay.toml
-install -d -m 700 -o assay -g assay /var/lib/assay
+[ ! -e tls.crt ] || install -d -m 700 -o assay -g assay /var/lib/assay
 install -m 644 ./*.service /etc/systemd/system
 
 if [ "${1:-}" = --new-grid ]; then

@@ -1,13 +1,17 @@
-//! Founding a grid: its keys, its certificates, and a folder to install on each of its hosts.
+//! Founding and changing a grid: its keys, its certificates, and a folder to install on each of its hosts.
 //!
 //! Each host runs a coordinator and a notary, and the first also runs the relay. All that is written follows from
-//! one [`Grid`], which is saved too, so that a host can be replaced later.
+//! one [`Grid`], which is saved too, so that hosts can be added, drained and replaced later, and secrets rotated.
 
 mod authority;
+mod changes;
 pub mod cli;
 mod edits;
 mod folder;
 mod grid;
 mod host;
+mod status;
 
+pub use changes::Secret;
 pub use grid::{Grid, Node};
+pub use status::Status;

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commit::Hash;
+use assay_commit::{Hash, NodeId};
 use assay_protocol::placement::{INPUT_COPIES, score};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
@@ -82,21 +82,35 @@ impl Holder {
 }
 
 impl Store {
-    /// Every notary, owners first. Those written off own nothing, and come last.
+    /// Every notary, owners first. Those that are written off or draining own nothing, and come last.
     pub(crate) fn ranked(&self, name: Hash) -> Vec<Holder> {
         let peers = self.peers.iter().cloned().map(Holder::There);
         let mut holders: Vec<_> = peers.chain([Holder::Here(self.volume.clone())]).collect();
-        holders.sort_by_cached_key(|holder| match holder.peer() {
-            Some(peer) => (peer.is_gone(), score(peer.id, name)),
-            None => (false, score(self.me, name)),
+        holders.sort_by_cached_key(|holder| {
+            (
+                self.is_draining(holder),
+                holder.peer().is_some_and(Peer::is_gone),
+                score(self.id_of(holder), name),
+            )
         });
         holders
     }
 
+    /// The same, without those whose copies would not count for long.
+    pub(crate) fn writable(&self, name: Hash) -> Vec<Holder> {
+        self.ranked(name).into_iter().filter(|holder| !self.is_draining(holder)).collect()
+    }
+
     pub(crate) fn owns(&self, key: Key) -> bool {
-        let copies = key.kind.copies();
-        self.peers.len() < copies
-            || self.ranked(key.name)[..copies].iter().any(|holder| holder.peer().is_none())
+        self.writable(key.name).iter().take(key.kind.copies()).any(|holder| holder.peer().is_none())
+    }
+
+    fn id_of(&self, holder: &Holder) -> NodeId {
+        holder.peer().map_or(self.me, |peer| peer.id)
+    }
+
+    fn is_draining(&self, holder: &Holder) -> bool {
+        self.draining.contains(&self.id_of(holder))
     }
 
     pub(crate) fn quorum(&self) -> usize {

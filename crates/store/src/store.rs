@@ -40,6 +40,8 @@ pub struct Store {
     pub(crate) me: NodeId,
     pub(crate) volume: Arc<Volume>,
     pub(crate) peers: Vec<Arc<Peer>>,
+    /// The notaries that are to hold nothing, which may include this one.
+    pub(crate) draining: Vec<NodeId>,
     pub(crate) job_ended: Notify,
     pub(crate) findings: Mutex<Findings>,
     pub(crate) disk: DiskProbe,
@@ -58,6 +60,12 @@ impl Store {
         Ok(Self::new(me, Volume::on_disk(dir)?, peers.collect()))
     }
 
+    /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their
+    /// shares, and once every notary's [`Health`](crate::Health) is complete, they can be taken away.
+    pub fn without(self, draining: &[NodeId]) -> Self {
+        Self { draining: draining.to_vec(), ..self }
+    }
+
     /// Fails unless the bucket can be both read and written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
         let objects = bucket.connect().await?;
@@ -73,6 +81,7 @@ impl Store {
             me,
             volume: Arc::new(volume),
             peers,
+            draining: Vec::new(),
             job_ended: Notify::new(),
             findings: Mutex::default(),
             disk: DiskProbe::default(),
@@ -125,7 +134,7 @@ impl Store {
     /// Says whether the copies count. They do not if a notary restarted after we began to write to it, and before the
     /// other copy was synced: it may have come back on an empty disk.
     async fn write_copies(&self, key: Key, piece: &Piece) -> Result<bool, Error> {
-        let mut holders = self.ranked(key.name);
+        let mut holders = self.writable(key.name);
         holders
             .iter()
             .take(key.kind.copies())
@@ -133,7 +142,7 @@ impl Store {
             .for_each(Holder::missed_a_write);
         holders.sort_by_key(Holder::is_silent);
         // Silent notaries are tried only once the others are slow or fail: what we know of both may be stale.
-        let (answering, quorum) = self.reach();
+        let (answering, quorum) = (holders.iter().filter(|it| !it.is_silent()).count(), self.quorum());
         let mut copies = Canvass::start(holders, answering.clamp(quorum, key.kind.copies()), |holder| {
             let (copy, object) = (UnfinishedCopy(Some(holder.clone())), Object::from_piece(piece));
             let restarts = holder.restarts();

@@ -83,7 +83,6 @@ pub enum Error {
 pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
-    asker: Asker,
     wire: Wire,
 }
 
@@ -98,7 +97,6 @@ impl Worker {
             known.check(catalog.clone(), config.dir.clone()).await?;
         }
         let endpoint = Endpoint::bind(&network, &key).await?;
-        let asker = Asker::new(endpoint.clone(), config.invitation.coordinators.clone());
 
         let role = Role::Worker(config.invitation);
         let mut setup = Setup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
@@ -107,7 +105,7 @@ impl Worker {
         (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
         #[cfg(feature = "lab")]
         (setup.mischief = config.mischief.inspect(|mischief| mischief.started(&wire.up, &wire.down)));
-        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, asker, wire })
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, wire })
     }
 
     pub fn id(&self) -> NodeId {
@@ -126,7 +124,7 @@ impl Worker {
 
     /// For putting questions to the coordinators.
     pub(crate) fn asker(&self) -> Asker {
-        self.asker.clone()
+        Asker::new(self.endpoint.clone(), self.runner.coordinators())
     }
 
     /// Takes on new limits without leaving the grid.

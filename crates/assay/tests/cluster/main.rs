@@ -7,6 +7,7 @@
 #[cfg(target_os = "linux")]
 mod acme;
 mod alerts;
+mod changes;
 mod client;
 mod coordinators;
 mod dashboard;

@@ -52,9 +52,10 @@ impl Cluster {
 async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
     let cluster = client.cluster().await?;
     output.print(&cluster, show::cluster(&cluster))?;
-    let states = cluster.coordinators.iter().map(|node| node.state);
+    let voters = cluster.coordinators.iter().filter(|node| node.votes != Some(false));
+    let states = voters.clone().map(|node| node.state);
     let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
-    let all = cluster.coordinators.len();
+    let all = voters.count();
     ensure!(ready > all / 2, "{ready} of {all} coordinators are ready, and jobs are paused until most are");
     Ok(())
 }

@@ -40,7 +40,7 @@ pub(super) struct Grid {
 
 #[derive(clap::Args)]
 pub struct Pin {
-    /// Accept only receipts signed with this key
+    /// Accept only receipts signed with this key, or with one that it has named as its successor
     #[arg(long, global = true, env = "ASSAY_GRID_KEY", value_name = "KEY", help_heading = HEADING)]
     grid_key: Option<NodeId>,
     /// TOML with any of api, token, ca and grid_key [default: ~/.config/assay/client.toml]
@@ -73,7 +73,8 @@ impl Grid {
             token: token.ok_or_else(|| missing("no token is given", "token"))?,
             ca: self.ca.clone().or(file.ca),
         };
-        Client::new(settings).map_err(|error| Usage(error.to_string()))
+        let client = Client::new(settings).map_err(|error| Usage(error.to_string()))?;
+        Ok(dirs::cache_dir().iter().fold(client, |client, cache| client.remembering_in(&cache.join("assay"))))
     }
 }
 

@@ -181,6 +181,7 @@ fn input_files(inputs: &[InputSummary]) -> String {
 pub fn cluster(cluster: &Cluster) -> String {
     let Cluster { grid_key, coordinators, notaries, fleet, store, .. } = cluster;
     let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
+    let newest = nodes.iter().filter_map(|node| node.revision).max();
     let nodes = table("NODE\tURL\tRELEASE\tSTATE", &nodes, "", |node| {
         let state = match node.state {
             NodeState::Leader => "leader",
@@ -191,7 +192,9 @@ pub fn cluster(cluster: &Cluster) -> String {
         };
         let detail = node.detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
         let release = node.build.as_ref().map_or("?", |build| &build.release);
-        format!("{}\t{}\t{release}\t{state}{detail}", node.name, node.url)
+        let draining = if node.draining { " (draining)" } else { "" };
+        let behind = if node.revision.is_some() && node.revision < newest { " (old settings)" } else { "" };
+        format!("{}\t{}\t{release}\t{state}{draining}{behind}{detail}", node.name, node.url)
     });
     let [workers, cores, accounts] =
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];

@@ -346,7 +346,7 @@ impl Session {
         let welcome = Welcome {
             protocol: self.handshake.protocol,
             build: gateway.shared.build.clone(),
-            roster: gateway.shared.config.roster.clone(),
+            roster: gateway.shared.config.roster.clone().into(),
             beat: self.beat(),
             time: unix_time(),
         };

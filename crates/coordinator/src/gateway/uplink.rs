@@ -54,7 +54,9 @@ async fn link_to(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby, seat: us
         relay(gateway, ours).await;
         return Ok(());
     }
-    let dial = async { endpoint.connect(&config.councillor(seat), link::ALPN).await?.open().await };
+    let leader = config.councillors().find(|member| member.seat == seat);
+    let leader = leader.ok_or_else(|| Error::Config(format!("no coordinator has seat {seat}")))?;
+    let dial = async { endpoint.connect(&leader.peer, link::ALPN).await?.open().await };
     let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
     tokio::join!(leaders.carry(streams, &gateway.shared.pulse), relay(gateway, ours)).0
 }

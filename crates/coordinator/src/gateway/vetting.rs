@@ -40,8 +40,13 @@ pub(super) async fn vet_inventory(
     // Each costs a signature's check here and a reply from the leader, so one ticket must not do for thousands.
     inventory.running.sort_by_key(|ticket| ticket.body.attempt);
     inventory.running.dedup_by_key(|ticket| ticket.body.attempt);
+    // A coordinator with old settings may have signed it with a key whose time is up. That is not the runner's
+    // fault, and the attempt is merely given out again.
+    inventory.running.retain(|ticket| {
+        roster.may_sign(ticket.signer, ticket.body.expires) || !roster.has_retired(ticket.signer)
+    });
     for ticket in &inventory.running {
-        same_node(ticket.verify(roster.grid_key)?.bearer, runner)?;
+        same_node(roster.verify_ticket(ticket)?.bearer, runner)?;
         tokio::task::yield_now().await;
     }
     Ok(())
@@ -125,7 +130,7 @@ mod tests {
 
     fn roster() -> Roster {
         let notary = Member { name: "notary".into(), peer: peer(NOTARY), url: String::new() };
-        Roster { grid_key: key(GRID).id(), relay: None, coordinators: vec![], notaries: vec![notary] }
+        Roster::new(key(GRID).id(), None, vec![], vec![notary])
     }
 
     fn answer(signer: u8, depositary: u8) -> Box<Answer> {

@@ -4,7 +4,8 @@ use std::{cmp::Reverse, sync::Arc};
 
 use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, Problem};
 use assay_ledger::Ledger;
-use assay_protocol::Member;
+use assay_protocol::{Member, Roster};
+use assay_replica::Health;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 
 use super::{
@@ -27,12 +28,23 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
 #[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
 pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
     auth::authorize_diagnosis(&shared, &headers).await?;
-    let (view, roster) = (shared.view(), &shared.config.roster);
-    let mut coordinators = nodes(&roster.coordinators, &view.gateways, &view);
-    if let Some(leader) = *shared.replica.leader().borrow() {
-        coordinators[leader.seat].state = NodeState::Leader;
+    // It has no link to the leader, and would show a grid with nobody online.
+    if let retired @ Health::Retired = shared.replica.health() {
+        return Err(Cause::Unavailable.because(retired));
     }
-    let mut notaries = nodes(&roster.notaries, &view.notaries, &view);
+    let (view, roster) = (shared.view(), &shared.config.roster);
+    let (leader, voters) = (shared.replica.leader().borrow().map(|it| it.seat), shared.replica.voters());
+    let coordinator = |(member, seat): (&Member, usize)| {
+        let node = NodeHealth {
+            votes: Some(voters.contains(seat)),
+            ..node(roster, &view, member, view.gateways.contains(&seat))
+        };
+        if leader == Some(seat) { NodeHealth { state: NodeState::Leader, ..node } } else { node }
+    };
+    let seats = shared.config.councillors().map(|member| member.seat);
+    let coordinators = roster.coordinators.iter().zip(seats).map(coordinator).collect();
+    let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
+    let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();
     for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
         if let Some(why) = shared.troubles.why_not_ready(member.peer.id) {
             (node.state, node.detail) = (NodeState::NotReady, Some(why));
@@ -49,16 +61,18 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
     }))
 }
 
-fn nodes(members: &[Member], online: &[usize], view: &View) -> Vec<NodeHealth> {
-    let node = |(place, member): (usize, &Member)| NodeHealth {
+fn node(roster: &Roster, view: &View, member: &Member, is_online: bool) -> NodeHealth {
+    NodeHealth {
         name: member.name.clone(),
         url: member.url.clone(),
-        state: if online.contains(&place) { NodeState::Ready } else { NodeState::Unknown },
+        state: if is_online { NodeState::Ready } else { NodeState::Unknown },
         detail: None,
         build: view.builds.get(&member.peer.id).map(|build| build.as_ref().clone()),
         store: None,
-    };
-    members.iter().enumerate().map(node).collect()
+        revision: None,
+        draining: roster.is_draining(member.peer.id),
+        votes: None,
+    }
 }
 
 /// Count who is online.

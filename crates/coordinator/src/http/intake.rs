@@ -35,7 +35,8 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.settle_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
-    let (fresh, draft) = (JobId(rand::random()), Arc::new(draft));
+    let (fresh, draft) =
+        (JobId::new(rand::random(), shared.config.roster.changes.tally_generation), Arc::new(draft));
     let upload = assay_ledger::Upload {
         job: fresh,
         owner: submitter.name.clone(),
@@ -139,7 +140,9 @@ fn check_submission(
 
 fn saved(job: JobId, slips: &[Signed<Saved>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
     let piece = |slip: &Signed<Saved>| {
-        let is_genuine = roster.is_notary(slip.signer) && slip.verify(slip.signer).is_ok();
+        let by_notary =
+            roster.is_notary(slip.signer) || roster.changes.former_notaries.contains(&slip.signer);
+        let is_genuine = by_notary && slip.verify(slip.signer).is_ok();
         let unsaved = || invalid(format!("no notary has signed for its part {}", slip.body.piece.hash));
         (is_genuine && slip.body.job == job).then_some(slip.body.piece).ok_or_else(unsaved)
     };

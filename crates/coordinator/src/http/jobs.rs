@@ -95,7 +95,9 @@ pub async fn receipt(
 ) -> Reply<SignedReceipt> {
     let job = find(&ledger, &id)?;
     let (root, listing) = result(job)?;
-    Ok(Json(SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key)))
+    let signed = SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key);
+    let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
+    Ok(Json(SignedReceipt { key_changes, ..signed }))
 }
 
 /// Get a pass to download a finalized job's result from the notaries.

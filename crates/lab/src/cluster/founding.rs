@@ -18,10 +18,7 @@ use crate::{Assay, Bucket, Run, liar::Cabal};
 /// The trusted nodes of a grid that is all on this machine.
 pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<Grid> {
     let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
-        let more = if role == Role::Coordinator { assay_setup::Node::COUNCIL_PORT_OFFSET } else { 0 };
-        let mut host =
-            |name: String| Ok(assay_setup::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)));
-        (0..count).map(|number| host(format!("{}-{number}", role.name()))).collect()
+        (0..count.into()).map(|number| node(lab, role, number, ports)).collect()
     };
     Ok(Grid::new(
         hosts(Role::Coordinator, spec.coordinators)?,
@@ -30,10 +27,21 @@ pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<
     ))
 }
 
+pub(super) fn name(role: Role, number: usize) -> String {
+    format!("{}-{number}", role.name())
+}
+
+pub(super) fn node(lab: &Path, role: Role, number: usize, ports: &mut Ports) -> Result<assay_setup::Node> {
+    let more = if role == Role::Coordinator { assay_setup::Node::COUNCIL_PORT_OFFSET } else { 0 };
+    let name = name(role, number);
+    Ok(assay_setup::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)))
+}
+
 /// Prepares this host's trusted nodes. Returns a manifest of them, and they are yet to be started.
 pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }: &Part) -> Result<Manifest> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
     fs::write(Cabal::of(lab).log(), "")?;
+    fs::write(config_file(lab, super::changes::GRID), toml::to_string(grid)?)?;
     let is_here = |node: &&assay_setup::Node| trusted.contains(&node.name);
     let mut nodes = Vec::new();
     for host in grid.coordinators.iter().filter(is_here) {
@@ -67,7 +75,7 @@ pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }:
     Ok(Manifest { api, token: grid.root_token.clone(), nodes })
 }
 
-fn install(
+pub(super) fn install(
     assay: &Assay,
     lab: &Path,
     role: Role,
@@ -75,7 +83,9 @@ fn install(
     config: &impl Serialize,
 ) -> Result<Node> {
     let file = config_file(lab, &host.name);
-    fs::write(&file, toml::to_string(config)?)?;
+    // A node may be starting just now, and must find the old file or the new one.
+    fs::write(file.with_extension("draft"), toml::to_string(config)?)?;
+    fs::rename(file.with_extension("draft"), &file)?;
     fs::create_dir_all(&host.dir)?;
     let argv = argv(assay, lab, [role.name().into(), "run".into(), "--config".into(), file.into()])?;
     Ok(Node {
@@ -90,7 +100,7 @@ fn install(
     })
 }
 
-fn config_file(lab: &Path, name: &str) -> PathBuf {
+pub(super) fn config_file(lab: &Path, name: &str) -> PathBuf {
     lab.join("config").join(format!("{name}.toml"))
 }
 

@@ -7,6 +7,7 @@
 //! ```
 
 pub(crate) mod census;
+mod changes;
 mod churn;
 pub(crate) mod cores;
 mod faults;
@@ -34,15 +35,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use assay_api::NodeState;
+use assay_api::{NodeHealth, NodeState};
 use assay_client::{Client, Settings};
 use assay_protocol::Roster;
 use assay_setup::Grid;
 use census::Census;
+pub use changes::Change;
 pub use churn::{Churn, ChurnRate};
 pub use manifest::{Manifest, Node, Role};
 pub use metrics::Metrics;
-use ports::Ports;
+pub(crate) use ports::Ports;
 pub use process::Process;
 use rand::{SeedableRng, rngs::StdRng};
 pub use scratch::Scratch;
@@ -87,7 +89,7 @@ pub struct Cluster {
     /// Which of the workers run on this machine.
     share: Share,
     worker_ports: Option<Range<u16>>,
-    _ports: Option<Ports>,
+    ports: Option<Ports>,
     scratch: Option<Scratch>,
 }
 
@@ -109,7 +111,7 @@ impl Cluster {
         let part =
             Part { spec: spec.clone(), grid, trusted, workers: Some(Share::WHOLE), worker_ports: None };
         let mut cluster = Self::start_trusted(assay, dir, part)?;
-        cluster._ports = Some(ports);
+        cluster.ports = Some(ports);
         cluster.await_trusted()?;
         cluster.add_workers(&roles)?;
         cluster.await_workers(
@@ -148,7 +150,7 @@ impl Cluster {
             spec: part.spec,
             share: part.workers.unwrap_or(Share::WHOLE),
             worker_ports: part.worker_ports,
-            _ports: None,
+            ports: None,
             scratch: None,
         };
         for at in 0..cluster.manifest.nodes.len() {
@@ -268,7 +270,9 @@ impl Cluster {
             let is_older =
                 grid.notaries.iter().all(|node| node.detail.iter().any(|why| why.contains("no such route")));
             let mut nodes = grid.coordinators.iter().chain(grid.notaries.iter().filter(|_| !is_older));
-            let all_ready = nodes.all(|node| matches!(node.state, NodeState::Leader | NodeState::Ready));
+            let is_retired = |node: &NodeHealth| node.draining && node.votes == Some(false);
+            let all_ready = nodes
+                .all(|node| is_retired(node) || matches!(node.state, NodeState::Leader | NodeState::Ready));
             let all_copies = is_older || grid.store.is_some_and(|store| store.all_copies);
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })

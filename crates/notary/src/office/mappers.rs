@@ -30,7 +30,7 @@ const OUTLIER_FACTOR: u64 = 4;
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
-        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
+        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
         let (due, program) =
             (self.implied_by_mapper(&job, &vault, task.index).await?, attempt.program().await?);
         let seal = seal_of(&*program)?;
@@ -62,7 +62,7 @@ impl Notary {
         if !diagnose || !pipeline.is_sealed_against_input(task.stage) {
             return Ok(None);
         }
-        let (job, vault) = (&self.job(job).await?, &self.vault(job, tally_round));
+        let (job, vault) = (&self.job(job).await?, &self.vault(job, tally_round)?);
         let implied_by = |mapper| async move {
             Ok(self.implied_by_mapper(job, vault, mapper).await?[task.index as usize])
         };

@@ -33,7 +33,7 @@ enum Basis {
 impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, is_judged, .. } = *attempt.assignment();
-        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round));
+        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
         let program = attempt.program().await?;
         let seal = seal_of(&*program)?;
         let (basis, bytes_max) = if seal.reads_inputs(task.stage) {

@@ -82,7 +82,7 @@ async fn converse(
         &ToRunner::Welcome(Welcome {
             protocol: assay_protocol::PROTOCOLS.newest,
             build: assay_protocol::Build::current([]),
-            roster,
+            roster: Box::new(roster),
             beat: Duration::from_secs(600),
             time: 0,
         }),

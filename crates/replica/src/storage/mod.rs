@@ -12,8 +12,6 @@ use std::{
     sync::Arc,
 };
 
-use openraft::entry::RaftPayload;
-
 use self::disk::{Disk, Write};
 pub use self::{
     applier::Applier,
@@ -80,11 +78,6 @@ impl<M: Machine> Storage<M> {
         let applier = Applier::load(snapshots.clone(), published.clone()).map_err(failed)?;
         if contents.purged > applier.meta().last_log_id {
             return Err(failed(damage("its snapshot is older than its log")));
-        }
-        let first = contents.entries.values().next().and_then(|entry| entry.payload.get_membership());
-        let stored = first.as_ref().unwrap_or(applier.meta().last_membership.membership()).nodes().count();
-        if stored != 0 && stored != members {
-            return Err(StartError::Resized { dir: dir.into(), stored, listed: members });
         }
         let trust = if contents.whole { Trust::Unproven } else { Trust::Wiped };
         Ok(Self { log: Log::start(disk, contents), applier, snapshots, published, trust })

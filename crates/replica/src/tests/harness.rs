@@ -14,11 +14,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Machine, Replica,
-    gate::{Gate, Position, Seat},
+    gate::{Gate, Position, Seat, Seats},
     node::Node,
     storage::Storage,
     transport::{Failure, Transport},
     types::encode,
+    voters::Plan,
     wire::{Reply, Request},
 };
 
@@ -71,7 +72,10 @@ pub struct World<M: Machine> {
 }
 
 pub struct Cluster<M: Machine = Diary> {
+    /// How many founded it.
     pub members: usize,
+    /// The configuration of whoever is started next.
+    pub plan: Plan,
     pub world: Arc<Mutex<World<M>>>,
     /// Off, every member boots open: Raft as it comes.
     pub gated: bool,
@@ -81,7 +85,7 @@ pub struct Cluster<M: Machine = Diary> {
 impl<M: Machine> Cluster<M> {
     pub fn formatted(members: usize, seed: u64) -> Self {
         let world = World {
-            running: vec![None; members],
+            running: vec![None; crate::SEATS_MAX],
             cuts: BTreeSet::new(),
             frozen: BTreeSet::new(),
             loss: 0.0,
@@ -89,8 +93,14 @@ impl<M: Machine> Cluster<M> {
             snapshots_sent: 0,
             rng: StdRng::seed_from_u64(seed),
         };
-        let cluster =
-            Self { members, world: Arc::new(Mutex::new(world)), gated: true, root: TempDir::new().unwrap() };
+        let plan = Plan { listed: (0..members).collect(), leaving: Seats::default() };
+        let cluster = Self {
+            members,
+            plan,
+            world: Arc::new(Mutex::new(world)),
+            gated: true,
+            root: TempDir::new().unwrap(),
+        };
         (0..members).for_each(|seat| crate::format(&cluster.dir(seat), members).unwrap());
         cluster
     }
@@ -116,9 +126,9 @@ impl<M: Machine> Cluster<M> {
 
     pub async fn start(&self, seats: impl IntoIterator<Item = Seat>) {
         for seat in seats {
-            let storage = Storage::open(&self.dir(seat), self.members).await.unwrap();
+            let storage = Storage::open(&self.dir(seat), self.plan.listed.len()).await.unwrap();
             let (gate, wire) = (Gate::boot(rand::random(), storage.trust), Wire(self.world.clone(), seat));
-            let node = Node::start(seat, self.members, storage, gate, Arc::new(wire)).await.unwrap();
+            let node = Node::start(seat, self.plan, storage, gate, Arc::new(wire)).await.unwrap();
             if !self.gated {
                 node.with_gate(fling_open);
             }
@@ -172,11 +182,11 @@ impl<M: Machine> Cluster<M> {
     }
 
     pub fn deafen(&self, seat: Seat) {
-        self.world.lock().unwrap().cuts.extend((0..self.members).map(|other| (other, seat)));
+        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (other, seat)));
     }
 
     pub fn mute(&self, seat: Seat) {
-        self.world.lock().unwrap().cuts.extend((0..self.members).map(|other| (seat, other)));
+        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (seat, other)));
     }
 
     pub fn isolate(&self, seat: Seat) {

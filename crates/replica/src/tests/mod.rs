@@ -2,6 +2,7 @@
 
 mod faults;
 mod harness;
+mod members;
 mod quic;
 mod rejoin;
 mod replication;

@@ -21,8 +21,11 @@ impl Host {
     }
 
     async fn start(&self, members: &[Peer]) -> Result<Replica<Diary>, StartError> {
-        Replica::start(Config { dir: self.dir.path().into(), members: members.to_vec() }, &self.endpoint)
-            .await
+        Replica::start(
+            Config { dir: self.dir.path().into(), members: crate::Member::founders(members.to_vec()) },
+            &self.endpoint,
+        )
+        .await
     }
 }
 

@@ -35,12 +35,11 @@ async fn passes_openrafts_storage_suite() {
 }
 
 #[tokio::test]
-async fn a_folder_is_formatted_once_for_one_cluster_and_one_process() {
+async fn a_folder_is_formatted_once_and_used_by_one_process() {
     let dir = TempDir::new().unwrap();
     let open = async |members| Storage::<Diary>::open(dir.path(), members).await;
     format(dir.path(), 3).unwrap();
     assert!(matches!(format(dir.path(), 3), Err(StartError::AlreadyFormatted(_))));
-    assert!(matches!(open(5).await, Err(StartError::Resized { stored: 3, .. })));
     let _running = open(3).await.unwrap();
     assert!(matches!(open(3).await, Err(StartError::InUse(_))));
 }

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use assay_commit::{NodeId, Signed};
 use assay_net::{Error, Listener, RecvStream, TwoWay, decode, read_frame_bytes};
-use assay_protocol::Ticket;
+use assay_protocol::{Roster, Ticket};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -117,7 +117,7 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
         };
         let roster = node.roster();
         let is_notary = roster.is_notary(caller);
-        if !is_notary && !tickets.check(&ticket, roster.grid_key, caller) {
+        if !is_notary && !tickets.check(&ticket, &roster, caller) {
             return Err(refusal("that is not your ticket from this grid").into());
         }
         if !is_notary && node.contact.borrow().time().is_none_or(|time| ticket.body.expires < time) {
@@ -154,11 +154,11 @@ async fn read_ticket(
 struct GoodTickets(VecDeque<Signed<Ticket>>);
 
 impl GoodTickets {
-    fn check(&mut self, ticket: &Signed<Ticket>, grid_key: NodeId, caller: NodeId) -> bool {
+    fn check(&mut self, ticket: &Signed<Ticket>, roster: &Roster, caller: NodeId) -> bool {
         if self.0.contains(ticket) {
             return true;
         }
-        let is_good = ticket.verify(grid_key).is_ok_and(|ticket| ticket.bearer == caller);
+        let is_good = roster.verify_ticket(ticket).is_ok_and(|ticket| ticket.bearer == caller);
         if is_good {
             self.0.truncate(TICKETS_REMEMBERED - 1);
             self.0.push_front(ticket.clone());

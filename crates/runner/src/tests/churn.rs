@@ -159,7 +159,7 @@ async fn a_coordinator_of_another_grid_is_refused() {
     worker.tell(ToRunner::Welcome(assay_protocol::Welcome {
         protocol: assay_protocol::PROTOCOLS.newest,
         build: assay_protocol::Build::current([]),
-        roster,
+        roster: Box::new(roster),
         beat: std::time::Duration::from_secs(1),
         time: 0,
     }));

@@ -90,6 +90,7 @@ impl Grid {
         let member =
             |endpoint: &Endpoint| Member { name: "node".into(), peer: endpoint.peer(), url: String::new() };
         let roster = Roster {
+            changes: Default::default(),
             grid_key: key.id(),
             relay: None,
             coordinators: coordinators.iter().map(|(endpoint, _)| member(endpoint)).collect(),
@@ -164,7 +165,7 @@ impl Grid {
             let _ = session.down.send(ToRunner::Welcome(Welcome {
                 protocol: assay_protocol::PROTOCOLS.newest,
                 build: assay_protocol::Build::current([]),
-                roster: self.roster.clone(),
+                roster: self.roster.clone().into(),
                 beat: BEAT,
                 time: TIME,
             }));

@@ -1,0 +1,197 @@
+//! Growing and shrinking, with whole members.
+
+use std::cell::{Cell, RefCell};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use tokio::time::{Duration, sleep};
+
+use super::harness::{Cluster, eventually, values, wait};
+use crate::{
+    Health,
+    gate::{Seat, Seats},
+    voters::Plan,
+};
+
+fn seats<const N: usize>(seats: [Seat; N]) -> Seats {
+    seats.into_iter().collect()
+}
+
+/// Restarts these members with the cluster's plan, one at a time and a second apart.
+async fn install(cluster: &Cluster, members: Seats) {
+    for seat in members.iter() {
+        cluster.stop([seat]).await;
+        cluster.start([seat]).await;
+        wait(1).await;
+    }
+}
+
+/// Installs a plan everywhere, and waits until the members that stay are the voters.
+async fn change(cluster: &mut Cluster, listed: Seats, leaving: Seats) {
+    cluster.stop((cluster.plan.listed - listed).iter()).await;
+    cluster.plan = Plan { listed, leaving };
+    install(cluster, listed).await;
+    let staying = listed - leaving;
+    eventually("the voters change", || staying.iter().all(|seat| cluster.at(seat).voters() == staying)).await;
+    cluster.settle(staying.iter()).await;
+}
+
+async fn assert_all_have(cluster: &Cluster, members: Seats, expected: &[u64]) {
+    cluster.settle(members.iter()).await;
+    for seat in members.iter() {
+        assert_eq!(cluster.at(seat).read(values).await.unwrap(), expected, "seat {seat}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_member_grows_to_three_and_five_and_the_founder_retires() {
+    let mut cluster: Cluster = Cluster::ready(1).await;
+    cluster.at(0).propose(1).await.unwrap();
+    change(&mut cluster, seats([0, 1, 2]), seats([])).await;
+    cluster.at(2).propose(2).await.unwrap();
+    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([])).await;
+    cluster.at(4).propose(3).await.unwrap();
+    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([0, 1])).await;
+    assert_eq!(cluster.at(0).health(), Health::Retired);
+    change(&mut cluster, seats([2, 3, 4]), seats([])).await;
+
+    cluster.stop([2]).await;
+    assert_all_have(&cluster, seats([3, 4]), &[1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_when_it_was_alone_does_not_elect_itself() {
+    let mut cluster: Cluster = Cluster::ready(1).await;
+    cluster.stop([0]).await;
+    let backup = cluster.back_up(0);
+    change(&mut cluster, seats([0, 1, 2]), seats([])).await;
+    cluster.at(0).propose(7).await.unwrap();
+
+    cluster.stop([0, 1, 2]).await;
+    cluster.restore(0, &backup);
+    cluster.start([0]).await;
+    wait(30).await;
+    assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [1, 2]));
+    cluster.start([1, 2]).await;
+    assert_all_have(&cluster, seats([0, 1, 2]), &[7]).await;
+}
+
+/// By their logs, seats 0, 1 and 2 are the whole cluster. Only their configurations say otherwise.
+#[tokio::test(start_paused = true)]
+async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
+    let mut cluster: Cluster = Cluster::ready(3).await;
+    cluster.stop(0..3).await;
+    let backups = [0, 1, 2].map(|seat| cluster.back_up(seat));
+    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([])).await;
+    cluster.at(0).propose(7).await.unwrap();
+
+    cluster.stop(0..5).await;
+    (0..3).for_each(|seat| cluster.restore(seat, &backups[seat]));
+    cluster.start(0..3).await;
+    wait(30).await;
+    assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [3, 4]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_is_added_until_every_configuration_lists_it() {
+    let mut cluster: Cluster = Cluster::ready(3).await;
+    cluster.plan.listed = (0..5).collect();
+    for seat in [0, 1, 3, 4] {
+        install(&cluster, seats([seat])).await;
+        cluster.settle(0..3).await;
+    }
+    // Whoever leads now has the new list.
+    cluster.isolate(2);
+    cluster.settle([0, 1]).await;
+    cluster.heal();
+    wait(30).await;
+    assert_eq!(cluster.at(0).voters(), seats([0, 1, 2]));
+    install(&cluster, seats([2])).await;
+    cluster.settle(0..5).await;
+}
+
+/// One fault at a time, at any moment of a change. Disks are restored from any earlier size of the cluster, but only
+/// while there are three voters to survive that.
+async fn harm(cluster: &Cluster, backups: &mut Vec<(Seat, tempfile::TempDir)>, rng: &mut StdRng) {
+    sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+    let listed = cluster.plan.listed;
+    let seat = listed.iter().choose(rng).unwrap();
+    let others = (listed - cluster.plan.leaving - Seats::only(seat)).iter();
+    let may_lose_disk = others.filter(|&other| cluster.at(other).health().is_ready()).count() >= 2
+        && listed.iter().all(|other| cluster.at(other).node.gate.borrow().is_open());
+    match rng.random_range(0..4) {
+        0 => cluster.isolate(seat),
+        1 => cluster.stop(listed.iter()).await,
+        _ => {
+            cluster.stop([seat]).await;
+            match backups.iter().filter(|(of, _)| *of == seat).choose(rng) {
+                Some((_, backup)) if may_lose_disk && rng.random_bool(0.7) => cluster.restore(seat, backup),
+                _ if may_lose_disk && rng.random_bool(0.3) => cluster.wipe(seat),
+                _ => backups.push((seat, cluster.back_up(seat))),
+            }
+        }
+    }
+    sleep(Duration::from_millis(rng.random_range(0..4000))).await;
+    cluster.heal();
+    cluster.start(listed.iter().filter(|&seat| cluster.try_at(seat).is_none())).await;
+}
+
+async fn change_under_faults(seed: u64) -> usize {
+    let (mut cluster, rng): (Cluster, _) = (Cluster::ready(1).await, &mut StdRng::seed_from_u64(seed));
+    let (acknowledged, next, mut backups) = (RefCell::new(Vec::new()), Cell::new(0), Vec::new());
+    cluster.stop([0]).await;
+    backups.push((0, cluster.back_up(0)));
+    let plans = [
+        (seats([0, 1, 2]), seats([])),
+        (seats([0, 1, 2, 3, 4]), seats([])),
+        (seats([0, 1, 2, 3, 4]), seats([0, 3])),
+        (seats([1, 2, 4, 5]), seats([1])),
+        (seats([2, 4, 5]), seats([])),
+    ];
+    for (listed, leaving) in plans {
+        cluster.stop((cluster.plan.listed - listed).iter()).await;
+        cluster.plan = Plan { listed, leaving };
+        let (cluster, staying) = (&cluster, listed - leaving);
+        let writes = async {
+            loop {
+                let value = next.replace(next.get() + 1);
+                let replica =
+                    staying.iter().nth(value as usize % staying.len()).and_then(|it| cluster.try_at(it));
+                if let Some(replica) = replica.filter(|replica| replica.health().is_ready())
+                    && let Ok(place) = replica.propose(value).await
+                {
+                    acknowledged.borrow_mut().push((place, value));
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let faults = async {
+            install(cluster, listed).await;
+            for _ in 0..4 {
+                harm(cluster, &mut backups, rng).await;
+            }
+            let has_changed = || staying.iter().all(|seat| cluster.at(seat).voters() == staying);
+            eventually(&format!("seed {seed}: the voters become {staying:?}"), has_changed).await;
+            cluster.settle(staying.iter()).await;
+        };
+        tokio::select! { biased; _ = faults => {}, () = writes => {} }
+    }
+    for seat in cluster.plan.listed.iter() {
+        let diary = cluster.at(seat).read(values).await.unwrap();
+        for &(place, value) in acknowledged.borrow().iter() {
+            assert_eq!(diary.get(place), Some(&value), "seed {seed}, seat {seat}");
+        }
+    }
+    cluster.stop(cluster.plan.listed.iter()).await;
+    acknowledged.into_inner().len()
+}
+
+/// `REPLICA_CHANGE_SEEDS=200` tries more.
+#[tokio::test(start_paused = true)]
+async fn nothing_is_lost_while_the_members_change_under_faults() {
+    let mut acknowledged = 0;
+    for seed in 0..std::env::var("REPLICA_CHANGE_SEEDS").map_or(3, |seeds| seeds.parse().unwrap()) {
+        acknowledged += change_under_faults(seed).await;
+    }
+    println!("{acknowledged} commands acknowledged");
+    assert!(acknowledged > 0);
+}

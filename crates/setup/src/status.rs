@@ -1,0 +1,25 @@
+//! Asking the running grid whether it is ready for the next step of a change.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use assay_api::Cluster;
+use assay_client::{Client, Settings};
+
+use crate::{Grid, Node};
+
+/// What `assay cluster status` says, twice in a row.
+///
+/// The nodes answer at different instants. A notary that restarts with new settings has the others count their copies
+/// again, and one of those may have answered just before. Its second answer cannot be that old.
+pub struct Status(pub(crate) [Cluster; 2]);
+
+impl Grid {
+    /// Asks every node how it is. `ca` is the file of the authority that signed their certificates.
+    pub async fn status(&self, ca: Option<PathBuf>) -> Result<Status> {
+        let api = self.coordinators.iter().filter(|node| !self.is_draining(node)).map(Node::url).collect();
+        let client = Client::new(Settings { api, token: self.root_token.clone(), ca })?;
+        let look = async || client.cluster().await.context("this step must first ask the running grid");
+        Ok(Status([look().await?, look().await?]))
+    }
+}
