@@ -133,6 +133,13 @@ pub struct Activity {
     /// Attempts that wait for a free worker, or for a free notary.
     pub queued_for_workers: u32,
     pub queued_for_notaries: u32,
+    /// An estimate of the seconds until the job is finalized. It is null once the job has ended, and while it makes no progress.
+    #[serde(default)]
+    pub eta_s: Option<u64>,
+    /// An estimate of how much of the job's transfers and computing is done. It is 100 exactly when the job is finalized,
+    /// and null if the job failed or a new leader has yet to measure it.
+    #[serde(default)]
+    pub work_done_percent: Option<u8>,
     pub stages: Vec<StageActivity>,
 }
 

@@ -4,13 +4,23 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commit::NodeId;
 use assay_dataflow::JobId;
+use assay_ledger::Ledger;
 use assay_protocol::Build;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Outage,
+    Forecast, Outage,
+    forecast::Workload,
     state::{JobState, Pool, StageState, State},
 };
+
+/// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
+pub const TASK_RANGES: u32 = 96;
+
+/// The range that holds the task with this index, in a stage of `tasks` tasks.
+pub fn task_range(index: u32, tasks: u32) -> u32 {
+    (u64::from(index) * u64::from(tasks.min(TASK_RANGES)) / u64::from(tasks)) as u32
+}
 
 /// The fleet, and what each running job is doing on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +56,8 @@ pub struct JobActivity {
     pub stages: Vec<StageActivity>,
     /// What the job is waiting out, if anything.
     pub outage: Option<Outage>,
+    /// `None` until this leader has had a look at the job.
+    pub forecast: Option<Forecast>,
 }
 
 /// What one stage is doing.
@@ -57,6 +69,8 @@ pub struct StageActivity {
     pub speculated: u32,
     /// Outputs that somebody holds.
     pub held: u32,
+    /// A bit for each [`task_range`], which is set if a worker is running one of its tasks.
+    pub running_ranges: u128,
 }
 
 impl Activity {
@@ -76,8 +90,33 @@ impl Activity {
                 }
             }
         }
+        for attempt in state.attempts.values().filter(|attempt| attempt.is_making()) {
+            let Some(job) = activity.jobs.get_mut(&attempt.job) else { continue };
+            let tasks = state.stage(attempt.job, attempt.task.stage).tasks.len() as u32;
+            job.stages[usize::from(attempt.task.stage)].running_ranges |=
+                1 << task_range(attempt.task.index, tasks);
+        }
         activity
     }
+}
+
+/// Measures each job that is due for it. A new leader waits until its runners are back, or their return would look like progress.
+pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
+    if state.now != state.last_tick || state.is_expecting_runners() {
+        return;
+    }
+    let (now, mut cores) = (state.now, None);
+    for job in ledger.running_jobs() {
+        if state.jobs.get(&job.id).is_some_and(|soft| soft.forecaster.is_due(now)) {
+            let workload = Workload::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
+            state.job_mut(job.id).forecaster.observe(now, workload);
+        }
+    }
+}
+
+fn working_cores(state: &State) -> u64 {
+    let workers = state.fleet.iter().filter(|runner| !runner.is_notary() && runner.takes_work());
+    workers.map(|worker| u64::from(worker.cores)).sum()
 }
 
 impl JobActivity {
@@ -87,6 +126,7 @@ impl JobActivity {
             running: stage.running,
             speculated: stage.speculated,
             held: stage.available,
+            running_ranges: 0,
         };
         Self {
             queued_for_workers: narrow + gather,
@@ -95,6 +135,7 @@ impl JobActivity {
             able_notaries: state.fleet.ranked(id, Pool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
+            forecast: job.forecaster.latest(),
         }
     }
 }

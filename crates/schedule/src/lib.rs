@@ -15,11 +15,14 @@
 //!   slow and hostile workers, and `policy::placement`, which says who gets a task.
 //! - `state` holds the facts and the measurements, and keeps its own indexes true.
 //! - `params` holds every number that could be tuned.
+//!
+//! `activity` and `forecast` stand apart: they only report to people, and no decision reads them.
 
 #![warn(missing_docs)]
 
 mod activity;
 mod events;
+mod forecast;
 mod interface;
 mod params;
 mod policy;
@@ -28,8 +31,9 @@ mod step;
 
 use std::time::Duration;
 
-pub use activity::{Activity, JobActivity, StageActivity};
+pub use activity::{Activity, JobActivity, StageActivity, TASK_RANGES, task_range};
 use assay_ledger::Ledger;
+pub use forecast::Forecast;
 pub use interface::{Effect, Event, Outage, Proposal, Start};
 use rand::{SeedableRng, rngs::StdRng};
 use state::State;
@@ -63,6 +67,7 @@ impl Scheduler {
     pub fn step(&mut self, ledger: &Ledger, now: Duration) -> Vec<Effect> {
         self.state.now = now;
         step::run(&mut self.state, &mut self.rng, ledger);
+        activity::renew_forecasts(&mut self.state, ledger);
         std::mem::take(&mut self.state.effects)
     }
 

@@ -189,6 +189,7 @@ fn main() {
         run.messages_to_coordinators,
         if run.correct { "correct" } else { "WRONG OR STUCK" },
     );
+    println!("from a third of the way on: {}", run.eta_errors);
     if let Some((_, leg)) = options.real() {
         let (real, simulated) =
             (number(&leg["seconds"]) - number(&leg["upload_seconds"]), run.seconds - run.upload_seconds);

@@ -13,6 +13,7 @@ mod data;
 mod disk;
 mod due;
 mod duties;
+mod eta;
 mod grid;
 mod leader;
 pub mod lines;
@@ -27,6 +28,7 @@ mod timeline;
 mod tricks;
 
 pub use conduct::{ATTACKS, Conduct, Spread};
+pub use eta::EtaErrors;
 pub use grid::{Assigned, Sim, Totals};
 pub use model::{JobModel, Machine, StageModel, Timing, Wire};
 pub use node::NodeIndex;

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Conduct, NodeIndex, Sample, Sim, Spread,
+    Conduct, EtaErrors, NodeIndex, Sample, Sim, Spread,
     profile::{Liars, Profile, tidewater_job},
 };
 
@@ -16,6 +16,8 @@ use crate::{
 const WORST_LIE: Spread = Spread::Pieces(63);
 /// A timeline has about this many lines for as long as the floor.
 const SAMPLES_PER_FLOOR: f64 = 16.0;
+/// The ETA is looked at this often in as long as the floor.
+const ETAS_PER_FLOOR: f64 = 200.0;
 /// How long a PC sleeps.
 const NAP: Duration = Duration::from_secs(60);
 /// The bases in a megabyte of FASTQ.
@@ -38,6 +40,7 @@ pub struct Run {
     pub stage_seconds: Vec<f64>,
     /// How long the small job took, if there was one and it ended first.
     pub small_job_seconds: Option<f64>,
+    pub eta_errors: EtaErrors,
     pub progress: Progress,
     /// How many attempts were given to hostile workers.
     pub hostile_attempts: u64,
@@ -107,6 +110,7 @@ impl Profile {
         let (mut seconds, mut stage_seconds, mut sampled) =
             (0.0, Vec::new(), (0.0, run.grid.totals().clone()));
         let (mut small_job, mut small_job_seconds) = (None, None);
+        let mut etas = Vec::<(f64, Option<u64>)>::new();
         while run.grid.job(job).ending.is_none() && seconds < FLOORS_MAX * floor + DAY_SECONDS {
             run.grid.step();
             seconds = (run.grid.now() - began).as_secs_f64();
@@ -117,6 +121,9 @@ impl Profile {
                 let small =
                     *small_job.get_or_insert_with(|| grid.submit(tidewater_job(SMALL_JOB_BASES, 1, 1, 1)));
                 small_job_seconds = grid.is_right(small).then_some(seconds - at);
+            }
+            if etas.last().is_none_or(|&(at, _)| seconds >= at + floor / ETAS_PER_FLOOR) {
+                etas.push((seconds, grid.activity().jobs.get(&job).and_then(|job| job.forecast?.eta_s)));
             }
             let interval = (floor / SAMPLES_PER_FLOOR).max(seconds / (4.0 * SAMPLES_PER_FLOOR));
             if seconds >= sampled.0 + interval || grid.job(job).ending.is_some() {
@@ -135,6 +142,7 @@ impl Profile {
             stage_seconds,
             small_job_seconds,
             hostile_attempts,
+            eta_errors: EtaErrors::of(&etas, seconds),
             ..self.measure(&run.grid, job, seconds)
         }
     }
@@ -153,6 +161,7 @@ impl Profile {
             floor_seconds: 0.0,
             stage_seconds: Vec::new(),
             small_job_seconds: None,
+            eta_errors: EtaErrors::default(),
             progress: job.progress,
             hostile_attempts: 0,
             lies: totals.lies,

@@ -53,6 +53,15 @@ fn liars_and_churn_do_not_hold_up_a_job() {
     assert_at_most(1.75, &on_every_seed(&Profile::pilot()), Run::time_vs_floor);
 }
 
+/// These seeds were not among those that the forecast was developed on.
+#[test]
+fn the_eta_is_within_a_quarter_from_a_third_of_the_way() {
+    let runs =
+        run_all([(Profile::pilot().calm(), 101), (Profile::pilot(), 102), (Profile::miniature(), 103)]);
+    assert_at_most(0.25, &runs, |run| run.eta_errors.worst_of_total);
+    assert_at_most(0.25, &runs, |run| 1.0 - run.eta_errors.share_within_a_quarter);
+}
+
 /// The floor allows for the very slow lines, but not for the capacity that is lost in mid-job.
 #[test]
 fn very_slow_lines_and_sleeping_pcs_do_not_hold_up_a_job() {

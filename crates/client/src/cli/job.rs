@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::anyhow;
@@ -20,6 +20,8 @@ use super::{
 };
 use crate::{Client, Error, Selection};
 
+/// How often `job wait` reports progress when stderr is not a terminal.
+const LOG_PERIOD: Duration = Duration::from_secs(30);
 const JOB: &str = "A job's id, the first few digits of its id, or its name";
 
 #[derive(clap::Subcommand)]
@@ -168,11 +170,12 @@ async fn fetch(grid: &Grid, job: &str, only: &Selection, out: &Path, output: Out
     output.print(&json!({ "id": job, "root": root, "files": files.len(), "bytes": bytes }), text)
 }
 
-/// A bar for each stage, and a line for the job as a whole.
+/// A bar for each stage, one for the job as a whole, and a line of details.
 #[derive(Default)]
 struct StageBars {
     screen: MultiProgress,
     bars: Vec<ProgressBar>,
+    logged: Option<Instant>,
     in_outage: bool,
     told_of_no_workers: bool,
     /// The warnings of the previous status, and whether they have been printed.
@@ -185,6 +188,7 @@ impl StageBars {
         match news {
             Ok(status) => {
                 self.draw(status);
+                self.log(status);
                 self.warn(status.activity.warnings());
             }
             Err(_) if self.in_outage => {}
@@ -215,16 +219,28 @@ impl StageBars {
                 let template = "{prefix:>10} {bar:32.cyan/dim} {human_pos}/{human_len}  {msg}";
                 bar(template, stage.tasks.into()).with_prefix(stage.name.clone())
             });
-            let whole = bar("{prefix:>10} {elapsed}  {msg}", 0);
-            self.bars = stages.chain([whole]).map(|bar| self.screen.add(bar)).collect();
+            let whole = bar("{prefix:>10} {bar:32.green/dim} {msg}", 100);
+            let details = bar("{elapsed:>10} {wide_msg}", 0);
+            self.bars = stages.chain([whole, details]).map(|bar| self.screen.add(bar)).collect();
         }
         for ((bar, stage), now) in self.bars.iter().zip(&status.stages).zip(&status.activity.stages) {
             bar.set_position(stage.committed.into());
             bar.set_message(format!("{} proven", now.proven));
         }
-        if let Some(whole) = self.bars.last() {
+        if let [.., whole, details] = &self.bars[..] {
+            details.set_message(format!("{}; {}", show::fleet_at_work(status), show::checks(status)));
             whole.set_prefix(status.phase.name());
-            whole.set_message(format!("{}; {}", show::fleet_at_work(status), show::checks(status)));
+            whole.set_position(status.activity.work_done_percent.map_or(whole.position(), u64::from));
+            whole.set_message(show::outlook(&status.activity));
+        }
+    }
+
+    /// Bars show only on a terminal. A log file gets a line now and then instead.
+    fn log(&mut self, status: &JobStatus) {
+        let logged = *self.logged.get_or_insert_with(Instant::now);
+        if self.screen.is_hidden() && logged.elapsed() >= LOG_PERIOD {
+            eprintln!("Job {} is {}: {}.", status.id, status.phase.name(), show::outlook(&status.activity));
+            self.logged = Some(Instant::now());
         }
     }
 }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use assay_api::{
-    Account, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation, JobInput,
-    JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest, SignedReceipt, StoreHealth, TokenInfo,
-    numeric_params,
+    Account, Activity, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation,
+    JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest, SignedReceipt, StoreHealth,
+    TokenInfo, numeric_params,
 };
 use assay_kernel::InputSummary;
 use assay_protocol::Project;
@@ -46,7 +46,12 @@ pub fn headline(status: &JobStatus) -> String {
         (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
         (_, Some(why)) => format!("Job {id} {}", failure(why)),
         _ => {
-            let state = format!("Job {id} is {}: {}.", phase.name(), fleet_at_work(status));
+            let state = format!(
+                "Job {id} is {}: {}; {}.",
+                phase.name(),
+                outlook(&status.activity),
+                fleet_at_work(status)
+            );
             [vec![state], status.activity.warnings()].concat().join("\n")
         }
     }
@@ -77,6 +82,23 @@ fn input(JobInput { files, first_file }: &JobInput) -> String {
 pub fn share_of_files(files: usize, signed: &SignedReceipt) -> String {
     let all = count(signed.files.len() as u64, "file");
     if files < signed.files.len() { format!("{} of {all}", HumanCount(files as u64)) } else { all }
+}
+
+/// "42% done, about 3 min left".
+pub fn outlook(activity: &Activity) -> String {
+    let left = activity
+        .eta_s
+        .map_or("time left unknown".into(), |eta_s| format!("about {} left", rough_time(eta_s)));
+    activity.work_done_percent.map_or(left.clone(), |percent| format!("{percent}% done, {left}"))
+}
+
+/// An estimate, with no more digits than it deserves.
+fn rough_time(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7200 => format!("{:.0} min", seconds as f64 / 60.0),
+        _ => format!("{:.1} h", seconds as f64 / 3600.0),
+    }
 }
 
 pub fn fleet_at_work(JobStatus { activity, .. }: &JobStatus) -> String {
@@ -129,7 +151,10 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
 fn phase(job: &JobStatus) -> String {
     match job.failure.as_deref() {
         Some(JobStatus::CANCELLED) => JobStatus::CANCELLED.into(),
-        _ => job.phase.name().into(),
+        _ => match job.activity.work_done_percent.filter(|_| !job.phase.is_final()) {
+            Some(percent) => format!("{} {percent}%", job.phase.name()),
+            None => job.phase.name().into(),
+        },
     }
 }
 
@@ -333,6 +358,7 @@ mod tests {
             "convicted": ["ab".repeat(32)],
             "activity": {
                 "workers_online": 25_000, "running": 1, "queued_for_workers": 0, "queued_for_notaries": 0,
+                "eta_s": 1_500, "work_done_percent": 71,
                 "stages": [now(1_990), now(100_000)],
             },
         });

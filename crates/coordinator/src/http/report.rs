@@ -80,6 +80,11 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
         running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
         queued_for_workers: soft.queued_for_workers,
         queued_for_notaries: soft.queued_for_notaries,
+        eta_s: soft.forecast.and_then(|forecast| forecast.eta_s),
+        work_done_percent: match job.phase {
+            ledger::Phase::Finalized => Some(100),
+            _ => soft.forecast.map(|forecast| forecast.work_done_percent),
+        },
         stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
     }
 }

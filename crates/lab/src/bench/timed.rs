@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use assay_api::{Acknowledged, JobStatus, Phase};
 use assay_dataflow::JobId;
+use assay_sim::EtaErrors;
 use serde_json::{Value, json};
 
 use super::{
@@ -61,6 +62,7 @@ pub struct Timed {
     pub cpu: Cpu,
     /// Requests that failed count too, for as long as they took.
     pub status_p99_ms: f64,
+    pub eta_errors: EtaErrors,
 }
 
 /// In seconds.
@@ -153,6 +155,7 @@ impl Timed {
             upload_seconds: upload.wall.as_secs_f64(),
             cpu,
             status_p99_ms,
+            eta_errors: timeline.eta_errors(wall),
         })
     }
 
@@ -167,6 +170,7 @@ impl Timed {
             "upload_seconds": self.upload_seconds,
             "cpu_seconds": self.cpu,
             "status_p99_ms": self.status_p99_ms,
+            "eta_errors": self.eta_errors,
             "failure": self.status.failure,
             "widths": widths,
             "progress": self.status.progress,

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use assay_api::JobStatus;
+use assay_sim::EtaErrors;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 const MARKS: [f64; 4] = [f64::MIN_POSITIVE, 0.5, 0.95, 1.0];
@@ -13,18 +14,30 @@ pub struct Timeline {
     label: Option<String>,
     told: Instant,
     acknowledged: Option<f64>,
+    /// Each ETA that was seen, and how long after the acknowledgement.
+    etas: Vec<(f64, Option<u64>)>,
     stages: Vec<[[Option<f64>; MARKS.len()]; 2]>,
 }
 
 impl Timeline {
     pub fn begin(label: Option<&str>) -> Self {
         let now = Instant::now();
-        Self { began: now, label: label.map(String::from), told: now, acknowledged: None, stages: Vec::new() }
+        Self {
+            began: now,
+            label: label.map(String::from),
+            told: now,
+            acknowledged: None,
+            etas: Vec::new(),
+            stages: Vec::new(),
+        }
     }
 
     pub fn see(&mut self, status: &JobStatus) {
         let now = self.began.elapsed().as_secs_f64();
-        self.acknowledged.get_or_insert(now);
+        let acknowledged = *self.acknowledged.get_or_insert(now);
+        if !status.phase.is_final() {
+            self.etas.push((now - acknowledged, status.activity.eta_s));
+        }
         self.stages.resize(status.stages.len(), Default::default());
         for (at, (stage, rows)) in status.stages.iter().zip(&mut self.stages).enumerate() {
             let proven = status.activity.stages.get(at).map_or(0, |activity| activity.proven);
@@ -43,10 +56,18 @@ impl Timeline {
             let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.standing));
             let (counts, activity) = (counts.collect::<Vec<_>>().join(", "), &status.activity);
             let (running, workers) = (activity.running, activity.workers_online);
+            let done = activity.work_done_percent.unwrap_or(0);
+            let eta =
+                activity.eta_s.map_or("unknown".into(), |eta_s| format!("at {:.0} s", now + eta_s as f64));
             eprintln!(
-                "{label}  {now:5.0} s  proven/standing: {counts}; {running} attempts on {workers} workers"
+                "{label}  {now:5.0} s  {done:2}%, end {eta}; proven/standing: {counts}; {running} attempts on {workers} workers"
             );
         }
+    }
+
+    /// How good the ETAs were, for a job that ended so long after the timeline began.
+    pub fn eta_errors(&self, ended: Duration) -> EtaErrors {
+        EtaErrors::of(&self.etas, ended.as_secs_f64() - self.acknowledged.unwrap_or_default())
     }
 
     pub fn print(&self, status: &JobStatus) {

@@ -6,6 +6,7 @@
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::Result;
+use assay_sim::EtaErrors;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use serde_json::{Map, Value, json};
@@ -178,6 +179,9 @@ fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
     let seconds = |leg: &Outcome| leg.timed.seconds;
     let t = unchecked.map(seconds).or(t);
     let small_jobs = legs.iter().filter_map(|(_, leg)| leg.small_job_seconds);
+    let worst_eta = |error: fn(EtaErrors) -> f64| {
+        legs.iter().map(|(_, leg)| error(leg.timed.eta_errors)).reduce(f64::max)
+    };
     json!({
         "profile": setup.name,
         "correct": legs.iter().all(|(_, leg)| leg.is_correct == Some(true)),
@@ -189,6 +193,8 @@ fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
         "calm_regenerated_share": calm.map(Outcome::regenerated_share),
         "input_sent_times": hostile.map(Outcome::input_sent_times),
         "small_job_seconds": small_jobs.reduce(f64::max),
+        "eta_error_of_total": worst_eta(|errors| errors.worst_of_total),
+        "eta_error_of_remaining": worst_eta(|errors| errors.worst_of_remaining),
         "seconds": hostile.map(seconds),
         "seconds_calm": calm.map(seconds),
         "seconds_unchecked": t,

@@ -12,7 +12,7 @@ use super::{
     meter::{RateMeter, RateSample, RecentMedian},
     read_order::{ReadOrder, is_ordered_read},
 };
-use crate::Outage;
+use crate::{Outage, forecast::Forecaster};
 
 pub(crate) struct JobState {
     pub stages: Vec<StageState>,
@@ -33,6 +33,7 @@ pub(crate) struct JobState {
     /// The workers that have some of its bytes to send.
     pub debts: BTreeMap<NodeId, Debt>,
     pub turns: Turns,
+    pub forecaster: Forecaster,
 }
 
 /// What it means for a job that holders serve all jobs in turns, until its last byte is sent. Both figures are 1 when it is alone.
@@ -200,6 +201,7 @@ impl JobState {
             flowing_at: Duration::ZERO,
             debts: BTreeMap::new(),
             turns: Turns::ALONE,
+            forecaster: Forecaster::default(),
         }
     }
 

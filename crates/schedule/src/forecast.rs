@@ -1,0 +1,157 @@
+//! How much of a job's work is done, and when it will end.
+//!
+//! Counting tasks answers neither question: reducers fetch for minutes and then finish in a wave, and one task may move
+//! a hundred times the bytes of another. So a job is measured by what it needs of three resources: the workers' uplinks,
+//! the notaries' links, and the workers' cores. The time left is what the most needed resource would take at its full
+//! capacity, divided by how busy the job has lately kept any of them. Audits, repairs, churn and other jobs are not
+//! modelled. They show as a lower utilization.
+//!
+//! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
+
+mod workload;
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::workload::Workload;
+use self::workload::{Item, Resource};
+
+/// How often a job is measured.
+const PERIOD: Duration = Duration::from_millis(250);
+/// Rates are measured over the latest half of the job so far, within these limits. No rate is trusted before the first.
+const WINDOW_MIN: Duration = Duration::from_secs(1);
+const WINDOW_MAX: Duration = Duration::from_secs(30 * 60);
+/// About how many earlier measurements are kept for each job.
+const SAMPLES_PER_WINDOW: u32 = 32;
+/// A job that uses less than this share of every resource is as good as stalled, and gets no ETA.
+const UTILIZATION_MIN: f64 = 1e-3;
+
+/// The leader's estimate for one running job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The share of the job's work that is done. It stays below 100, and falls if a stage turns out larger than assumed.
+    pub work_done_percent: u8,
+    /// The seconds until the job is finalized, or `None` while it has made no recent progress.
+    pub eta_s: Option<u64>,
+    /// The bytes that have been delivered so far, not counting repeats.
+    pub bytes_moved: u64,
+}
+
+/// Turns the successive measurements of one job into forecasts.
+#[derive(Default)]
+pub(crate) struct Forecaster {
+    began: Option<Duration>,
+    next_due: Duration,
+    /// Earlier measurements, the oldest first. Rates are measured from that one.
+    history: VecDeque<(Duration, Workload)>,
+    /// The highest rate seen on each resource. It is all that is known about the notaries' links.
+    peak_rates: [f64; Resource::ALL.len()],
+    latest: Option<Forecast>,
+}
+
+/// A job's use of one resource. Times are at its full capacity.
+struct Usage {
+    resource: Resource,
+    done_s: f64,
+    left_s: f64,
+    /// The recent rate, as a share of the capacity.
+    utilization: f64,
+}
+
+impl Forecaster {
+    pub fn latest(&self) -> Option<Forecast> {
+        self.latest
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_due
+    }
+
+    /// Takes in the job's state at `now`, and renews the forecast.
+    pub fn observe(&mut self, now: Duration, workload: Workload) {
+        let age = now - *self.began.get_or_insert(now);
+        let window = (age / 2).clamp(WINDOW_MIN, WINDOW_MAX);
+        while self.history.get(1).is_some_and(|(at, _)| *at + window <= now) {
+            self.history.pop_front();
+        }
+        let usages: Vec<_> = Resource::ALL.iter().filter_map(|&it| self.usage(it, now, &workload)).collect();
+        self.latest = Some(Forecast {
+            work_done_percent: work_done_percent(&usages),
+            eta_s: eta_s(&usages, &workload),
+            bytes_moved: workload.bytes_moved as u64,
+        });
+        if self.history.back().is_none_or(|(at, _)| *at + window / SAMPLES_PER_WINDOW <= now) {
+            self.history.push_back((now, workload));
+        }
+        self.next_due = now + PERIOD;
+    }
+
+    /// `None` if the resource's capacity is not known yet.
+    fn usage(&mut self, resource: Resource, now: Duration, workload: &Workload) -> Option<Usage> {
+        let items = workload.items(resource);
+        // Earlier progress is valued at today's sizes, so that a better estimate of a size is not taken for progress.
+        let done = |then: &[Item]| -> f64 {
+            items.iter().zip(then).map(|(now, then)| now.size * then.share_done).sum()
+        };
+        let earlier = self.history.front().filter(|(at, _)| *at + WINDOW_MIN <= now);
+        let rate = earlier
+            .map_or(0.0, |(at, then)| (done(items) - done(then.items(resource))) / (now - *at).as_secs_f64());
+        let peak_rate = &mut self.peak_rates[resource as usize];
+        *peak_rate = peak_rate.max(rate);
+        let (capacity, total) =
+            (peak_rate.max(workload.capacity(resource)), items.iter().map(|it| it.size).sum::<f64>());
+        (capacity > 0.0).then(|| Usage {
+            resource,
+            done_s: done(items) / capacity,
+            left_s: (total - done(items)) / capacity,
+            utilization: rate / capacity,
+        })
+    }
+}
+
+fn work_done_percent(usages: &[Usage]) -> u8 {
+    let (done_s, left_s) =
+        usages.iter().fold((0.0, 0.0), |(done, left), it| (done + it.done_s, left + it.left_s));
+    if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
+}
+
+fn eta_s(usages: &[Usage], workload: &Workload) -> Option<u64> {
+    let bottleneck = usages.iter().max_by(|one, other| one.left_s.total_cmp(&other.left_s))?;
+    let utilization = usages.iter().map(|usage| usage.utilization).fold(0.0, f64::max);
+    // A fleet cannot keep all its uplinks busy to the end: the last task's bytes travel over one line at a time.
+    let tail_s = if bottleneck.resource == Resource::WorkerUplinks { workload.last_task_s } else { 0.0 };
+    (utilization >= UTILIZATION_MIN).then(|| (bottleneck.left_s / utilization + tail_s).ceil() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The forecast after a job has been watched for `seconds`. It has 1,000 bytes to send over uplinks that carry 20 a
+    /// second, and `sent` says how many have gone by each second.
+    fn forecast_after(seconds: u64, sent: impl Fn(f64) -> f64) -> Forecast {
+        let mut forecaster = Forecaster::default();
+        for second in 0..=seconds {
+            let mut workload = Workload::with_capacities([20.0, 0.0, 0.0]);
+            workload.add(Resource::WorkerUplinks, 1000.0, sent(second as f64) / 1000.0);
+            forecaster.observe(Duration::from_secs(second), workload);
+            assert!(forecaster.history.len() <= 2 * SAMPLES_PER_WINDOW as usize);
+        }
+        forecaster.latest().unwrap()
+    }
+
+    #[test]
+    fn the_eta_follows_the_recent_rate_and_not_the_nominal_one() {
+        let steady = forecast_after(32, |second| 15.625 * second);
+        assert_eq!((steady.work_done_percent, steady.eta_s), (50, Some(32)));
+        let late_start = forecast_after(64, |second| 15.625 * (second - 32.0).max(0.0));
+        assert_eq!(late_start.eta_s, Some(32));
+    }
+
+    #[test]
+    fn a_stalled_job_keeps_its_progress_and_loses_its_eta() {
+        let stalled = forecast_after(100_000, |second| (10.0 * second).min(250.0));
+        assert_eq!((stalled.work_done_percent, stalled.eta_s), (25, None));
+    }
+}

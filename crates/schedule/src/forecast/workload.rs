@@ -1,0 +1,208 @@
+//! What a job needs of each resource, and how much of that it has had.
+
+use assay_dataflow::{Cover, TaskId};
+use assay_ledger::Job;
+
+use crate::{
+    params::{DOWNLINK_WIDTH, GROWTH_ASSUMED},
+    state::State,
+};
+
+/// How many of a stage's tasks are looked at, to see how an output divides between the next stage and the notaries.
+const TASKS_SAMPLED: u32 = 64;
+/// How it is taken to divide if none of those tells.
+const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
+
+/// Something that a job may have to wait for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Resource {
+    /// In bytes: every output that is read by a later stage or by a notary.
+    WorkerUplinks,
+    /// In bytes: the input on its way out, and sealed or stored outputs on their way in.
+    NotaryLinks,
+    /// In seconds of one core.
+    WorkerCores,
+}
+
+impl Resource {
+    pub const ALL: [Self; 3] = [Self::WorkerUplinks, Self::NotaryLinks, Self::WorkerCores];
+}
+
+/// One stage's need of one resource for one purpose, such as fetching its inputs.
+pub(super) struct Item {
+    /// In the resource's unit.
+    pub size: f64,
+    /// From 0 to 1.
+    pub share_done: f64,
+}
+
+/// One measurement of a job. Every measurement of the same job has the same items, in the same order.
+#[derive(Default)]
+pub(crate) struct Workload {
+    items: [Vec<Item>; Resource::ALL.len()],
+    /// What the scheduler believes that each resource can do in a second, or 0 if it has no idea.
+    capacities: [f64; Resource::ALL.len()],
+    /// How long the transfers of one task of each unfinished stage take, one after another, on a typical line.
+    pub(super) last_task_s: f64,
+    pub(super) bytes_moved: f64,
+}
+
+impl Workload {
+    /// Measures a running job on a fleet with this many `cores`.
+    pub fn of(state: &State, job: &Job, cores: u64) -> Self {
+        let mut workload = Self::with_capacities([state.fleet.uplinks.total_rate, 0.0, cores as f64]);
+        let mut read = job.input.bytes as f64;
+        for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
+            let bytes = stage.bytes(read);
+            workload.add_transfers(&stage, bytes);
+            workload.add_computing(&stage);
+            workload.last_task_s += stage.last_task_s(bytes);
+            read = bytes.forwarded;
+        }
+        workload
+    }
+
+    pub(super) fn with_capacities(capacities: [f64; Resource::ALL.len()]) -> Self {
+        Self { capacities, ..Self::default() }
+    }
+
+    pub(super) fn items(&self, resource: Resource) -> &[Item] {
+        &self.items[resource as usize]
+    }
+
+    pub(super) fn capacity(&self, resource: Resource) -> f64 {
+        self.capacities[resource as usize]
+    }
+
+    pub(super) fn add(&mut self, resource: Resource, size: f64, share_done: f64) {
+        self.items[resource as usize].push(Item { size, share_done });
+    }
+
+    fn add_transfers(&mut self, stage: &StageProgress, StageBytes { read, written, forwarded }: StageBytes) {
+        let plan = stage.job.pipeline.stage(stage.stage);
+        let mut transfer = |links: &[Resource], bytes: f64, share_done: f64| {
+            links.iter().for_each(|&link| self.add(link, bytes, share_done));
+            self.bytes_moved += bytes * share_done;
+        };
+        match stage.job.pipeline.producer_stage(stage.stage) {
+            None => {
+                transfer(&[Resource::NotaryLinks], read, stage.share(stage.job.counts(stage.stage).standing))
+            }
+            Some(producers) => transfer(&[Resource::WorkerUplinks], read, stage.share_fetched(producers)),
+        }
+        let to_notaries = match plan.cover {
+            Cover::Seal => written,
+            // A notary makes its own copy of such an output.
+            Cover::NotaryRun => 0.0,
+            _ if plan.is_kept() => written - forwarded,
+            _ => 0.0,
+        };
+        transfer(&[Resource::WorkerUplinks, Resource::NotaryLinks], to_notaries, stage.share_at_notaries());
+    }
+
+    /// A stage's computing is unknown, and left out, until one of its tasks has finished.
+    fn add_computing(&mut self, stage: &StageProgress) {
+        let StageProgress { state, job, stage: at } = *stage;
+        let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
+        let all_s =
+            f64::from(plan.tasks) * state.stage(job.id, at).shortest_time.unwrap_or_default().as_secs_f64();
+        self.add(Resource::WorkerCores, all_s, stage.share(counts.standing));
+        if let Cover::FullAudit(auditors) = plan.cover {
+            self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven));
+        }
+    }
+}
+
+/// The bytes of all a stage's tasks together.
+#[derive(Clone, Copy)]
+struct StageBytes {
+    read: f64,
+    written: f64,
+    /// The part of `written` that the next stage reads. The rest is result files and witnesses for seals.
+    forwarded: f64,
+}
+
+/// How far one stage has come, counting the transfers that are under way.
+#[derive(Clone, Copy)]
+struct StageProgress<'a> {
+    state: &'a State,
+    job: &'a Job,
+    stage: u8,
+}
+
+impl StageProgress<'_> {
+    /// Sizes come from the outputs so far. While there is none, they are the scheduler's own assumption.
+    fn bytes(&self, read: f64) -> StageBytes {
+        let (counts, tasks) = (self.job.counts(self.stage), self.job.pipeline.stage(self.stage).tasks);
+        let written = match counts.standing {
+            0 if self.job.pipeline.producer_stage(self.stage).is_none() => read * GROWTH_ASSUMED as f64,
+            0 => read / GROWTH_ASSUMED as f64,
+            standing => counts.bytes as f64 / f64::from(standing) * f64::from(tasks),
+        };
+        StageBytes { read, written, forwarded: written * self.share_forwarded() }
+    }
+
+    /// The share of an output that is for the next stage. The ledger has the sizes of pieces only for tasks that write few.
+    fn share_forwarded(&self) -> f64 {
+        let (pipeline, plan) = (&self.job.pipeline, self.job.pipeline.stage(self.stage));
+        let of_task = |id: TaskId| {
+            let table =
+                self.job.task(id).output.as_ref()?.table.as_ref().filter(|table| table.bytes() > 0)?;
+            let forwarded = table.0.iter().take(pipeline.consumers(id).len()).map(|piece| piece.bytes as f64);
+            Some(forwarded.sum::<f64>() / table.bytes() as f64)
+        };
+        match pipeline.consumer_stage(self.stage) {
+            None => 0.0,
+            Some(_) if plan.extras.is_empty() => 1.0,
+            Some(_) => {
+                let mut sampled =
+                    (0..plan.tasks.min(TASKS_SAMPLED)).map(|index| TaskId::new(self.stage, index));
+                sampled.find_map(of_task).unwrap_or(SHARE_FORWARDED_ASSUMED)
+            }
+        }
+    }
+
+    fn share(&self, tasks: impl Into<f64>) -> f64 {
+        (tasks.into() / f64::from(self.job.pipeline.stage(self.stage).tasks)).min(1.0)
+    }
+
+    /// The share of its inputs that has arrived. Each running attempt is credited with the average of all readers.
+    fn share_fetched(&self, producers: u8) -> f64 {
+        let Self { state, job, stage } = *self;
+        let demand = &state.stage(job.id, producers).demand;
+        let pieces =
+            f64::from(demand.readers) * job.pipeline.reads(TaskId::new(stage, 0)).producers.len() as f64;
+        let arrived = if pieces > 0.0 { (1.0 - demand.pieces_lacking as f64 / pieces).max(0.0) } else { 0.0 };
+        self.share(
+            f64::from(job.counts(stage).standing) + f64::from(state.stage(job.id, stage).making) * arrived,
+        )
+    }
+
+    /// The share of its outputs that has reached the notaries, to be sealed or stored.
+    fn share_at_notaries(&self) -> f64 {
+        let Self { state, job, stage } = *self;
+        let (counts, soft) = (job.counts(stage), state.stage(job.id, stage));
+        let finished =
+            if job.pipeline.stage(stage).cover == Cover::Seal { counts.proven } else { counts.stored };
+        let being_read =
+            soft.running.saturating_sub(soft.making).min(counts.standing.saturating_sub(finished));
+        let awaited: f64 = soft.demand.active().map(|output| soft.demand.of(output).claimed()).sum();
+        self.share(f64::from(finished) + (f64::from(being_read) - awaited).max(0.0))
+    }
+
+    /// How long one task takes to get its inputs and send its output. It is 0 for the first stage, which is never last to
+    /// use the uplinks, and for a stage that is proven or whose size is still a guess.
+    fn last_task_s(&self, StageBytes { read, written, .. }: StageBytes) -> f64 {
+        let Self { state, job, stage } = *self;
+        let (plan, is_first) = (job.pipeline.stage(stage), job.pipeline.producer_stage(stage).is_none());
+        if is_first
+            || plan.cover == Cover::NotaryRun
+            || job.counts(stage).standing == 0
+            || job.stage_proven(stage)
+        {
+            return 0.0;
+        }
+        let senders = if job.pipeline.shuffled_from(stage).is_some() { DOWNLINK_WIDTH as f64 } else { 1.0 };
+        (read / senders + written) / f64::from(plan.tasks) / state.fleet.uplinks.typical_rate
+    }
+}
