@@ -26,6 +26,7 @@ mod pipelines;
 mod public;
 mod scientist;
 mod self_update;
+mod upgrade;
 mod user_seals;
 mod volunteer;
 

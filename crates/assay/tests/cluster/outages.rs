@@ -51,7 +51,7 @@ fn a_job_waits_out_the_loss_of_two_notaries_and_says_so() {
 
 /// Waits until `job status`, `job explain` and `job wait` have each said `words`.
 #[track_caller]
-fn await_warning(cluster: &Cluster, job: &str, words: &str) {
+pub fn await_warning(cluster: &Cluster, job: &str, words: &str) {
     for verb in ["status", "explain"] {
         let says = || Ok(cluster.command(["job", verb, job]).succeed()?.contains(words).then_some(()));
         until(&format!("`job {verb}` to say \"{words}\""), PATIENCE, says).unwrap();

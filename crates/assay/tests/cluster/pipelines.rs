@@ -13,10 +13,10 @@ pub const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/p
 pub const BUILD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/c/build");
 
 /// The example, built in a folder of its own, with some text to count.
-struct Words(TempDir);
+pub struct Words(TempDir);
 
 impl Words {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::with("")
     }
 
@@ -39,7 +39,7 @@ impl Words {
         self.0.path().join(name)
     }
 
-    fn args(&self, flags: &str) -> Vec<OsString> {
+    pub fn args(&self, flags: &str) -> Vec<OsString> {
         let files = ["--pipeline".into(), self.path("words.toml").into(), self.path("text").into()];
         flags.split_whitespace().map(OsString::from).chain(files).collect()
     }
