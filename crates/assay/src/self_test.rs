@@ -13,7 +13,7 @@ use assay_tidewater::{
 use assay_worker::KnownAnswer;
 
 const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
-const SANDBOX_V3: &str = "d66d8c765ee01f80abeb3470275a98abcbd6cf80f4d92a72cad5f5cbbf299901";
+const SANDBOX_V4: &str = "7b4e1875c0e15ed7b88f6fdfa3156eb73539a69c80b0c504fca310720e13b0c6";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -51,7 +51,7 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: vec![module],
         parts: vec![part],
-        fingerprint: SANDBOX_V3.parse()?,
+        fingerprint: SANDBOX_V4.parse()?,
         // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
         is_optional: true,
     })
