@@ -20,6 +20,7 @@ Entries record what was true when they were written. Start with the first.
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
 | [receipts](receipts.md) | Receipts that no byte can slip past. |
+| [rotation](rotation.md) | Changing the signing key and the tally secret under running jobs, and what that is worth after a theft. |
 | [user-seals](user-seals.md) | Running a stranger's check beside the grid's secrets, and noticing when it is unsound. |
 | [kinship](kinship.md) | All-pairs genetic distance, sealed by Freivalds' test, and what the trusted side then costs. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
@@ -31,6 +32,7 @@ Entries record what was true when they were written. Start with the first.
 | [torture](torture.md) | Holding the grid to its promises from outside. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
+| [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [replication](replication.md) | The log's speed, failover and space. |
 | [store](store.md) | Keeping what cannot be recomputed. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |

@@ -5,7 +5,7 @@
   only if no quorum could consist of absent and forgetful members. One that has long been dead is demoted, so that it is not waited for.
 - **Result:** no loss while a minority of disks have rolled back, whoever else is unreachable. Five restart with one dead, if it died
   10 s before. If all five stop together they need all five or the operator, and that is provably the best that can be done.
-- **Status:** current.
+- **Status:** current. [membership](membership.md) extends it to a cluster that grows and shrinks.
 
 ## The problem
 

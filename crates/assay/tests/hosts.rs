@@ -40,6 +40,11 @@ fn the_runbook_works() {
 }
 
 #[test]
+fn a_grid_of_one_host_grows_retires_that_host_and_rotates_its_secrets() {
+    play("grow.sh");
+}
+
+#[test]
 fn replacing_every_disk_in_turn_over_slow_links_loses_nothing_and_a_real_loss_is_reported() {
     play("replace-disks.sh");
 }

@@ -87,9 +87,13 @@ impl Runner {
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
     }
 
-    /// The coordinators as they are now known, which may no longer be those of the invitation.
-    pub fn coordinators(&self) -> Vec<assay_protocol::Peer> {
-        self.node.roster().coordinators.iter().map(|member| member.peer.clone()).collect()
+    /// Gives the coordinators as they are known at each call, which may no longer be those of the invitation.
+    pub fn coordinators(&self) -> impl Fn() -> Vec<assay_protocol::Peer> + use<> {
+        let node = Arc::downgrade(&self.node);
+        move || {
+            let roster = node.upgrade().map(|node| node.roster());
+            roster.iter().flat_map(|roster| &roster.coordinators).map(|member| member.peer.clone()).collect()
+        }
     }
 
     /// Waits for a session.

@@ -8,6 +8,13 @@ use assay_commit::{NodeId, SecretKey};
 
 use crate::Grid;
 
+impl Grid {
+    /// Fails if these settings differ from `applied` in a way that `assay reconfigure` refuses.
+    pub fn check_edit_of(&self, applied: &Self) -> Result<()> {
+        check(applied, self, false)
+    }
+}
+
 /// Refuses to go from `before` to `after` if that would lock volunteers out, void receipts or running jobs, or lose
 /// results. With `forget_store`, the operator has accepted the last.
 pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {

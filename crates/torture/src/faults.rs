@@ -1,8 +1,9 @@
 //! Harms nodes at random, and heals them.
 //!
 //! Coordinators, notaries and workers suffer at the same time, each within what the grid says it can bear: see the
-//! three modules. This one has the harms that they share.
+//! three modules. So does an operator's [`Change`]. This one has the harms that they share.
 
+mod changes;
 mod coordinators;
 mod notaries;
 mod outages;
@@ -19,6 +20,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub use self::changes::Change;
 use crate::{
     clients::{Clients, Order},
     grid::Grid,
@@ -104,7 +106,7 @@ impl<'a> Faults<'a> {
             coordinators: Mutex::new(coordinators),
             notaries: Mutex::new(notaries::Notaries::new(notaries)),
             workers: workers.into_iter().map(Mutex::new).collect(),
-            invitations: RefCell::new(workers::invitations(grid).await?),
+            invitations: RefCell::new(workers::invitations(grid, "newcomer").await?),
             refused: RefCell::default(),
         })
     }
@@ -120,6 +122,12 @@ impl<'a> Faults<'a> {
             try_join_all([fork(), fork()].map(|rng| self.harm_workers(end, rng))),
         )?;
         Ok(recovered)
+    }
+
+    /// The faults of the workers alone, until `end`.
+    pub async fn harm_only_workers(&self, end: Instant, rng: &mut StdRng) -> Result<()> {
+        let mut fork = || StdRng::from_rng(rng);
+        tokio::try_join!(self.harm_workers(end, fork()), self.recruit_liars(end, fork())).map(drop)
     }
 
     /// Records and restarts whoever has crashed since a fault last looked.

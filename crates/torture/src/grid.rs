@@ -1,7 +1,9 @@
 //! The grid as a client sees it. Every call is written to the record, whatever came of it.
 
 use std::{
+    cell::{OnceCell, RefCell},
     fs,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -41,6 +43,10 @@ pub struct Access {
 
 pub struct Grid {
     access: Access,
+    /// The coordinators' URLs as they are now.
+    api: RefCell<Vec<String>>,
+    /// The grid key that receipts must follow from.
+    pinned: OnceCell<String>,
     http: reqwest::Client,
     pub record: Recorder,
     /// Folder for inputs and fetched results.
@@ -103,11 +109,26 @@ impl Grid {
         let pem = access.ca.as_ref().map(fs::read).transpose().context("cannot read the authority")?;
         let authorities = reqwest::Certificate::from_pem_bundle(&pem.unwrap_or_default())?;
         let http = reqwest::Client::builder().no_proxy().timeout(HTTP_WAIT_MAX).tls_certs_only(authorities);
-        Ok(Self { access, http: http.build()?, record, scratch: scratch.to_owned(), patience })
+        let (api, pinned) = (RefCell::new(access.api.clone()), OnceCell::new());
+        Ok(Self { access, api, pinned, http: http.build()?, record, scratch: scratch.to_owned(), patience })
     }
 
     pub fn coordinators(&self) -> usize {
-        self.access.api.len()
+        self.api.borrow().len()
+    }
+
+    /// The coordinators have changed. A client that was using one whose place is gone gets another.
+    pub fn move_to(&self, api: Vec<String>) {
+        self.record.note(Event::Resized { coordinators: api.len() });
+        self.api.replace(api);
+    }
+
+    /// From now on, accepts only receipts by the key that the grid has now, or by its successors.
+    pub async fn pin_key(&self) -> Result<()> {
+        let status = self.cluster_status().await.unwrap_or_default();
+        let key = status["grid_key"].as_str().context("the grid does not name its key")?;
+        self.pinned.get_or_init(|| key.to_owned());
+        Ok(())
     }
 
     /// The operator's token. Whatever takes no other is done with it.
@@ -120,15 +141,20 @@ impl Grid {
     }
 
     fn request_as(&self, token: &str, method: Method, via: usize, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.access.api[via])).bearer_auth(token)
+        self.http
+            .request(method, format!("{}{path}", self.api.borrow()[via % self.coordinators()]))
+            .bearer_auth(token)
     }
 
     /// A client's command, which tries coordinator `first` before the others.
     fn command(&self, token: &str, first: usize, words: &str) -> Command {
-        let mut api = self.access.api.clone();
-        api.rotate_left(first);
+        let mut api = self.api.borrow().clone();
+        api.rotate_left(first % self.coordinators());
         let mut command = assay(words);
         command.env("ASSAY_API", api.join(",")).env("ASSAY_TOKEN", token);
+        command
+            .env("XDG_CACHE_HOME", &self.scratch)
+            .envs(self.pinned.get().map(|key| ("ASSAY_GRID_KEY", key)));
         command.envs(self.access.ca.iter().map(|ca| ("ASSAY_CA", ca)));
         command
     }
@@ -215,6 +241,8 @@ impl Grid {
                     verified_root: verified.ok().cloned(),
                     same_files: holds(&dir, files),
                     signature: receipt["signature"].to_string(),
+                    signer: receipt["grid_key"].to_string(),
+                    contents: contents_of(&receipt),
                     risk: receipt["risk"]["collusion"].as_f64(),
                 })
             })
@@ -267,6 +295,15 @@ impl Grid {
         self.record.since(start, Event::Awaited { what, done });
         done
     }
+}
+
+/// A hash of all that a receipt says, apart from who signed it.
+fn contents_of(receipt: &Value) -> u64 {
+    let fields = receipt.as_object().into_iter().flatten();
+    let said: Vec<_> = fields
+        .filter(|(name, _)| !["grid_key", "signature", "key_changes"].contains(&name.as_str()))
+        .collect();
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(json!(said).to_string())
 }
 
 /// Whether `dir` has each of `files`.

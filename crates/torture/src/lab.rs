@@ -56,24 +56,32 @@ impl Lab {
     pub async fn start(dir: &Path, options: &str) -> Result<Self> {
         output(assay(&format!("lab up {options}")).arg(dir)).await.context("lab up failed")?;
         output(assay("lab down").arg(dir)).await.context("lab down failed")?;
-        let mut lab: Self = serde_json::from_slice(&fs::read(dir.join("cluster.json"))?)?;
-        for node in &mut lab.nodes {
-            node.log = dir.join("logs").join(format!("{}.log", node.name));
-            node.back_up()?;
-            if node.role != "worker" {
-                node.disk = LoopDisk::mount(&node.dir).ok();
-                node.restore()?;
-            }
-            node.start()?;
-        }
+        let mut lab = Self::read(dir)?;
+        lab.nodes.iter_mut().try_for_each(|node| node.adopt(dir))?;
         if lab.nodes.iter().all(|node| node.disk.is_none()) {
             eprintln!("No hung disks: they need root, loop devices and `mkfs.ext4`.");
         }
         Ok(lab)
     }
+
+    /// Starts nothing.
+    pub fn read(dir: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(dir.join("cluster.json"))?)?)
+    }
 }
 
 impl Node {
+    /// Takes a first backup of a node of the lab in `lab`, and starts it as a child of ours.
+    pub fn adopt(&mut self, lab: &Path) -> Result<()> {
+        self.log = lab.join("logs").join(format!("{}.log", self.name));
+        self.back_up()?;
+        if self.role != "worker" {
+            self.disk = LoopDisk::mount(&self.dir).ok();
+            self.restore()?;
+        }
+        self.start()
+    }
+
     pub fn start(&mut self) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.argv[0]);

@@ -30,6 +30,9 @@ pub(crate) struct Load {
 pub(crate) struct Cluster {
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     coordinators: u8,
+    /// Start with one host instead. Between storms, grow, retire hosts and rotate secrets, each at least once
+    #[arg(long, conflicts_with = "coordinators")]
+    pub changes: bool,
     #[arg(long, default_value_t = 16)]
     workers: usize,
     /// The first liars. Each that is thrown out is followed by one of a random kind
@@ -57,8 +60,9 @@ impl Load {
 
 impl Cluster {
     pub fn options(&self, seed: u64) -> String {
-        let Self { coordinators, workers, liars, link, assurance, failures_max } = self;
-        let nodes = format!("--coordinators {coordinators} --workers {workers} --liars {liars}");
+        let Self { coordinators, changes, workers, liars, link, assurance, failures_max } = self;
+        let trusted = if *changes { "1 --notaries 1".to_owned() } else { coordinators.to_string() };
+        let nodes = format!("--coordinators {trusted} --workers {workers} --liars {liars}");
         format!("{nodes} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}")
     }
 }

@@ -80,6 +80,10 @@ pub enum Event {
         coordinators: usize,
         jobs: Vec<String>,
     },
+    /// From now on the grid has this many coordinators.
+    Resized {
+        coordinators: usize,
+    },
     /// All faults are healed, for good, and the last look at every job follows.
     Settled,
     Fault {
@@ -128,6 +132,8 @@ pub enum Recovery {
     Withdrawal,
     /// With no more faults coming, every job ends.
     Drain,
+    /// The operator's next step is accepted once the last is installed, and a harmful edit is refused.
+    Change,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,6 +223,12 @@ pub struct Fetched {
     pub same_files: bool,
     /// The signature on its receipt.
     pub signature: String,
+    /// The key that made it.
+    #[serde(default)]
+    pub signer: String,
+    /// A hash of the rest of the receipt.
+    #[serde(default)]
+    pub contents: u64,
     /// The chance of collusion that its receipt states.
     pub risk: Option<f64>,
 }

@@ -3,16 +3,16 @@
 //! Storms of faults alternate with calms, in which every job must end. Without the calms a stuck job would go
 //! unnoticed, because the next failover or restart would shake it loose.
 
-use std::{fs, path::Path, time::Duration};
+use std::{cell::Cell, fs, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     clients::Clients,
-    faults::Faults,
+    faults::{Change, Faults},
     grid::{Access, Grid, until},
     lab::Lab,
     network::Network,
@@ -21,6 +21,8 @@ use crate::{
 };
 
 const STORM: Duration = Duration::from_secs(30);
+/// While a change is under way, clients and faults are told to go on for this long at a time.
+const STINT: Duration = Duration::from_secs(2);
 
 /// Runs a local grid in `dir` under faults, and writes `record`.
 pub async fn torture(
@@ -42,7 +44,22 @@ pub async fn torture(
 
     let mut left = Duration::from_secs(load.seconds);
     let mut healthy = true;
-    while healthy && !left.is_zero() {
+    let mut changes = Change::TOUR.into_iter().chain(Change::TOUR.into_iter().skip(1).cycle());
+    let mut changes_owed = if cluster.changes { Change::TOUR.len() } else { 0 };
+    if cluster.changes {
+        grid.pin_key().await?;
+    }
+    while healthy && (!left.is_zero() || changes_owed > 0) {
+        if let Some(change) = changes.next().filter(|_| cluster.changes) {
+            let (began, mut change_rng) = (Instant::now(), StdRng::from_rng(rng));
+            let changing = faults.change(change, dir, &mut change_rng);
+            healthy = under_load(grid, clients, &faults, load, rng, changing).await?;
+            (left, changes_owed) = (left.saturating_sub(began.elapsed()), changes_owed.saturating_sub(1));
+            eprintln!("A change is done: {change:?}");
+            if !healthy || left.is_zero() {
+                continue;
+            }
+        }
         let length = left.min(STORM);
         left -= length;
         let (end, mut storm_rng) = (Instant::now() + length, StdRng::from_rng(rng));
@@ -102,6 +119,45 @@ async fn round(
     };
     tokio::select! {
         healthy = async { Ok(storm.await? && grid.expect(Recovery::Drain, drained).await) } => healthy,
+        _ = async { tokio::join!(work, clients.browse()) } => unreachable!("onlookers never tire"),
+    }
+}
+
+/// Like [`round`], for a change, whose length is not known beforehand. Workers fail throughout.
+async fn under_load(
+    grid: &Grid,
+    clients: &Clients<'_>,
+    faults: &Faults<'_>,
+    load: &Load,
+    rng: &mut StdRng,
+    change: impl Future<Output = Result<bool>>,
+) -> Result<bool> {
+    let (is_over, (done, drained)) = (&Cell::new(false), tokio::sync::oneshot::channel());
+    let stints = || std::iter::from_fn(|| (!is_over.get()).then(|| Instant::now() + STINT));
+    let client = async |mut rng: StdRng| {
+        for end in stints() {
+            clients.work(end, StdRng::from_rng(&mut rng)).await;
+        }
+    };
+    let owners = async {
+        for end in stints() {
+            clients.run_pipelines(end).await;
+        }
+    };
+    let work = join_all((0..load.clients).map(|_| client(StdRng::from_rng(rng))));
+    let work = async {
+        tokio::join!(work, owners);
+        done.send(())
+    };
+    let harm = async {
+        for end in stints() {
+            faults.harm_only_workers(end, rng).await?;
+        }
+        Ok(())
+    };
+    let storm = async { tokio::try_join!(change.inspect(|_| is_over.set(true)), harm) };
+    tokio::select! {
+        healthy = async { Ok(storm.await?.0 && grid.expect(Recovery::Drain, drained).await) } => healthy,
         _ = async { tokio::join!(work, clients.browse()) } => unreachable!("onlookers never tire"),
     }
 }

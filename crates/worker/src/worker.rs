@@ -124,7 +124,7 @@ impl Worker {
 
     /// For putting questions to the coordinators.
     pub(crate) fn asker(&self) -> Asker {
-        Asker::new(self.endpoint.clone(), self.runner.coordinators())
+        Asker::following(self.endpoint.clone(), self.runner.coordinators())
     }
 
     /// Takes on new limits without leaving the grid.

@@ -17,7 +17,9 @@ use super::{
 use crate::{Assay, waiting::block_on};
 
 /// The name under which the whole [`Grid`] is kept among the nodes' configurations.
-pub(super) const GRID: &str = "grid";
+const GRID: &str = "grid";
+/// The same as it was last written, to tell what has been edited since.
+const APPLIED: &str = "grid.applied";
 
 /// One step of a change.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -40,13 +42,17 @@ pub enum Change {
     Rotate { secret: Secret },
     /// Put the new secrets to use, if the nodes that are up have learned them
     FinishRotation,
+    /// Take up edits to config/grid.toml, unless they would harm the grid
+    Reconfigure,
 }
 
 impl Change {
     /// Rewrites the configurations and the manifest in `lab`. New nodes get their ports from `ports`.
     pub(crate) fn make(&self, assay: &Assay, lab: &Path, ports: &mut Ports) -> Result<Grid> {
         let mut grid: Grid = read(lab, GRID)?;
+        grid.check_edit_of(&read(lab, APPLIED)?)?;
         match self {
+            Self::Reconfigure => grid.changes.revision += 1,
             Self::Add { coordinators, notaries } => {
                 let mut nodes = |role, count: u8| {
                     let first =
@@ -70,6 +76,11 @@ impl Change {
         write(assay, lab, &grid)?;
         Ok(grid)
     }
+}
+
+pub(super) fn save(lab: &Path, grid: &Grid) -> Result<()> {
+    let text = toml::to_string(grid)?;
+    Ok([GRID, APPLIED].iter().try_for_each(|name| fs::write(config_file(lab, name), &text))?)
 }
 
 fn read<T: DeserializeOwned>(lab: &Path, name: &str) -> Result<T> {
@@ -97,7 +108,7 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
     if let Some(host) = &grid.relay {
         trusted.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
     }
-    fs::write(config_file(lab, GRID), toml::to_string(grid)?)?;
+    save(lab, grid)?;
 
     let mut manifest = Manifest::read(lab)?;
     for node in &mut trusted {

@@ -41,7 +41,7 @@ pub(super) fn node(lab: &Path, role: Role, number: usize, ports: &mut Ports) -> 
 pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }: &Part) -> Result<Manifest> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
     fs::write(Cabal::of(lab).log(), "")?;
-    fs::write(config_file(lab, super::changes::GRID), toml::to_string(grid)?)?;
+    super::changes::save(lab, grid)?;
     let is_here = |node: &&assay_setup::Node| trusted.contains(&node.name);
     let mut nodes = Vec::new();
     for host in grid.coordinators.iter().filter(is_here) {

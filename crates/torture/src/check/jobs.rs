@@ -17,6 +17,7 @@ pub struct History<'a> {
     older_jobs: BTreeSet<&'a str>,
     coordinators: usize,
     settled: Option<Time>,
+    has_rotated_key: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +61,8 @@ impl<'a> History<'a> {
                 self.coordinators = *coordinators;
                 self.older_jobs.extend(jobs.iter().map(String::as_str));
             }
+            Event::Resized { coordinators } => self.coordinators = *coordinators,
+            Event::Fault { kind, .. } if kind == "signing-key rotated" => self.has_rotated_key = true,
             Event::Settled => self.settled = Some(entry.end),
             Event::Intent { key, root, terms } => {
                 let key = self.keys.entry(key).or_default();
@@ -96,6 +99,7 @@ impl<'a> History<'a> {
             job.check_failure(id, key.is_some_and(|key| key.root.is_none()), found);
             if let Some(key) = key {
                 job.check_result(id, key.root, found);
+                job.check_receipts(id, self.has_rotated_key, found);
                 job.check_terms(id, key.terms, found);
                 self.check_last_look(id, job, found);
             }
@@ -196,7 +200,18 @@ impl<'a> Job<'a> {
             if fetched.verified_root.as_deref() != reference || !fetched.same_files {
                 found.add(Promise::RightResult, entry.start, id, format!("fetched {fetched:?}"));
             }
-            if fetched.signature != self.fetches[0].1.signature {
+        }
+    }
+
+    /// A receipt never changes, except that a new grid key signs it anew.
+    fn check_receipts(&self, id: &str, has_rotated_key: bool, found: &mut Findings) {
+        for (entry, fetched) in &self.fetches {
+            let contradicts = |(_, other): &(_, &Fetched)| {
+                let is_signed_anew = has_rotated_key && other.signer != fetched.signer;
+                other.contents != fetched.contents || other.signature != fetched.signature && !is_signed_anew
+            };
+            if self.fetches.iter().take_while(|(earlier, _)| !std::ptr::eq(*earlier, *entry)).any(contradicts)
+            {
                 found.add(Promise::ResultKept, entry.start, id, "its receipt changed");
             }
         }

@@ -20,7 +20,9 @@ fn poll(via: usize, status: Value) -> Value {
 }
 
 fn fetch() -> Value {
-    let fetched = json!({"verified_root": "right", "same_files": true, "signature": "signed", "risk": 0.001});
+    let fetched = json!({
+        "verified_root": "right", "same_files": true, "signature": "signed", "signer": "first", "contents": 1, "risk": 0.001,
+    });
     json!({"event": "fetch", "job": "job", "reply": {"ok": fetched}})
 }
 
@@ -113,6 +115,23 @@ fn a_slow_answer_may_be_old_but_a_later_one_may_not() {
     Record::faultless().with(44, 45, poll(0, status("verifying", 3))).breaks(&[NeverBackward]);
     Record::faultless().set(50, "convicted", json!([])).breaks(&[NeverBackward]);
     Record::faultless().set(50, "stages/0/convictions", json!(0)).breaks(&[NeverBackward]);
+}
+
+#[test]
+fn only_a_rotation_lets_another_key_sign_a_receipt_and_it_must_say_the_same() {
+    let rotated = || {
+        Record::faultless().with(
+            55,
+            55,
+            json!({"event": "fault", "kind": "signing-key rotated", "nodes": []}),
+        )
+    };
+    let sign_anew =
+        |record: Record| record.set(65, "signer", json!("second")).set(65, "signature", json!("other"));
+    sign_anew(rotated()).breaks(&[]);
+    sign_anew(Record::faultless()).breaks(&[ResultKept]);
+    sign_anew(rotated()).set(65, "contents", json!(2)).breaks(&[ResultKept]);
+    rotated().set(65, "signature", json!("other")).breaks(&[ResultKept]);
 }
 
 #[test]

@@ -38,7 +38,11 @@ impl Notaries {
         let lacks = |key: &Key| {
             let copies = held.iter().filter(|keys| keys.contains(key)).count();
             // The input is promised two copies, wherever they lie. None at all means that its job has ended.
-            if key.kind == Kind::Input { copies == 1 } else { copies > 0 && !held[*debtor].contains(key) }
+            if key.kind == Kind::Input {
+                copies == 1
+            } else {
+                (1..3).contains(&copies) && !held[*debtor].contains(key)
+            }
         };
         owed.iter().any(lacks).then_some(*debtor)
     }

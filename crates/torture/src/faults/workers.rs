@@ -26,8 +26,8 @@ const LIARS: [&str; 16] = [
 const STAGES: [&str; 6] = ["", "", "@count", "@shuffle", "@graph", "@summarize"];
 
 /// Accounts for newcomers, made beforehand because they must be able to arrive during an outage.
-pub(super) async fn invitations(grid: &Grid) -> Result<Vec<String>> {
-    let reply = grid.invite(0, (0..1_000).map(|index| format!("newcomer-{index}"))).await;
+pub(super) async fn invitations(grid: &Grid, name: &str) -> Result<Vec<String>> {
+    let reply = grid.invite(0, (0..1_000).map(|index| format!("{name}-{index}"))).await;
     reply.ok().cloned().with_context(|| format!("cannot invite workers: {reply:?}"))
 }
 
@@ -89,6 +89,17 @@ impl Faults<'_> {
             }
             sleep(Duration::from_secs(2)).await;
         }
+        Ok(())
+    }
+
+    /// Has every worker start with a new invitation from now on. This grid has no relay, which would get around its
+    /// partitions, so a worker that has lost its folder can find only the coordinators that its invitation names.
+    pub(super) async fn invite_afresh(&self) -> Result<()> {
+        let mut fresh = invitations(self.grid, &format!("newcomer-{}", self.grid.record.now())).await?;
+        for (worker, invitation) in self.workers.iter().zip(fresh.split_off(fresh.len() / 2)) {
+            *worker.lock().await.option("--invitation")? = invitation;
+        }
+        self.invitations.replace(fresh);
         Ok(())
     }
 

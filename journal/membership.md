@@ -1,0 +1,77 @@
+# Growing and shrinking a live grid
+
+- **Problem:** the number of coordinators was fixed at the founding, and a notary could be dropped with the last copy of a result on it. Raft can change its
+  members, but our disks may be backups, and a backup from when there was one member says that this one is a majority.
+- **Decision:** the operator's settings list the members, and the log follows them. A recovery goes by both. A draining notary owns nothing, and is
+  removed only when the others confirm their shares.
+- **Result:** one host grows to three and five and retires its founder under load and faults, with no promise broken: see [Torture](#torture).
+  A grid of one pauses while it grows, and no grid shrinks below three.
+- **Status:** current.
+
+## Where the list of members lives
+
+| Option | Buys | Costs |
+|---|---|---|
+| In the log alone, changed through the API, as in etcd | No restarts | The only record that the grid has grown is on the disks that get restored. A backup of the first host elects itself. |
+| A marker outside the data folder, written by the coordinator | The same, and safe | A second disk to keep in step, in a folder that the service may not write to. Notaries and the relay would need live rosters too. |
+| **In the settings, which the log follows** | Safe. One way to change anything, which operators know from upgrades | A restart of each host for each step |
+
+This was decided on paper. The restarts are what [the recovery gate](rejoin.md) already makes cheap.
+
+## The gate, when the voters change
+
+The old rule was that a recovery may go on unless a quorum could consist of voters that are absent and voters that have forgotten. It took the voters from the
+newest log, and "a minority may have forgotten" from their number. With a log that names one voter, a minority is nobody, and the backup passes.
+
+Now the minority is counted from *everybody*: the log's voters and all that the settings list. One voter of three listed may then have forgotten, so it never
+goes on alone. That alone would also stop the first restart of a growing grid, for ever. So there is a second way to be enough: nobody is absent.
+In a joint configuration the count must hold for both sets. Demotion turned out to be a special case, and its own type is gone.
+
+The rule needs the settings to be ahead of the log. So the leader adds a learner only when every member reports the same list.
+
+Two things were found by thinking through the last entry of a removal:
+
+- If that entry reaches only the members that are leaving, they have the newest logs and no votes, and those that stay need their votes. Going from three to one, or
+  two to one, can then stop for good. So voters leave one at a time, and three must stay. A grid of one is moved by copying its disk.
+- A leader that has removed its own vote has to be made to step down, once that is committed.
+
+## The model
+
+`crates/replica/tests/model.rs` now has joint configurations of any two sets, a lone voter that commits by itself, and recoveries with any members absent.
+
+| From | Writes | Crashes | Admissions | Elections | Rolls | Changes of voters | States, all visited |
+|---|---|---|---|---|---|---|---|
+| 1 voter of 3 | 1 | 2 | 1 | 1 | 1 | 2 | 4.9 million, run once. The test leaves out the election. |
+| 3 voters of 5 | 1 | 2 rollbacks | 0 | 0 | 1 | 2 | 0.4 million |
+| 4 voters of 5, to 3 or to 5 | 1 | 2 rollbacks | 0 | 0 | 1 | 2 | 1.2 million |
+
+The model takes the settings to be current and learners to have been added, so the leader's wait for equal lists is covered only by a test with whole members.
+
+## Notaries
+
+Growth needed no code. Each notary already pulls what it owns and lacks, and a restarted one has all the others look again. A drain is one more key in the ranking
+of holders: a draining notary comes last, is never written to, and is still read from.
+
+The hard part is knowing that it has ended. "Every object has all its copies" is true, by its own lights, of a notary with old settings, which counts the draining one.
+So each node reports the revision of its settings, and `assay remove-drained` wants the newest everywhere. It asks twice, since the nodes answer at different instants.
+An upload may outlast the notary that signed its first slips, so those stay good.
+
+## Finding the new hosts
+
+An invitation names keys and addresses, and all of them may be retired. Workers now save the last roster. For one that has none, something must have kept its name. The relay
+had to already, so it hands out the roster, signed with the grid key since it is not trusted. It does so as a client of itself, which needed no new port or protocol. The other choice, to give a
+new host the retired one's key, would have left that key on a disk that is being thrown away.
+
+## What went wrong
+
+The first test with real processes waited five minutes for a grid that was well. It was asking a retired coordinator, which has no link to the leader and reported nobody
+online. An operator would have seen the same, so a retired coordinator now sends the question on to the others.
+
+## Breaking it on purpose
+
+| Change | Caught by |
+|---|---|
+| A recovery ignores the settings | the model, for one voter and for three; two tests with whole members |
+| The leader adds learners without waiting for equal lists | `nobody_is_added_until_every_configuration_lists_it` |
+
+## Torture
