@@ -17,6 +17,19 @@ impl Catalog for Programs {
         [vec![(assay_tidewater::NAME, assay_tidewater::VERSION)], self.sandbox.programs()].concat()
     }
 
+    fn purpose(&self, program: &str) -> Option<&'static str> {
+        match program {
+            assay_tidewater::NAME => Some(
+                "Counting short pieces of DNA (k-mers) in sequencing data and finding how they overlap, a first \
+                 step in assembling a genome.",
+            ),
+            assay_sandbox::NAME => Some(
+                "Running a scientist's own analysis, in a sandbox that cannot reach your files or the network.",
+            ),
+            _ => None,
+        }
+    }
+
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         match pipeline.program.name.as_str() {
             assay_tidewater::NAME => assay_tidewater::load(pipeline),

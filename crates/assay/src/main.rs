@@ -10,7 +10,7 @@ mod logging;
 mod self_test;
 mod version;
 
-use std::{io, process::ExitCode, sync::Arc};
+use std::{env, io, path::Path, process::ExitCode, sync::Arc};
 
 use assay_client::cli::{TimedOut, Usage};
 use assay_kernel::Catalog;
@@ -35,9 +35,8 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Client(Box<assay_client::cli::Command>),
-    /// Lend this PC to a grid
-    #[command(subcommand)]
-    Worker(assay_worker::cli::Command),
+    /// Lend this PC to a grid. By itself, this opens the worker's page in your browser
+    Worker(assay_worker::cli::Cli),
     #[command(flatten)]
     Setup(assay_setup::cli::Command),
     /// Run a coordinator, which keeps the ledger and hands out work
@@ -84,7 +83,10 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 impl Command {
     fn worker(&self) -> Option<&assay_worker::cli::Run> {
         match self {
-            Self::Worker(assay_worker::cli::Command::Run(worker)) => Some(worker),
+            Self::Worker(assay_worker::cli::Cli {
+                command: Some(assay_worker::cli::Command::Run(worker)),
+                ..
+            }) => Some(worker),
             #[cfg(feature = "lab")]
             Self::Lab(command) => command.worker(),
             _ => None,
@@ -93,7 +95,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = if was_double_clicked() { Cli::parse_from(["assay", "worker"]) } else { Cli::parse() };
     #[cfg(feature = "lab")]
     if let Some(Err(error)) = cli.lab_pids.as_deref().map(assay_lab::register) {
         return report(error.into());
@@ -114,6 +116,15 @@ fn main() -> ExitCode {
     // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
     runtime.shutdown_background();
     outcome.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+/// Whether a file manager started the program, which only a volunteer would do. It gives the whole path and no
+/// arguments, while somebody who types `assay` in a shell gets the help.
+fn was_double_clicked() -> bool {
+    let has_desktop = !cfg!(target_os = "linux")
+        || ["DISPLAY", "WAYLAND_DISPLAY"].iter().any(|name| env::var_os(name).is_some());
+    has_desktop
+        && matches!(&env::args_os().collect::<Vec<_>>()[..], [program] if Path::new(program).is_absolute())
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake")]

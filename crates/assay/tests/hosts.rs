@@ -60,6 +60,11 @@ fn a_worker_keeps_to_its_rates_on_the_wire() {
 }
 
 #[test]
+fn a_laptop_keeps_other_users_out_pauses_on_battery_and_keeps_to_its_data_cap_on_the_wire() {
+    play("laptop.sh");
+}
+
+#[test]
 fn workers_without_root_call_no_third_party_and_can_hide_behind_the_relay() {
     play("privacy.sh");
 }

@@ -102,6 +102,10 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             let snapshot = shared.public_snapshot().await?;
             Reply::Credit(replica.peek(|ledger| credit(ledger, &snapshot.ranking, worker)))
         }
+        (Asker::Worker(_), Ask::JobName(job)) if replica.health().is_ready() => {
+            Reply::JobName(replica.peek(|ledger| ledger.running_job(job)?.name.clone()))
+        }
+        (Asker::Worker(_), Ask::JobName(_)) => return Err(Unavailable::CatchingUp),
         _ => Reply::Unavailable("this node may not ask that".to_owned()),
     })
 }

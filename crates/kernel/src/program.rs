@@ -12,6 +12,11 @@ pub trait Catalog: Send + Sync {
     /// The name and version of each program that [`load`](Self::load) accepts. A runner is given tasks of no other.
     fn programs(&self) -> Vec<(&'static str, u32)>;
 
+    /// What the program of this name computes, in a sentence for volunteers.
+    fn purpose(&self, _program: &str) -> Option<&'static str> {
+        None
+    }
+
     /// Loads the program that `pipeline` names, bound to that pipeline's widths. A name or version that this
     /// build lacks is a [`Fault::Local`]: it says nothing about the job.
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;

@@ -28,6 +28,8 @@ pub enum Ask {
     Note(Trouble),
     /// Notaries only: the grid's active format, as far as this coordinator has heard.
     Format,
+    /// Workers only: what a running job is called, to show to the volunteer.
+    JobName(JobId),
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -68,6 +70,8 @@ pub enum Reply {
     Producers(Option<Vec<KeptOutput>>),
     Noted,
     Format(u32),
+    /// `None` if the job has no name, or is not running.
+    JobName(Option<String>),
 }
 
 /// What the store should hold for a job.

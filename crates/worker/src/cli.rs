@@ -2,31 +2,53 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use assay_kernel::Catalog;
 use assay_protocol::Invitation;
 use clap::{Args, Subcommand};
 use thread_priority::{ThreadPriority, set_current_thread_priority};
-use tokio::{runtime::Runtime, time::sleep};
+use tokio::runtime::Runtime;
 
 use crate::{
-    Config, KnownAnswer,
-    credit::{ASK_TIMEOUT, CreditCache},
-    daemon::{self, Options, TICK, today},
-    data_usage::DataUsage,
+    Config, KnownAnswer, autostart, control,
+    daemon::{self, Options},
     home::{Home, Note, Record, key_at},
-    report::{Report, State},
-    restart,
+    page, restart,
     settings::{Changes, Priority, Settings},
 };
 
 /// On the portable scale of 0 to 99. It is a niceness of 9 on Linux.
 const LOW_PRIORITY: u8 = 24;
 
+/// The arguments of `assay worker`. Without a command it does `open`.
+#[derive(Args)]
+#[command(about = None, long_about = None, args_conflicts_with_subcommands = true)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Option<Command>,
+    #[command(flatten)]
+    folder: Folder,
+}
+
 #[derive(Subcommand)]
 pub enum Command {
-    /// Lend this PC to a grid, until interrupted
+    /// Open the worker's page in your browser, starting the worker if need be. This is the default
+    Open(Folder),
+    /// Start the worker now, and whenever you log in. It needs no administrator's rights
+    Install {
+        #[command(flatten)]
+        invitation: InvitationFlag,
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// Stop the worker, delete its job data, and no longer start it at login
+    Uninstall(Folder),
+    /// Lend this PC to a grid, in this terminal, until interrupted
     Run(Box<Run>),
+    /// Start the worker in the background
+    Start(Folder),
     /// Show what the worker is doing, and the credit that it has earned
     Status {
         #[command(flatten)]
@@ -66,10 +88,16 @@ pub struct Folder {
 }
 
 #[derive(Args)]
-pub struct Run {
-    /// The code that the grid's operator gave you. It is remembered after the first run
+pub struct InvitationFlag {
+    /// The code that the grid's operator gave you. It is remembered
     #[arg(long, env = "ASSAY_INVITATION", hide_env_values = true)]
-    pub invitation: Option<String>,
+    invitation: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Run {
+    #[command(flatten)]
+    pub invitation: InvitationFlag,
     #[command(flatten)]
     pub folder: Folder,
     #[command(flatten)]
@@ -80,6 +108,9 @@ pub struct Run {
     /// Wait, instead of exiting, when there is no invitation yet or the grid refuses the worker
     #[arg(long, help_heading = "Advanced")]
     pub keep_running: bool,
+    /// Serve no local web page
+    #[arg(long, help_heading = "Advanced")]
+    pub no_page: bool,
     /// Keep the worker's key in this file, and not in its folder
     #[arg(long, help_heading = "Advanced", value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -92,18 +123,24 @@ pub struct Run {
 }
 
 pub async fn run(
-    command: Command,
+    Cli { command, folder }: Cli,
     catalog: Arc<dyn Catalog>,
     known_answers: impl FnOnce() -> anyhow::Result<Vec<KnownAnswer>>,
 ) -> anyhow::Result<()> {
-    match command {
+    match command.unwrap_or(Command::Open(folder)) {
+        Command::Open(folder) => open(&folder.home()?).await?,
+        Command::Install { invitation, folder, changes } => {
+            install(&folder.home()?, invitation.parse()?, changes).await?
+        }
+        Command::Uninstall(folder) => uninstall(&folder.home()?).await?,
+        Command::Start(folder) => eprintln!("{}.", control::start(&folder.home()?).await?.summary),
         Command::Run(run) => {
             crate::update::hand_over_to_newer(run.folder.home()?.path())?;
             let known_answers = known_answers()?;
             run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
         }
         Command::Status { folder, json } => {
-            let report = report(&folder.home()?).await?;
+            let report = control::report(&folder.home()?).await?;
             println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
         }
         Command::Set { folder, changes } => {
@@ -119,12 +156,18 @@ pub async fn run(
             eprintln!("Resumed.");
         }
         Command::Stop(folder) => {
-            stop(&folder.running()?, Note::Stop).await?;
+            control::stop(&folder.running()?, Note::Stop).await?;
             eprintln!("The worker has stopped.");
         }
         Command::Leave(folder) => leave(&folder.home()?).await?,
     }
     Ok(())
+}
+
+impl InvitationFlag {
+    fn parse(&self) -> anyhow::Result<Option<Invitation>> {
+        Ok(self.invitation.as_deref().map(str::parse).transpose()?)
+    }
 }
 
 impl Folder {
@@ -168,6 +211,7 @@ impl Run {
             changes: self.changes(),
             patience: Duration::from_secs(self.hand_over),
             keep_running: self.keep_running,
+            has_page: !self.no_page,
         };
         if !self.keep_running {
             self.invitation()?;
@@ -195,12 +239,13 @@ impl Run {
     }
 
     fn given_invitation(&self) -> anyhow::Result<Option<Invitation>> {
-        Ok(self.invitation.as_deref().map(str::parse).transpose()?)
+        if restart::has_happened() { Ok(None) } else { self.invitation.parse() }
     }
 
     fn invitation(&self) -> anyhow::Result<Invitation> {
         let invitation = self.given_invitation()?.or(self.folder.home()?.invitation());
-        invitation.context("give --invitation, which the grid's operator can make for you")
+        invitation
+            .context("give --invitation, which the grid's operator can make for you, or run `assay worker`")
     }
 
     fn changes(&self) -> Changes {
@@ -219,41 +264,53 @@ fn adopt(priority: Priority) {
     }
 }
 
-/// Asks the daemon, or goes by its files if it is not running.
-async fn report(home: &Home) -> anyhow::Result<Report> {
-    let (deadline, mut has_asked) = (tokio::time::Instant::now() + 5 * ASK_TIMEOUT, false);
-    while home.is_running()? {
-        if !std::mem::replace(&mut has_asked, true) {
-            home.post(Note::StatusWanted)?;
+async fn open(home: &Home) -> anyhow::Result<()> {
+    let report = control::start(home).await?;
+    let link: String =
+        home.read(Record::PageLink).context("this worker has no page. Was it started with --no-page?")?;
+    eprintln!("{}. The worker keeps running after this window closes.", report.summary);
+    match page::open_in_browser(home, &link) {
+        Ok(()) => {
+            eprintln!("Its page should open in your browser. If not, use this link, and show it to nobody:")
         }
-        if !home.has(Note::StatusWanted) {
-            return home.read(Record::Status).context("cannot read the worker's status. Is its disk full?");
-        }
-        if deadline.elapsed() > Duration::ZERO {
-            bail!("the worker in {} does not answer. Is it suspended?", home.path().display());
-        }
-        sleep(TICK / 5).await;
+        Err(_) => eprintln!("Its page is at this link. Show it to nobody:"),
     }
-    let settings = home.settings()?;
-    let month = DataUsage::load(home, &settings)?.month(&settings, today());
-    Ok(Report { credit: CreditCache::load(home).get(), ..Report::new(State::Stopped, settings, month, None) })
+    println!("{link}");
+    Ok(())
 }
 
-async fn stop(home: &Home, note: Note) -> io::Result<()> {
-    if home.is_running()? {
-        home.post(note)?;
-        eprintln!("Handing over what the worker holds...");
+async fn install(home: &Home, invitation: Option<Invitation>, changes: Changes) -> anyhow::Result<()> {
+    home.change_settings(changes)?;
+    invitation.iter().try_for_each(|it| home.save_invitation(it)).context("cannot save the invitation")?;
+    autostart::enable(home).context("cannot make the worker start at login")?;
+    eprintln!("The worker will start whenever you log in. `assay worker uninstall` undoes that.");
+    if home.invitation().is_none() {
+        return open(home).await;
     }
-    while home.is_running()? {
-        sleep(TICK).await;
+    let report = control::start(home).await?;
+    eprintln!("It will use {}. `assay worker` opens its page.", report.settings.describe());
+    Ok(())
+}
+
+async fn uninstall(home: &Home) -> anyhow::Result<()> {
+    autostart::disable(home).context("cannot stop the worker from starting at login")?;
+    control::stop(home, Note::Leave).await?;
+    home.clear().context("cannot delete the job data")?;
+    if let Err(error) = autostart::remove_program(home) {
+        eprintln!("The copy of the program could not be deleted: {error}");
     }
+    eprintln!("The worker has stopped, will not start at login, and its job data is deleted.");
+    eprintln!("Your invitation and limits are still in {}, which you may delete.", home.path().display());
     Ok(())
 }
 
 async fn leave(home: &Home) -> anyhow::Result<()> {
-    stop(home, Note::Leave).await?;
+    control::stop(home, Note::Leave).await?;
     ensure!(home.invitation().is_some(), "no worker has run in {}. Give its --dir", home.path().display());
     home.clear().context("cannot delete the job data")?;
     eprintln!("The worker has stopped, and its job data is deleted. `assay worker run` joins again.");
+    if autostart::is_enabled(home) {
+        eprintln!("So does your next login, unless you run `assay worker uninstall`.");
+    }
     Ok(())
 }

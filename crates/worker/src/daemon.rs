@@ -7,7 +7,13 @@
 //! Whatever the reason for a pause, the worker first drains: it asks for no more work, and finishes what it has. A
 //! task that is given up must be done again, and the scheduler cannot tell one who gives up from one who stalls.
 
-use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io::{self, IsTerminal},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use assay_kernel::Catalog;
@@ -18,14 +24,16 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Config, Error, Worker,
     ceiling::Ceiling,
-    credit::CreditCache,
     data_usage::{Allowance, DataUsage},
+    grid_info::GridInfo,
     home::{Home, Note, Record},
     narrator::Narrator,
+    page::Page,
     report::{self, Report, State},
     sensors::Sensors,
     settings::{Changes, Settings},
@@ -48,6 +56,7 @@ pub struct Options {
     pub patience: Duration,
     /// Whether to wait, instead of exiting, when the worker is refused or cannot start.
     pub keep_running: bool,
+    pub has_page: bool,
 }
 
 /// Makes the configuration of each worker that the daemon starts.
@@ -56,6 +65,7 @@ pub type Configure<'a> = &'a dyn Fn(Invitation, &Settings) -> anyhow::Result<Con
 struct Daemon {
     home: Home,
     options: Options,
+    catalog: Arc<dyn Catalog>,
     settings: Settings,
     are_settings_damaged: bool,
     ceiling: Arc<Ceiling>,
@@ -70,7 +80,7 @@ struct Daemon {
     updater: Updater,
     narrator: Narrator,
     reports: watch::Sender<Report>,
-    credit: Arc<CreditCache>,
+    info: Arc<GridInfo>,
     status_wanted: Arc<Notify>,
 }
 
@@ -92,12 +102,16 @@ pub async fn run(
     let _lock = claim(&home).await.map_err(unusable)?;
     [Note::Stop, Note::Leave].into_iter().try_for_each(|note| home.take_down(note)).map_err(unusable)?;
     options.invitation.iter().try_for_each(|it| home.save_invitation(it)).map_err(unusable)?;
+    home.remove(Record::PageLink).map_err(unusable)?;
 
-    let mut daemon = Daemon::new(options)?;
-    let answers =
-        answer_status(&home, daemon.status_wanted.clone(), daemon.reports.subscribe(), daemon.credit.clone());
+    let page = if options.has_page { bind_page(&home).await } else { None };
+    let mut daemon = Daemon::new(options, catalog)?;
+    let (reports, info) = (daemon.reports.subscribe(), daemon.info.clone());
+    let page = page.map(|page| page.serve(home.clone(), reports.clone(), info.clone()));
+    let _page = page.map(|serving| AbortOnDropHandle::new(tokio::spawn(serving)));
+    let answers = answer_status(&home, daemon.status_wanted.clone(), reports, info);
     let outcome = tokio::select! {
-        outcome = daemon.connect_while_allowed(configure, catalog) => outcome,
+        outcome = daemon.connect_while_allowed(configure) => outcome,
         never = answers => match never {},
     };
     if home.has(Note::Leave) {
@@ -117,17 +131,31 @@ async fn claim(home: &Home) -> io::Result<std::fs::File> {
     Err(io::Error::other("another worker is running there"))
 }
 
+/// The worker is useful without its page, so a failure is only logged.
+async fn bind_page(home: &Home) -> Option<Page> {
+    let page = Page::bind(home)
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "cannot serve the local page"))
+        .ok()?;
+    // Others may be able to read a log.
+    if io::stderr().is_terminal() {
+        tracing::info!("see what it does, and change its limits, at {}", page.link);
+    }
+    Some(page)
+}
+
 /// Runs beside the daemon's loop, so that waiting for a coordinator delays no limit.
 async fn answer_status(
     home: &Home,
     wanted: Arc<Notify>,
     reports: watch::Receiver<Report>,
-    credit: Arc<CreditCache>,
+    info: Arc<GridInfo>,
 ) -> Infallible {
     loop {
         wanted.notified().await;
-        let is_credit_current = credit.refresh().await;
-        let report = Report { credit: credit.get(), is_credit_current, ..reports.borrow().clone() };
+        let before = reports.borrow().clone();
+        info.refresh(&before).await;
+        let report = info.complete(reports.borrow().clone());
         if let Err(error) = home.write(Record::Status, &report).and(home.take_down(Note::StatusWanted)) {
             tracing::warn!(%error, "cannot write the status");
         }
@@ -140,15 +168,16 @@ pub fn today() -> Date {
 }
 
 impl Daemon {
-    fn new(options: Options) -> anyhow::Result<Self> {
+    fn new(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         let home = options.home.clone();
         let settings = home.change_settings(options.changes)?;
         let (usage, ceiling) = (DataUsage::load(&home, &settings)?, Arc::new(Ceiling::over(&settings)));
         ceiling.enforce().context("cannot enforce the memory limit")?;
         let report = Report::new(State::Starting, settings, usage.month(&settings, today()), None);
         Ok(Self {
-            credit: Arc::new(CreditCache::load(&home)),
             updater: Updater::new(home.path()),
+            info: Arc::new(GridInfo::load(&home)),
+            catalog,
             home,
             options,
             settings,
@@ -166,14 +195,10 @@ impl Daemon {
         })
     }
 
-    async fn connect_while_allowed(
-        &mut self,
-        configure: Configure<'_>,
-        catalog: Arc<dyn Catalog>,
-    ) -> anyhow::Result<()> {
+    async fn connect_while_allowed(&mut self, configure: Configure<'_>) -> anyhow::Result<()> {
         while let Some(invitation) = self.wait_until_allowed().await {
             let config = configure(invitation.clone(), &self.settings)?;
-            match self.run_worker(config, catalog.clone()).await {
+            match self.run_worker(config).await {
                 Err(error) if self.options.keep_running => {
                     let (why, until) = (format!("{error:#}"), Instant::now() + RETRY_AFTER);
                     self.blocked = Some(Blocked { why, invitation, until });
@@ -204,19 +229,20 @@ impl Daemon {
         None
     }
 
-    async fn run_worker(&mut self, config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    async fn run_worker(&mut self, config: Config) -> anyhow::Result<()> {
         self.publish(State::Starting, None);
         self.save_data_count()?;
-        let worker = Worker::start(config, catalog).await?;
+        let invitation = config.invitation.clone();
+        let worker = Worker::start(config, self.catalog.clone()).await?;
         tracing::info!("worker {} will use {}", worker.id(), self.settings.describe());
-        self.credit.ask_through(Some(worker.asker()));
+        self.info.ask_through(Some(worker.asker()));
         let outcome = tokio::select! {
             biased;
-            outcome = self.work_and_hand_over(&worker) => outcome,
+            outcome = self.work_and_hand_over(&worker, &invitation) => outcome,
             refusal = worker.runner().stopped() => Err(refusal.into()),
         };
-        self.credit.ask_through(None);
         self.updater.stop();
+        self.info.ask_through(None);
         let closed = worker.close().await;
         self.usage.add(closed.traffic_bytes.saturating_sub(std::mem::take(&mut self.counted_bytes)), today());
         if let Err(error) = self.usage.settle(today()) {
@@ -228,8 +254,8 @@ impl Daemon {
         outcome
     }
 
-    async fn work_and_hand_over(&mut self, worker: &Worker) -> anyhow::Result<()> {
-        self.work(worker).await?;
+    async fn work_and_hand_over(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
+        self.work(worker, invitation).await?;
         let mut hand_over = pin!(worker.hand_over(self.options.patience));
         loop {
             let (status, allowance) = self.observe(worker)?;
@@ -248,10 +274,11 @@ impl Daemon {
         Ok(())
     }
 
-    /// Works, pausing when there is a reason to, until it is time to disconnect.
-    async fn work(&mut self, worker: &Worker) -> anyhow::Result<()> {
+    /// Works, pausing when there is a reason to, until it is told to stop, is given another invitation, or has
+    /// used its data.
+    async fn work(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
         let mut draining_since = None;
-        while !self.is_stopping() {
+        while !self.is_stopping() && self.home.invitation().is_none_or(|saved| saved == *invitation) {
             let (status, allowance) = self.observe(worker)?;
             let state = self.reason_to_pause(allowance).unwrap_or(State::Running);
             let has_drained = draining_since.is_some_and(|since| self.has_drained(&status, since));
@@ -332,8 +359,10 @@ impl Daemon {
 
     fn publish_for(&mut self, worker: &Worker, state: State, status: Status) {
         let month = self.usage.month(&self.settings, today());
+        let jobs = report::jobs_at_work(&status, &*self.catalog);
         self.send(Report {
             id: Some(worker.id()),
+            jobs,
             update: self.updater.describe(),
             ..Report::new(state, self.settings, month, Some(status))
         });

@@ -40,6 +40,8 @@ pub enum Record {
     /// What a coordinator last said of the account and the project.
     Credit,
     DataUsage,
+    /// The address of the running daemon's page, with its token.
+    PageLink,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +65,14 @@ impl Home {
         &self.0
     }
 
+    /// Makes the folder if there is none. Whoever can write to it commands the worker, so it is private.
+    pub fn create(&self) -> io::Result<()> {
+        let mut builder = fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder.recursive(true).create(&self.0)
+    }
+
     /// Holds the folder until the file is dropped or the process dies. `None` if a daemon holds it already.
     pub fn lock(&self) -> io::Result<Option<File>> {
         let file = self.lock_file("lock")?;
@@ -74,7 +84,7 @@ impl Home {
     }
 
     fn lock_file(&self, name: &str) -> io::Result<File> {
-        fs::create_dir_all(&self.0)?;
+        self.create()?;
         File::options().create(true).write(true).truncate(false).open(self.0.join(name))
     }
 
@@ -94,6 +104,7 @@ impl Home {
         if self.invitation().as_ref() == Some(invitation) {
             return Ok(());
         }
+        self.create()?;
         save(&self.0.join("invitation"), format!("{invitation}\n").as_bytes(), true)
     }
 
@@ -141,11 +152,16 @@ impl Home {
         save(&self.path_of(record), &serde_json::to_vec(value)?, durably)
     }
 
+    pub fn remove(&self, record: Record) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path_of(record)))
+    }
+
     pub fn path_of(&self, record: Record) -> PathBuf {
         self.0.join(match record {
             Record::Status => "status.json",
             Record::Credit => "credit.json",
             Record::DataUsage => "data-usage.json",
+            Record::PageLink => "page-link.json",
         })
     }
 
@@ -164,7 +180,7 @@ impl Home {
     }
 
     pub fn post(&self, note: Note) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
+        self.create()?;
         File::create(self.note(note)).map(drop)
     }
 

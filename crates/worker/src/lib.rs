@@ -1,16 +1,20 @@
 //! The volunteer's daemon: a runner kept within the limits that its PC's owner sets.
 //!
 //! [`Worker`] is the library's entry, and thousands can share a process. [`cli`] adds what one PC needs: a daemon
-//! that keeps to the owner's remembered settings, and the commands that change, pause, query and stop it.
+//! that keeps to the owner's remembered settings, its local web page, and the commands that install, change, pause,
+//! query and stop it.
 
+mod autostart;
 mod ceiling;
 pub mod cli;
-mod credit;
+mod control;
 mod daemon;
 mod data_usage;
+mod grid_info;
 mod home;
 mod limits;
 mod narrator;
+mod page;
 mod report;
 mod restart;
 mod self_test;

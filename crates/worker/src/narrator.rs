@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::report::{self, Report, State};
+use assay_dataflow::JobId;
+
+use crate::report::{self, JobAtWork, Report, State};
 
 const TERMINAL_PERIOD: Duration = Duration::from_secs(10);
 /// Nobody watches a log file, and this adds under a megabyte a month to it.
@@ -20,6 +22,7 @@ pub struct Narrator {
     next_progress: Instant,
     finished: u64,
     update: Option<String>,
+    job: Option<JobId>,
     /// `None` once the worker has joined, or the advice has been given.
     advise_at: Option<Instant>,
 }
@@ -33,6 +36,7 @@ impl Narrator {
             next_progress: Instant::now(),
             finished: 0,
             update: None,
+            job: None,
             advise_at: None,
         }
     }
@@ -49,16 +53,24 @@ impl Narrator {
         if self.update != report.update {
             self.update = report.update.clone().inspect(|news| tracing::info!("{news}"));
         }
+        self.introduce_job(report);
         self.tell_progress(report);
         self.advise(report);
+    }
+
+    fn introduce_job(&mut self, Report { jobs, .. }: &Report) {
+        if let [JobAtWork { id, purpose: Some(purpose), .. }] = &jobs[..]
+            && self.job.replace(*id) != Some(*id)
+        {
+            tracing::info!("Helping with job {id}. {purpose}");
+        }
     }
 
     fn tell_progress(&mut self, Report { status, summary, .. }: &Report) {
         let has_news = !status.attempts.is_empty() || status.finished > self.finished;
         if has_news && Instant::now() >= self.next_progress {
             (self.finished, self.next_progress) = (status.finished, Instant::now() + self.period);
-            let example = status.attempts.first().map(|it| format!(" ({})", report::describe(it)));
-            tracing::info!("{summary}{}. So far {}", example.unwrap_or_default(), report::totals(status));
+            tracing::info!("{summary}. So far {}", report::totals(status));
         }
     }
 

@@ -3,14 +3,14 @@
 use std::fmt;
 
 use assay_commit::NodeId;
+use assay_dataflow::JobId;
+use assay_kernel::Catalog;
 use assay_protocol::{Credit, Duty};
 use assay_runner::{Activity, Status};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{data_usage::Month, settings::Settings};
-
-const TASKS_SHOWN_MAX: usize = 8;
 
 /// All that a volunteer may want to know about their worker.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,17 +20,29 @@ pub struct Report {
     pub state: State,
     /// The state in words.
     pub summary: String,
+    pub jobs: Vec<JobAtWork>,
     pub settings: Settings,
     pub month: Month,
     /// `None` if no coordinator has ever said.
     pub credit: Option<Credit>,
-    /// Whether a coordinator confirmed the credit for this report.
+    /// Whether a coordinator answered when the credit was last asked for.
     pub is_credit_current: bool,
     /// What is being done about it, if this release is too old for the grid.
     #[serde(default)]
     pub update: Option<String>,
     #[serde(flatten)]
     pub status: Status,
+}
+
+/// A job that the worker has tasks of, in words for a volunteer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JobAtWork {
+    pub id: JobId,
+    /// What its submitter called it.
+    pub name: Option<String>,
+    /// What its program computes.
+    pub purpose: Option<String>,
+    pub tasks: Vec<String>,
 }
 
 /// What the worker is doing, or why it is not computing.
@@ -64,6 +76,7 @@ impl Report {
             id: None,
             state,
             summary,
+            jobs: Vec::new(),
             settings,
             month,
             credit: None,
@@ -93,7 +106,7 @@ fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) 
         (State::OutOfHours, _) => format!("Paused outside its hours, {}", settings.hours),
         (State::OnBattery, _) => "Paused while the PC is on battery".into(),
         (State::PcBusy, _) => "Paused while the PC is busy".into(),
-        (State::DataLow, _) => "Paused, because this month's data is nearly used up".into(),
+        (State::DataLow, _) => "Paused, to keep the rest of this month's data for sending results".into(),
         (State::DataCapReached, _) => {
             format!("Offline until {}: this month's data is used up", month.resets_on)
         }
@@ -119,12 +132,7 @@ impl fmt::Display for Report {
             _ => "",
         };
         writeln!(f, "state    {}{advice}", self.summary)?;
-        for activity in status.attempts.iter().take(TASKS_SHOWN_MAX) {
-            writeln!(f, "         {}", describe(activity))?;
-        }
-        if status.attempts.len() > TASKS_SHOWN_MAX {
-            writeln!(f, "         and {} more", status.attempts.len() - TASKS_SHOWN_MAX)?;
-        }
+        self.jobs.iter().try_for_each(|job| write!(f, "{job}"))?;
         if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
             writeln!(
                 f,
@@ -156,6 +164,14 @@ impl fmt::Display for Report {
     }
 }
 
+impl fmt::Display for JobAtWork {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = self.name.as_ref().map_or(String::new(), |name| format!(", \"{}\"", printable(name)));
+        writeln!(f, "job      {}{name}", self.id)?;
+        self.purpose.iter().chain(&self.tasks).try_for_each(|line| writeln!(f, "         {line}"))
+    }
+}
+
 impl Report {
     fn write_credit(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Some(Credit { account, tasks, bytes, rank, ranked_accounts, team, project }) = &self.credit
@@ -179,15 +195,30 @@ pub fn totals(status: &Status) -> String {
     format!("{} done, {sent} sent, {received} received", count(status.finished, "task"))
 }
 
-/// One attempt in words.
-pub fn describe(Activity { job, stage, task, duty, .. }: &Activity) -> String {
-    let verb = match duty {
-        Duty::Audit => "double-checking",
-        Duty::Restore => "redoing",
-        Duty::Copy => "copying the result of",
-        _ => "running",
+/// The attempts under way, job by job. Like ones share a line.
+pub fn jobs_at_work(status: &Status, catalog: &dyn Catalog) -> Vec<JobAtWork> {
+    let mut attempts: Vec<_> = status.attempts.iter().collect();
+    attempts.sort_by_key(|it| (it.job, it.task.stage, it.duty));
+    let job = |attempts: &[&Activity]| JobAtWork {
+        id: attempts[0].job,
+        name: None,
+        purpose: catalog.purpose(&attempts[0].program).map(str::to_owned),
+        tasks: attempts
+            .chunk_by(|a, b| (a.task.stage, a.duty) == (b.task.stage, b.duty))
+            .map(describe)
+            .collect(),
     };
-    printable(&format!("{verb} {stage} task {} of job {job}", task.index))
+    attempts.chunk_by(|a, b| a.job == b.job).map(job).collect()
+}
+
+fn describe(alike: &[&Activity]) -> String {
+    let verb = match alike[0].duty {
+        Duty::Audit => "Double-checking",
+        Duty::Restore => "Redoing",
+        Duty::Copy => "Copying the results of",
+        _ => "Working on",
+    };
+    format!("{verb} {} of the \"{}\" step", count(alike.len() as u64, "task"), printable(&alike[0].stage))
 }
 
 /// Names come from other people, and must not be able to send commands to a terminal.

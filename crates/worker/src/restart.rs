@@ -10,8 +10,8 @@ pub fn exec(program: &Path) -> io::Error {
     replace_with(Command::new(program).args(env::args_os().skip(1)).env(RESTARTED, "1"))
 }
 
-/// Whether this process took over from another. The limits among its flags were saved then, and the owner may have
-/// lowered them since, so they must not be applied again.
+/// Whether this process took over from another. The limits and the invitation among its flags were saved then, and
+/// the owner may have changed them since, so they must not be applied again.
 pub fn has_happened() -> bool {
     env::var_os(RESTARTED).is_some()
 }

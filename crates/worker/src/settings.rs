@@ -66,7 +66,7 @@ pub struct Changes {
     pub hours: Option<Hours>,
     /// Whether to pause while the PC runs on its battery [default: yes]
     #[arg(long, value_name = "yes|no", env = "ASSAY_PAUSE_ON_BATTERY", hide_env = true)]
-    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub pause_on_battery: Option<bool>,
     /// Pause while other programs use more than this share of the processor, as in 25% [default: never]
     #[arg(long, value_name = "PERCENT")]
@@ -75,7 +75,8 @@ pub struct Changes {
     #[arg(long)]
     pub priority: Option<Priority>,
     /// Whether the worker may install a newer signed release when the grid needs one [default: no]
-    #[arg(long, value_name = "yes|no", action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    #[arg(long, value_name = "yes|no")]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub allow_updates: Option<bool>,
 }
 

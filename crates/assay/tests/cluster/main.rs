@@ -29,6 +29,9 @@ mod self_update;
 mod upgrade;
 mod user_seals;
 mod volunteer;
+#[cfg(target_os = "linux")]
+mod worker_install;
+mod worker_page;
 
 use std::{
     ffi::OsString,

@@ -13,22 +13,22 @@ use serde_json::Value;
 
 use crate::{Reads, assay, cluster, files_in, lab::signal};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+pub const PATIENCE: Duration = Duration::from_secs(300);
 
 /// A worker that the test starts by hand, as its owner would.
-struct Pc {
-    dir: PathBuf,
-    process: Process,
+pub struct Pc {
+    pub dir: PathBuf,
+    pub process: Process,
 }
 
 impl Pc {
     /// `command` is `worker run`, or the lab's stand-in for it.
-    fn join(cluster: &Cluster, name: &str, command: &str) -> Self {
+    pub fn join(cluster: &Cluster, name: &str, command: &str) -> Self {
         let invitation = cluster.command(["invitation", "create", name]).succeed().unwrap();
         Self::start(cluster.dir().join(name), &format!("{command} --invitation {invitation}"))
     }
 
-    fn start(dir: PathBuf, command: &str) -> Self {
+    pub fn start(dir: PathBuf, command: &str) -> Self {
         fs::create_dir_all(&dir).unwrap();
         let mut run = assay().command(command.split_whitespace());
         run.current_dir(&dir).args(["--dir", ".", "--cores", "1"]).stdout(Stdio::null());
@@ -36,20 +36,20 @@ impl Pc {
         Self { dir, process }
     }
 
-    fn tell(&self, command: &str) -> anyhow::Result<String> {
+    pub fn tell(&self, command: &str) -> anyhow::Result<String> {
         assay().command(["worker"]).args(command.split_whitespace()).arg("--dir").arg(&self.dir).succeed()
     }
 
-    fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+    pub fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         let status = || serde_json::from_str(&self.tell("status --json").ok()?).ok();
         until("the worker's status", PATIENCE, || Ok(status().filter(&is_wanted))).unwrap()
     }
 
-    fn await_state(&self, state: &str) -> Value {
+    pub fn await_state(&self, state: &str) -> Value {
         self.await_status(|status| status["state"] == state)
     }
 
-    fn log(&self) -> String {
+    pub fn log(&self) -> String {
         fs::read_to_string(self.dir.join("log")).unwrap()
     }
 }
@@ -162,7 +162,11 @@ fn limits_change_during_a_job_without_a_reconnection_or_lost_work() {
     let allowed = 250_000.0 * changed.elapsed().as_secs_f64();
     assert!((sent as f64) < allowed * 1.1, "{sent} bytes were sent, and {allowed} allowed");
     assert_eq!((status.progress.regenerated, pc.log().matches("joined the grid").count()), (0, 1));
-    assert!(pc.log().contains("Working on"), "{}", pc.log());
+    assert!(
+        pc.log().contains("Counting short pieces of DNA") && pc.log().contains("Working on"),
+        "{}",
+        pc.log()
+    );
 }
 
 #[test]

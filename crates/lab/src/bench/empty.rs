@@ -18,6 +18,10 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
         [self.0.programs(), vec![(NAME, 1)]].concat()
     }
 
+    fn purpose(&self, program: &str) -> Option<&'static str> {
+        self.0.purpose(program)
+    }
+
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         if pipeline.program.name == NAME { Ok(Arc::new(Empty)) } else { self.0.load(pipeline, attachments) }
     }

@@ -68,7 +68,7 @@ impl Cluster {
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
         let flags = [
             Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
-            Some("--pause-on-battery no".into()),
+            Some("--pause-on-battery no --no-page".into()),
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
             if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },

@@ -1,0 +1,132 @@
+//! `worker install`, and opening the downloaded file, on a Linux desktop in a temporary home.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use assay_lab::{Assay, Run, waiting::until};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::{Reads, assay, cluster, volunteer::PATIENCE};
+
+/// Its name needs every kind of quoting.
+const FOLDER: &str = r#"Ann's "PC" 100% $HOME"#;
+
+/// A user whose `systemctl` and `xdg-open` only write down how they were called.
+struct User {
+    root: TempDir,
+}
+
+impl User {
+    fn new(has_systemd: bool) -> Self {
+        let user = Self { root: tempfile::tempdir().unwrap() };
+        // It starts nothing, and says so.
+        let systemctl = format!("[ $2 != start ] && {has_systemd}");
+        for (name, outcome) in [("systemctl", &systemctl[..]), ("xdg-open", "true")] {
+            fs::write(user.path(name), format!("#!/bin/sh\necho \"$@\" >>$0.calls\n{outcome}\n")).unwrap();
+            fs::set_permissions(user.path(name), fs::Permissions::from_mode(0o755)).unwrap();
+        }
+        user
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.path(FOLDER).join("assay/worker")
+    }
+
+    fn runs(&self, mut command: Command) -> anyhow::Result<String> {
+        command.env("PATH", format!("{}:/usr/bin:/bin", self.root.path().display())).env("DISPLAY", ":0");
+        command.env("XDG_CONFIG_HOME", self.path("config")).env("XDG_DATA_HOME", self.path(FOLDER));
+        command.env("ASSAY_PAUSE_ON_BATTERY", "no").env_remove("ASSAY_WORKER_DIR").succeed()
+    }
+
+    fn tells_worker(&self, words: &str) -> String {
+        self.runs(assay().command(["worker"].into_iter().chain(words.split_whitespace()))).unwrap()
+    }
+
+    fn await_state(&self, state: &str) -> Value {
+        let status = || serde_json::from_str::<Value>(&self.tells_worker("status --json")).ok();
+        until(state, PATIENCE, || Ok(status().filter(|status| status["state"] == state))).unwrap()
+    }
+}
+
+impl Drop for User {
+    fn drop(&mut self) {
+        let _ = self.runs(assay().command(["worker", "stop"]));
+    }
+}
+
+fn command(program: &str, args: &[&str], file: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.args(args).arg(file);
+    command
+}
+
+#[test]
+fn an_installed_worker_starts_at_login_after_the_download_is_deleted_and_uninstall_undoes_it() {
+    let (mut cluster, reads, user) = (cluster("--workers 0"), Reads::new("200K", 1), User::new(false));
+    let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
+    let download = user.path("download");
+    user.runs(command("cp", &[env!("CARGO_BIN_EXE_assay")], &download)).unwrap();
+    let install = ["worker", "install", "--upload", "3", "--invitation", invitation.trim()];
+    user.runs(Assay::at(&download).command(install)).unwrap();
+    cluster.await_workers(1).unwrap();
+    user.tells_worker("stop");
+    fs::remove_file(download).unwrap();
+
+    // GNOME starts the entries with this same library.
+    let entry = user.path("config/autostart/assay-worker.desktop");
+    user.runs(command("gio", &["launch"], &entry)).unwrap();
+    assert_eq!(user.await_state("running")["settings"]["upload"], "3");
+    reads.expect_result(&cluster, reads.submit(&cluster, ""));
+
+    user.tells_worker("uninstall");
+    user.await_state("stopped");
+    assert!([entry, user.dir().join("bin"), user.dir().join("shelf")].iter().all(|path| !path.exists()));
+}
+
+#[test]
+fn under_systemd_the_worker_is_installed_as_a_user_unit() {
+    let (user, dir) = (User::new(true), tempfile::tempdir().unwrap());
+    let dir = dir.path().join("Ann 100% $HOME");
+    let worker =
+        |verb| user.runs(command(env!("CARGO_BIN_EXE_assay"), &["worker", verb, "--dir"], &dir)).unwrap();
+    worker("install");
+    worker("stop");
+    let unit = user.path("config/systemd/user/assay-worker.service");
+    assert!(fs::read_to_string(&unit).unwrap().contains("Ann 100%% $$HOME\"\n"));
+    // This also checks that the unit's program exists.
+    user.runs(command("systemd-analyze", &["verify"], &unit)).unwrap();
+
+    user.tells_worker("uninstall");
+    assert!(unit.exists(), "it belongs to the worker in another folder");
+    worker("uninstall");
+    let calls = fs::read_to_string(user.path("systemctl.calls")).unwrap();
+    for verb in ["enable", "start", "disable"] {
+        assert!(calls.contains(&format!("--user {verb} assay-worker.service")), "{calls}");
+    }
+    assert!(!unit.exists());
+}
+
+#[test]
+fn a_double_click_opens_the_page_and_puts_its_token_on_no_command_line() {
+    let user = User::new(false);
+    let double_click = || user.runs(assay().command([""; 0])).unwrap().trim().to_owned();
+    let link = double_click();
+    user.await_state("needs-invitation");
+    assert_eq!(double_click(), link, "a second worker was started");
+
+    let calls = || fs::read_to_string(user.path("xdg-open.calls")).ok();
+    let opened =
+        until("the browser", PATIENCE, || Ok(calls().and_then(|it| it.lines().next().map(PathBuf::from))))
+            .unwrap();
+    assert!(fs::read_to_string(&opened).unwrap().contains(&link) && link.contains("#token="));
+    assert_eq!(fs::metadata(opened).unwrap().permissions().mode() & 0o077, 0);
+}

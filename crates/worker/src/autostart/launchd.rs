@@ -1,0 +1,54 @@
+//! macOS: a launch agent. launchd loads every file in the user's `LaunchAgents` folder at login.
+
+use std::{fs, io, path::PathBuf, process::Command};
+
+use crate::home::{save, unless_absent};
+
+const LABEL: &str = "org.assay.worker";
+
+pub fn enable(program: &str, dir: &str) -> io::Result<()> {
+    let arguments = [program, "worker", "run", "--keep-running", "--dir", dir].map(string).concat();
+    let (label, log) = (string(LABEL), string(&format!("{dir}/worker.log")));
+    let plist = format!(
+        r#"<?xml version="1.0" encoding="UTF-8"?>
+<!DOCTYPE plist PUBLIC "-//Apple//DTD PLIST 1.0//EN" "http://www.apple.com/DTDs/PropertyList-1.0.dtd">
+<plist version="1.0"><dict>
+  <key>Label</key>{label}
+  <key>ProgramArguments</key><array>{arguments}</array>
+  <key>RunAtLoad</key><true/>
+  <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
+  <key>ThrottleInterval</key><integer>60</integer>
+  <key>ExitTimeOut</key><integer>70</integer>
+  <key>StandardErrorPath</key>{log}
+</dict></plist>
+"#
+    );
+    save(&plist_file()?, plist.as_bytes(), true)
+}
+
+pub fn disable() -> io::Result<()> {
+    unless_absent(fs::remove_file(plist_file()?))
+}
+
+pub fn is_enabled(dir: &str) -> bool {
+    let last_argument = format!("{}</array>", string(dir));
+    plist_file().and_then(fs::read_to_string).is_ok_and(|plist| plist.contains(&last_argument))
+}
+
+pub fn start() -> bool {
+    let Ok(file) = plist_file() else { return false };
+    let launchctl = |verb| Command::new("launchctl").arg(verb).arg(&file).output();
+    // An agent that has stopped is still loaded, with the arguments that it had then.
+    let _ = launchctl("unload");
+    // `launchctl load` reports most failures only in words.
+    launchctl("load").is_ok_and(|output| output.status.success() && output.stderr.is_empty())
+}
+
+fn string(text: &str) -> String {
+    format!("<string>{}</string>", text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"))
+}
+
+fn plist_file() -> io::Result<PathBuf> {
+    let home = dirs::home_dir().ok_or_else(|| io::Error::other("you have no home folder"))?;
+    Ok(home.join(format!("Library/LaunchAgents/{LABEL}.plist")))
+}

@@ -1,0 +1,103 @@
+//! The worker's local web page: what the PC is doing, the limits, and a pause button.
+//!
+//! The page acts as the commands do, by writing to the worker's folder. [`guard`] keeps out other sites and the
+//! PC's other users.
+
+mod api;
+mod guard;
+
+use std::{convert::Infallible, io, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use axum::{Router, http::header, middleware, routing::get};
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use self::guard::Token;
+use crate::{
+    grid_info::GridInfo,
+    home::{Home, Record, save},
+    report::Report,
+};
+
+/// Any user of the PC can connect, and must not be able to use up the worker's descriptors or memory.
+const CONNECTIONS_MAX: usize = 64;
+/// A connection carries one request.
+const CONNECTION_TIME_MAX: Duration = Duration::from_secs(20);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+const FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
+    ("/main.js", "text/javascript; charset=utf-8", include_str!("../web/main.js")),
+    ("/limits.js", "text/javascript; charset=utf-8", include_str!("../web/limits.js")),
+    ("/mark.svg", "image/svg+xml", include_str!("../web/mark.svg")),
+];
+
+/// A page that has its port, and is ready to be served.
+pub struct Page {
+    listener: TcpListener,
+    token: Token,
+    /// The page's address, with its token.
+    pub link: String,
+}
+
+impl Page {
+    /// Takes any free port on loopback, and saves the link where only the folder's owner can read it.
+    pub async fn bind(home: &Home) -> io::Result<Self> {
+        let (listener, token) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, Token::random());
+        // A fragment is sent to no server, and appears in no Referer.
+        let link = format!("http://{}/#token={token}", listener.local_addr()?);
+        home.write(Record::PageLink, &link)?;
+        Ok(Self { listener, token, link })
+    }
+
+    /// Serves for as long as it is polled.
+    pub async fn serve(
+        self,
+        home: Home,
+        reports: watch::Receiver<Report>,
+        info: Arc<GridInfo>,
+    ) -> Infallible {
+        let api = api::router(home, reports, info)
+            .layer(middleware::from_fn_with_state(self.token, guard::authorize));
+        let router =
+            FILES.into_iter().fold(Router::new().nest("/api", api), |router, (path, content_type, body)| {
+                router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], body)))
+            });
+        let service = TowerToHyperService::new(router.layer(middleware::from_fn(guard::isolate)));
+
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                accepted = self.listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
+                    Ok((stream, _)) => {
+                        let exchange = http1::Builder::new()
+                            .keep_alive(false)
+                            .serve_connection(TokioIo::new(stream), service.clone());
+                        connections.spawn(timeout(CONNECTION_TIME_MAX, exchange));
+                    }
+                    Err(_) => sleep(ACCEPT_RETRY).await,
+                },
+                Some(_) = connections.join_next() => {}
+            }
+        }
+    }
+}
+
+/// Opens the link in the user's browser.
+///
+/// Every user of the PC can read a program's arguments, so the browser is given a private file that leads to the link.
+pub fn open_in_browser(home: &Home, link: &str) -> io::Result<()> {
+    let file = home.path().join("open-page.html");
+    let html = format!(
+        "<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={link}\"><a href=\"{link}\">Open the page</a>\n"
+    );
+    save(&file, html.as_bytes(), false)?;
+    open::that_detached(std::path::absolute(file)?)
+}
