@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use assay_commit::NodeId;
 use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Assignment, Build, Inventory, Report, Ticket};
+use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -60,6 +60,8 @@ pub(crate) enum Down {
     /// The runner has since been heard of through another session.
     Evict(SessionId),
     View(Arc<View>),
+    /// The gateway adds the ticket.
+    Prefetch(SessionId, Box<Prefetch>),
 }
 
 pub(crate) struct End<Out, In> {

@@ -24,7 +24,10 @@ impl Notary {
         part: Piece,
     ) -> Result<Signed<Saved>, Error> {
         self.tally_at_intake(job, draft, &part).await?;
-        self.save_input(job, draft, &part).await
+        let slip = self.save_input(job, draft, &part).await?;
+        // Nobody listens while the notary has withdrawn.
+        let _ = self.saved_parts.send(slip.body.clone());
+        Ok(slip)
     }
 
     pub async fn take_attachment(

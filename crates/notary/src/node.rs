@@ -90,6 +90,7 @@ impl Node {
                     refusal = runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
                     why = notary.until_in_the_way() => why,
                     never = note_session(&notary, &runner) => match never {},
+                    never = announce_parts(&notary, &runner) => match never {},
                 };
                 // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
                 tokio::task::spawn_blocking(move || drop(runner));
@@ -119,6 +120,15 @@ async fn note_session(notary: &Notary, runner: &Runner) -> Infallible {
     loop {
         notary.has_session.store(runner.status().offline.is_none(), Relaxed);
         tokio::time::sleep(SESSION_CHECK_EVERY).await;
+    }
+}
+
+async fn announce_parts(notary: &Notary, runner: &Runner) -> Infallible {
+    let mut parts = notary.saved_parts.subscribe();
+    loop {
+        if let Ok(part) = parts.recv().await {
+            runner.announce(part);
+        }
     }
 }
 

@@ -10,10 +10,14 @@ use assay_commit::SecretKey;
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use assay_net::Asker;
+use assay_protocol::Saved;
 use assay_store::Store;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, broadcast};
 
 use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, vault::Vault};
+
+/// How many saved parts may wait to be announced. Any beyond that are not prefetched.
+const UNANNOUNCED_MAX: usize = 1024;
 
 pub(crate) struct Notary {
     pub key: SecretKey,
@@ -26,6 +30,8 @@ pub(crate) struct Notary {
     pub caches: Caches,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
+    /// Each part as it is saved, for the runner to announce to the leader.
+    pub saved_parts: broadcast::Sender<Saved>,
     /// How many cores it was told to use.
     pub core_count: usize,
     /// Of the roster in its configuration.
@@ -45,6 +51,7 @@ impl Notary {
             metrics: Metrics::new(config.link_mbit),
             caches: Caches::new(),
             has_session: AtomicBool::new(false),
+            saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,
             revision: config.roster.changes.revision,
             tally_secrets: config.tally_secrets(),

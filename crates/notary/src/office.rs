@@ -44,6 +44,15 @@ impl Office for Notary {
         Ok(self.open_input(job.id, name).await?)
     }
 
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        if kind == Input::Attachment && !self.draft(job).await?.program.attachments.contains(&name) {
+            return Err(
+                Error::Invalid(format!("upload {job} has no such attachment as {}", name.hash)).into()
+            );
+        }
+        Ok(self.open_input(job, name).await?)
+    }
+
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
         Ok(self.load_table(job, root).await?)
     }

@@ -6,7 +6,7 @@ use assay_commit::{NodeId, PieceTable, Root, Statement};
 use assay_dataflow::{Cover, JobId, Pipeline, Reads, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
+use crate::{Peer, PrefetchItem};
 
 /// One try at one duty by one runner. Unique across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub enum Duty {
     Keep,
     /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
     Publish,
+    /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an [`Assignment`].
+    Prefetch,
 }
 
 impl Duty {
@@ -44,7 +46,8 @@ impl Duty {
     pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
         let is_proof = matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_));
         // Only an audit can show that a user's seal is unsound, so the job waits for those too.
-        self == Self::Copy || self == Self::Audit && !is_proof && !pipeline.has_user_seals()
+        matches!(self, Self::Copy | Self::Prefetch)
+            || self == Self::Audit && !is_proof && !pipeline.has_user_seals()
     }
 }
 
@@ -72,6 +75,8 @@ pub struct Assignment {
     pub diagnose: bool,
     /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
     pub is_judged: bool,
+    /// Workers that probably have the program's large attachments. The notaries are the last resort.
+    pub attachment_holders: Vec<Peer>,
 }
 
 /// A committed output, and who serves it.
@@ -83,7 +88,8 @@ pub struct Source {
     /// Small tables come along. Others were deposited, and any notary can say what is in them.
     pub table: Option<PieceTable>,
     /// If the first is a notary, a reader should prefer it; otherwise workers. Empty for an output that is being
-    /// restored. For an input part these are volunteers that probably have it, and the notaries are the last resort.
+    /// restored. For an input part these are volunteers that probably have it, best first, and the notaries are the
+    /// last resort.
     pub holders: Vec<Peer>,
 }
 
@@ -110,6 +116,8 @@ pub enum Grant {
     Inputs { stage: Option<u8>, reads: Reads },
     /// Every piece of the task's own output.
     Output,
+    /// This much of an upload, and nothing else of it.
+    Prefetch(PrefetchItem),
 }
 
 impl Statement for Ticket {
@@ -164,6 +172,7 @@ impl Ticket {
         match self.grant {
             Grant::Inputs { stage, .. } => stage,
             Grant::Output => Some(self.task.stage),
+            Grant::Prefetch(_) => None,
         }
     }
 
@@ -171,6 +180,7 @@ impl Ticket {
     pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
         match &self.grant {
             Grant::Output => producer == self.task,
+            Grant::Prefetch(_) => false,
             Grant::Inputs { stage, reads } => {
                 *stage == Some(producer.stage)
                     && reads.producers.contains(&producer.index)

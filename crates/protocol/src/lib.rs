@@ -1,7 +1,7 @@
 //! What coordinators, notaries and workers say to each other. Only data: `assay-net` carries it.
 //!
 //! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator,
-//! which sends it [`Assignment`]s. No message to a coordinator names a piece, and only a [`Progress`] report grows
+//! which sends it [`Assignment`]s. No message to a coordinator names a piece of an output, and only a [`Progress`] report grows
 //! with their number, by one bit for each that its attempt reads.
 
 mod answer;
@@ -11,6 +11,7 @@ mod changes;
 mod failure;
 mod grid;
 pub mod placement;
+mod prefetch;
 mod progress;
 mod project;
 mod session;
@@ -23,6 +24,7 @@ pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_ch
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
+pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};

@@ -10,8 +10,8 @@ use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Assignment, AttemptError, AttemptId, Build, Finding, Incompatible, Peer, Progress, Roster,
-    Source, Ticket,
+    Answer, Assignment, AttemptError, AttemptId, Build, Finding, Incompatible, Peer, Prefetch, Progress,
+    Roster, Saved, Source, Ticket,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +85,10 @@ pub enum Report {
     Draining,
     /// Its owner has changed the most that it will keep on disk, to this many bytes.
     DiskLimit(u64),
+    /// Notaries only: a part of an upload has been saved, and can be prefetched. If this is lost, the part is not.
+    Saved(Saved),
+    /// All that a [`Prefetch`] named has arrived.
+    Prefetched(AttemptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +124,11 @@ pub enum ToRunner {
     Discard {
         job: JobId,
         task: TaskId,
+    },
+    /// Fetch some of an upload, and keep it until the attempt is ended or the room is needed.
+    Prefetch {
+        prefetch: Box<Prefetch>,
+        ticket: Box<Signed<Ticket>>,
     },
 }
 

@@ -53,6 +53,9 @@ enum Phase {
         news: mpsc::UnboundedSender<Arc<Vec<Source>>>,
         _task: AbortOnDropHandle<()>,
     },
+    Prefetching {
+        _task: AbortOnDropHandle<()>,
+    },
     Reported(Report),
 }
 
@@ -94,6 +97,7 @@ impl Agenda {
             // A new leader repeats an assignment, since news of its sources may have been missed.
             Some(Phase::Running { news, .. }) => drop(news.send(assignment.sources)),
             Some(Phase::Reported(report)) => state.send(report.clone()),
+            Some(Phase::Prefetching { .. }) => {}
             None if state.closed => {}
             None if state.cores == 0 => {
                 state.send(paused(id));
@@ -105,7 +109,7 @@ impl Agenda {
                 let is_watched = ticket.body.fetched_stage().is_some() && !ticket.body.is_background;
                 let sources = match &ticket.body.grant {
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
-                    Grant::Output => 1,
+                    Grant::Output | Grant::Prefetch(_) => 1,
                 };
                 let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
                 let (news, heard) = mpsc::unbounded_channel();
@@ -116,6 +120,25 @@ impl Agenda {
                 );
             }
         }
+    }
+
+    /// Starts a prefetch if it is new. It is not counted among the runner's tasks.
+    pub fn prefetch<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        ticket: Signed<Ticket>,
+        run: impl FnOnce() -> F,
+    ) {
+        let (id, mut state) = (ticket.body.attempt, self.state.lock().unwrap());
+        if state.closed || state.entries.contains_key(&id) {
+            return;
+        }
+        let phase = if state.cores == 0 {
+            state.send(paused(id));
+            Phase::Reported(paused(id))
+        } else {
+            Phase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
+        };
+        state.entries.insert(id, Entry { ticket, phase });
     }
 
     pub fn renew(&self, ticket: Signed<Ticket>) {
@@ -148,10 +171,10 @@ impl Agenda {
     pub fn finish(&self, attempt: AttemptId, report: Report) {
         let mut state = self.state.lock().unwrap();
         if let Some(entry) = state.entries.get_mut(&attempt)
-            && matches!(entry.phase, Phase::Running { .. })
+            && entry.is_running()
         {
             entry.phase = Phase::Reported(report.clone());
-            state.finished += u64::from(!matches!(report, Report::GaveUp { .. }));
+            state.finished += u64::from(!matches!(report, Report::GaveUp { .. } | Report::Prefetched(_)));
             state.send(report);
         }
     }
@@ -212,8 +235,7 @@ impl Agenda {
         }
         state.send(Report::Cores(cores));
         if cores == 0 {
-            let is_running = |entry: &Entry| matches!(entry.phase, Phase::Running { .. });
-            let running = state.entries.iter().filter(|(_, entry)| is_running(entry));
+            let running = state.entries.iter().filter(|(_, entry)| entry.is_running());
             let running: Vec<_> = running.map(|(&id, _)| id).collect();
             drop(state);
             running.into_iter().for_each(|id| self.finish(id, paused(id)));
@@ -278,10 +300,14 @@ impl Agenda {
 }
 
 impl Entry {
+    fn is_running(&self) -> bool {
+        !matches!(self.phase, Phase::Reported(_))
+    }
+
     fn tracker(&mut self) -> Option<&mut Tracker> {
         match &mut self.phase {
             Phase::Running { tracker, .. } => tracker.as_mut(),
-            Phase::Reported(_) => None,
+            Phase::Prefetching { .. } | Phase::Reported(_) => None,
         }
     }
 }

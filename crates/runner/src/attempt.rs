@@ -111,6 +111,7 @@ impl Attempt {
                 self.shelve(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
+            Duty::Prefetch => Err(io::Error::other("a prefetch is not a task's duty")),
             Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => {
                 let office = node.office().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
                 Ok(Report::Finding { attempt, finding: office.perform(self).await? })
@@ -144,8 +145,9 @@ impl Attempt {
 
     /// The job's program, loaded once for all its attempts.
     pub async fn program(&self) -> io::Result<Arc<dyn Program>> {
-        let Assignment { job, pipeline, .. } = &*self.assignment;
-        let attachments = || Box::pin(self.fetcher().attachments(&pipeline.program.attachments));
+        let Assignment { job, pipeline, attachment_holders, .. } = &*self.assignment;
+        let attachments =
+            || Box::pin(self.fetcher().attachments(&pipeline.program.attachments, attachment_holders));
         self.node.programs.get(*job, pipeline, attachments).await
     }
 

@@ -19,6 +19,7 @@ mod mischief;
 mod node;
 mod office;
 mod peer;
+mod prefetch;
 mod programs;
 mod progress;
 mod roster;

@@ -30,6 +30,16 @@ pub trait Mischief: Send + Sync {
         None
     }
 
+    /// How it serves the parts and attachments that it has.
+    fn serve_input(&self) -> Serving {
+        Serving::Honest
+    }
+
+    /// The rate at which it sends those to each reader, if that is to be slow.
+    fn input_bytes_per_second(&self) -> Option<u32> {
+        None
+    }
+
     /// Is shown a worker's rate limiters as it starts.
     fn started(&self, _up: &Limiter, _down: &Limiter) {}
 

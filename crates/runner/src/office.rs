@@ -20,6 +20,9 @@ pub trait Office: Send + Sync {
     /// One of the job's input parts or attachments, and nothing else that the store holds.
     async fn input(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
 
+    /// A part or attachment of an upload that may not be a job yet. The name of a part is one that the grid has signed.
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
+
     /// A deposited table. One request may ask for thousands, so keep them at hand.
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>>;
 

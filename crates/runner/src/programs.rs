@@ -6,12 +6,13 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_commit::Piece;
+use assay_commit::{Piece, PieceRef};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_kernel::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 use tokio::sync::OnceCell;
 
-type Loaded = Arc<OnceCell<Arc<dyn Program>>>;
+/// A program, and the attachments that it was loaded from.
+type Loaded = Arc<OnceCell<(Arc<dyn Program>, Vec<Piece>)>>;
 
 pub struct Programs {
     catalog: Arc<dyn Catalog>,
@@ -33,13 +34,22 @@ impl Programs {
         let load = async || {
             let (catalog, pipeline, attachments) =
                 (self.catalog.clone(), pipeline.clone(), attachments().await?);
-            let loaded = tokio::task::spawn_blocking(move || catalog.load(&pipeline, &attachments)).await?;
-            loaded.or_else(|fault| match fault {
-                Fault::Local(error) => Err(error),
-                Fault::Rejected(why) => Ok(Arc::new(Unloadable(why)) as Arc<dyn Program>),
-            })
+            let load = move || (catalog.load(&pipeline, &attachments), attachments);
+            match tokio::task::spawn_blocking(load).await? {
+                (Ok(program), attachments) => Ok((program, attachments)),
+                (Err(Fault::Local(error)), _) => Err(error),
+                (Err(Fault::Rejected(why)), _) => {
+                    Ok((Arc::new(Unloadable(why)) as Arc<dyn Program>, Vec::new()))
+                }
+            }
         };
-        cell.get_or_try_init(load).await.cloned()
+        cell.get_or_try_init(load).await.map(|(program, _)| program.clone())
+    }
+
+    /// An attachment of a program that is loaded, for another worker.
+    pub fn attachment(&self, job: JobId, name: PieceRef) -> Option<Piece> {
+        let loaded = self.loaded.lock().unwrap();
+        loaded.get(&job)?.get()?.1.iter().find(|piece| piece.name() == name).cloned()
     }
 
     pub fn forget(&self, job: JobId) {

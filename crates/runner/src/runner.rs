@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use assay_protocol::{Build, Incompatible, ProgramVersion, Report};
+use assay_protocol::{Build, Incompatible, ProgramVersion, Report, Saved};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -152,6 +152,11 @@ impl Runner {
     pub async fn leave(&self) {
         self.node.agenda.leave();
         self.wait_for(|contact| (contact.released || contact.refusal.is_some()).then_some(())).await;
+    }
+
+    /// For a notary: tells the leader that a part of an upload can be prefetched.
+    pub fn announce(&self, saved: Saved) {
+        self.node.agenda.send(Report::Saved(saved));
     }
 
     pub fn status(&self) -> Status {

@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Attempt, Refusal, node::Node, roster};
+use crate::{Attempt, Refusal, node::Node, prefetch, roster};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -202,7 +202,14 @@ fn obey(
         }
         ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
         ToRunner::Renewed(ticket) => node.agenda.renew(*ticket),
-        ToRunner::End(attempt) => node.agenda.end(attempt),
+        ToRunner::Prefetch { prefetch, ticket } => node.agenda.prefetch(*ticket.clone(), || {
+            let stash = node.shelf.begin_prefetch(&prefetch);
+            prefetch::run(node.clone(), *prefetch, *ticket, stash)
+        }),
+        ToRunner::End(attempt) => {
+            node.agenda.end(attempt);
+            node.shelf.end_prefetch(attempt);
+        }
         ToRunner::Forget(job) => {
             node.agenda.forget(job);
             node.programs.forget(job);

@@ -1,7 +1,7 @@
 //! Side inputs: files that every task of a stage can read, such as a reference genome.
 //!
 //! A side input is cut into attachments, so it is pinned, stored and delivered as the modules are: a worker fetches
-//! it once for a job, however many of the job's tasks it runs.
+//! it once for a job, however many of the job's tasks it runs, and from another worker if one has it.
 
 use std::{
     fs::File,

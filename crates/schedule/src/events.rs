@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::{
     Event,
     state::{Runner, State},
-    step::presence,
+    step::{prefetch, presence},
 };
 
 pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, event: Event) {
@@ -26,6 +26,10 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
         }
         Event::Gone(runner) => presence::remove(state, ledger, runner),
         Event::Changed(Change::Job(id)) => match ledger.running_job(id) {
+            Some(job) if !state.jobs.contains_key(&id) => {
+                prefetch::note_acknowledged(state, job);
+                state.open_job(job);
+            }
             Some(job) => state.open_job(job),
             None => state.close_job(id),
         },

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use assay_commit::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Change, Command, Outcome, UnixTime};
-use assay_protocol::{Assignment, AttemptError, AttemptId, Build, Inventory, Report, Ticket, ToRunner};
+use assay_protocol::{
+    Assignment, AttemptError, AttemptId, Build, Inventory, Prefetch, Report, Ticket, ToRunner,
+};
 use serde::{Deserialize, Serialize};
 
 /// Something that happened. Every signature in it has been checked, and the ledger passed with it is at least as new.
@@ -55,6 +57,13 @@ pub enum Effect {
         to: NodeId,
         /// What it is to do.
         assignment: Assignment,
+    },
+    /// Sign the prefetch's ticket, and send both.
+    Prefetch {
+        /// The worker.
+        to: NodeId,
+        /// What it is to fetch.
+        prefetch: Prefetch,
     },
     /// Sign this later ticket for an open attempt, and send it to its bearer.
     Renew(Ticket),

@@ -111,6 +111,23 @@ pub const SHUFFLE_GROUP_MIN: usize = 32;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
+// Prefetching (`policy::prefetch`).
+
+/// Prefetching starts once an upload has gone on for this long.
+pub const PREFETCH_AFTER: Duration = seconds(2);
+/// This many prefetches may be under way for each notary. They fill 3 Gbit/s at 100 Mbit/s each. Those that are under way
+/// when the job is acknowledged are wasted.
+pub const PREFETCHES_PER_NOTARY: usize = 32;
+/// An older one no longer counts. The largest part takes this long at 9 Mbit/s.
+pub const PREFETCH_ACTIVE_FOR: Duration = seconds(60);
+/// A worker keeps at most this many prefetches, in at most one part in so many of its free disk.
+pub const PREFETCHES_PER_WORKER: usize = 64;
+pub const PREFETCH_DISK_ONE_IN: u64 = 4;
+/// What was prefetched of an upload is deleted once no part has been added to it for this long.
+pub const PREFETCH_IDLE_MAX: Duration = seconds(3600);
+/// With this many workers for each mapper, most uplinks have no part in a shuffle, and are free to serve the input.
+pub const WORKERS_PER_MAPPER_TO_SPARE: usize = 4;
+
 // Failures (`policy::needs`, `policy::retry`).
 
 /// After workers have failed at a task this often, by leaving, stalling or losing it, a notary runs it.

@@ -5,6 +5,7 @@ mod demand;
 mod fleet;
 mod job;
 mod meter;
+mod prefetch;
 mod ranking;
 mod read_order;
 mod runner;
@@ -26,6 +27,7 @@ pub(crate) use self::{
     fleet::{Fleet, Rank, Uplinks},
     job::{JobState, Queued, StageState, StageSummary, TaskState, Turns},
     meter::RateSample,
+    prefetch::{Lease, Prefetches},
     read_order::is_ordered_read,
     runner::{POOLS, Party, Pool, Runner, Uplink},
     takeover::Takeover,
@@ -46,6 +48,7 @@ pub(crate) struct State {
     pub jobs: BTreeMap<JobId, JobState>,
     pub attempts: BTreeMap<AttemptId, Attempt>,
     pub last_attempt: AttemptId,
+    pub prefetches: Prefetches,
     /// Tasks whose needs may have changed.
     pub dirty: BTreeSet<(JobId, TaskId)>,
     /// Tasks that wait for time to pass or a runner to come. Each tick makes them dirty again.
@@ -72,6 +75,7 @@ impl State {
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,
+            prefetches: Prefetches::default(),
             dirty: BTreeSet::new(),
             parked: BTreeSet::new(),
             proposed: BTreeSet::new(),
@@ -129,6 +133,7 @@ impl State {
         let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
+        self.prefetches.forget_job(id);
         self.proposed.remove(&Proposal::Fail(id));
         // Any runner may have pieces of it, whether or not it holds an output.
         let everybody = self.fleet.forget_job(id);

@@ -3,6 +3,7 @@
 mod announce;
 pub(crate) mod attempts;
 mod measure;
+pub(crate) mod prefetch;
 pub(crate) mod presence;
 mod reconsider;
 mod tick;
@@ -18,6 +19,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     }
     if state.now >= state.next_tick {
         tick::run(state, ledger);
+        prefetch::tick(state, ledger);
     }
     reconsider::dirty_tasks(state, rng, ledger);
     attempts::place_queued(state, ledger);

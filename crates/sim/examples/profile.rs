@@ -51,6 +51,9 @@ struct Options {
     /// Each worker's disk limit, in megabytes
     #[arg(long)]
     disk_mb: Option<u64>,
+    /// Makes the upload last at least this long
+    #[arg(long, default_value_t = 0.0)]
+    upload_seconds: f64,
     /// Submits a job of 1 MB after this many seconds
     #[arg(long)]
     small_job_at: Option<f64>,
@@ -135,6 +138,7 @@ impl Options {
             let attackers = self.attackers.unwrap_or(profile.workers.div_ceil(50));
             profile.liars = Liars::Listed(self.attack.iter().copied().cycle().take(attackers).collect());
         }
+        profile.upload_seconds_min = self.upload_seconds;
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);
         (profile.has_failing_lines, profile.small_job_at) = (self.failing_lines, self.small_job_at);
@@ -174,7 +178,8 @@ fn main() {
     });
     println!(
         "simulated: {:.1} s ({:.0} upload), {:.2} of the floor ({:.0} s); {} regenerated of {} tasks; \
-         {} notary runs; input sent {:.2} times; disks {} MB at most, {} full; {} convicted; {} messages; {}",
+         {} notary runs; input sent {:.2} times, and {:.2} between workers; {:.1} GB relayed; \
+         disks {} MB at most, {} full; {} convicted; {} messages; {}",
         run.seconds,
         run.upload_seconds,
         run.time_vs_floor(),
@@ -183,6 +188,8 @@ fn main() {
         run.progress.tasks,
         run.progress.notary_runs,
         run.input_sent_times,
+        run.input_shared_times,
+        run.bytes_relayed as f64 / 1e9,
         run.disk_bytes_max / 1_000_000,
         run.full_disks,
         run.convictions,

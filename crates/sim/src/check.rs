@@ -47,7 +47,9 @@ impl Sim {
     }
 
     pub(crate) fn check(&mut self) {
-        for id in self.jobs.keys().copied().collect::<Vec<_>>() {
+        let is_acknowledged =
+            |id: &JobId| self.checker.seen.contains_key(id) || self.ledger().job(*id).is_some();
+        for id in self.jobs.keys().copied().filter(is_acknowledged).collect::<Vec<_>>() {
             let status = status(self.job(id));
             if let Some(before) = self.checker.seen.get(&id) {
                 assert!(before.ending.is_none() || *before == status, "an ended job changed: {status:?}");

@@ -16,11 +16,12 @@ pub(crate) const INFLATION: u64 = 1000;
 const DRIP_RATE: f64 = 21_250.0;
 
 /// The attacks on a job's time that the `profile` example and the tests know by name.
-pub const ATTACKS: [(&str, Conduct); 18] = [
+pub const ATTACKS: [(&str, Conduct); 19] = [
     ("withhold", Conduct::Withholds),
     ("starve", Conduct::Starves(16)),
     ("trickle", Conduct::Trickles(140.0)),
     ("trickle-21k", Conduct::Trickles(DRIP_RATE)),
+    ("trickle-input", Conduct::TricklesInput(130_000.0)),
     ("pulse", Conduct::Pulses),
     ("fade", Conduct::Fades),
     ("tire", Conduct::Tires),
@@ -68,6 +69,8 @@ pub enum Conduct {
     Starves(u32),
     /// Serves every transfer at this many bytes a second.
     Trickles(f64),
+    /// Serves parts of the input at this many bytes a second.
+    TricklesInput(f64),
     /// Serves at full speed for three seconds in every minute, and sends a byte a second in between.
     Pulses,
     /// Slows each transfer as its remainder shrinks, so that it always seems to be nearly done.
@@ -160,6 +163,7 @@ impl Sim {
                 0.0
             }
             Conduct::Trickles(rate) => rate,
+            Conduct::TricklesInput(rate) if transfer.is_input => rate,
             Conduct::Pulses if self.now.as_secs() % 60 < 57 => 1.0,
             Conduct::Fades => {
                 (transfer.left as f64 / (2.0 + (self.now - transfer.opened).as_secs_f64())).max(1.0)

@@ -10,11 +10,13 @@ use crate::reader::Name;
 
 type Key = (JobId, TaskId);
 
-/// Outputs and the inputs of running attempts must fit. The inputs of ended attempts stay only while there is room.
+/// Outputs and the inputs of running attempts must fit. The inputs of ended attempts, and prefetched parts, stay only
+/// while there is room.
 #[derive(Default)]
 pub(crate) struct Disk {
     outputs: BTreeMap<Key, (Root, u64)>,
     kept_inputs: BTreeMap<Key, (Vec<Option<Name>>, u64)>,
+    prefetched: BTreeMap<(JobId, u32), u64>,
     claimed_bytes: u64,
     kept_bytes: u64,
 }
@@ -27,7 +29,8 @@ impl Disk {
         }
         self.claimed_bytes += bytes;
         while self.claimed_bytes + self.kept_bytes > limit {
-            self.kept_bytes -= self.kept_inputs.pop_first().map_or(0, |(_, (_, bytes))| bytes);
+            let kept = self.kept_inputs.pop_first().map(|(_, (_, bytes))| bytes);
+            self.kept_bytes -= kept.or_else(|| Some(self.prefetched.pop_first()?.1)).unwrap_or(0);
         }
         true
     }
@@ -74,9 +77,28 @@ impl Disk {
         self.kept_inputs.remove(&key).inspect(|(_, bytes)| self.kept_bytes -= bytes)
     }
 
+    /// Keeps a part that has been prefetched. Its bytes must have just been released.
+    pub fn keep_prefetched(&mut self, part: (JobId, u32), bytes: u64) {
+        self.drop_prefetched(part);
+        self.prefetched.insert(part, bytes);
+        self.kept_bytes += bytes;
+    }
+
+    pub fn has_prefetched(&self, part: (JobId, u32)) -> bool {
+        self.prefetched.contains_key(&part)
+    }
+
+    pub fn prefetched_bytes(&self) -> u64 {
+        self.prefetched.values().sum()
+    }
+
+    pub fn drop_prefetched(&mut self, part: (JobId, u32)) {
+        self.kept_bytes -= self.prefetched.remove(&part).unwrap_or(0);
+    }
+
     /// Kept inputs do not outlive their process.
     pub fn drop_inputs(&mut self) {
-        (self.kept_inputs, self.kept_bytes) = Default::default();
+        (self.kept_inputs, self.prefetched, self.kept_bytes) = Default::default();
     }
 
     pub fn forget(&mut self, job: JobId) {

@@ -35,6 +35,9 @@ impl Sim {
         if node.conduct.stalls_at(assignment.task) {
             return;
         }
+        if assignment.duty == Duty::Prefetch {
+            return self.finish_prefetch(who, id, Report::Prefetched(id));
+        }
         let bytes = self.jobs[&assignment.job].model.output_bytes(assignment.task);
         if !node.has_room_for(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
@@ -52,6 +55,7 @@ impl Sim {
             }
             Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
             Duty::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
+            Duty::Prefetch => unreachable!("it has been finished above"),
             Duty::Judge => finding(self.judge(who, &attempt)),
             Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }

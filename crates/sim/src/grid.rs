@@ -6,15 +6,15 @@ use std::{
     time::Duration,
 };
 
-use assay_commit::{Hash, PieceRef, Root};
+use assay_commit::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
-use assay_ledger::{Admin, Command, Job, Ledger, Submission, Upload};
+use assay_ledger::{Admin, Command, Job, Ledger};
 use assay_protocol::{Assignment, AttemptId, Build, Duty, FailureKind, Report, Welcome};
 use assay_schedule::Event;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
-    Conduct, JobModel, Machine, NodeIndex, Timing,
+    Conduct, Machine, NodeIndex, Timing,
     check::Checker,
     data::{Flaws, JobData},
     disk::Disk,
@@ -66,6 +66,8 @@ pub struct Totals {
     pub bytes_from_notaries: u64,
     /// The part of it that was the job's input.
     pub input_bytes_from_notaries: u64,
+    /// The part of the input that workers sent to each other.
+    pub input_bytes_between_workers: u64,
     pub bytes_to_notaries: u64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
@@ -133,36 +135,6 @@ impl Sim {
         index
     }
 
-    /// Returns once the job is acknowledged.
-    pub fn submit(&mut self, model: JobModel) -> JobId {
-        let job = JobId(self.jobs.len() as u64 + 1);
-        let part = |index| PieceRef {
-            hash: Hash::of_value("part", &(job, index)),
-            bytes: model.input_bytes / u64::from(model.parts),
-        };
-        let (pipeline, parts, fingerprint) =
-            (model.pipeline(), (0..model.parts).map(part).collect(), Hash([0; 32]));
-        let upload = Upload {
-            job,
-            key: job.to_string(),
-            fingerprint,
-            draft: pipeline.clone().into(),
-            owner: String::new(),
-            opened: 0,
-        };
-        self.leader.append(Command::Open(upload.into()));
-        let submission =
-            Submission { job, pipeline, parts, inputs: Vec::new(), audits: model.audits, at: 0, name: None };
-        self.leader.append(Command::Submit(submission.into()));
-        assert!(
-            self.ledger().job(job).is_some(),
-            "the model is not a valid job: {:?}",
-            model.pipeline().validate()
-        );
-        self.jobs.insert(job, JobData::new(job, model));
-        job
-    }
-
     /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
     pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
         self.attempt_ids(who).into_iter().for_each(|attempt| self.end(who, attempt));
@@ -170,6 +142,7 @@ impl Sim {
         let node = &mut self.nodes[who];
         (node.is_up, node.is_connected) = (false, false);
         node.disk.drop_inputs();
+        node.prefetches.clear();
         node.cpu = Line::default();
         if loses_disk {
             node.disk = Disk::default();

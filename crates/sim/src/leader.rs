@@ -99,8 +99,9 @@ impl Sim {
                 inventory: node.inventory(),
             });
             self.totals.messages_to_coordinators += 1;
-            let reports: Vec<_> =
-                node.attempts.values().filter_map(|attempt| attempt.report.clone()).collect();
+            let of_prefetches = node.prefetches.values().map(|prefetch| &prefetch.report);
+            let reports = node.attempts.values().map(|attempt| &attempt.report).chain(of_prefetches);
+            let reports: Vec<_> = reports.flatten().cloned().collect();
             reports.into_iter().for_each(|report| self.report(who, report));
             self.report_progress(who, |_| true);
         }
@@ -144,6 +145,11 @@ impl Sim {
                         self.begin(index_of(to), assignment);
                     }
                 }
+                Effect::Prefetch { to, prefetch } => {
+                    if self.nodes[index_of(to)].is_connected {
+                        self.begin_prefetch(index_of(to), prefetch);
+                    }
+                }
                 Effect::Renew(ticket) => self.renew(&ticket),
                 Effect::Send { to, message } => {
                     to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
@@ -175,9 +181,12 @@ impl Sim {
         match message {
             _ if !node.is_connected => {}
             ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, Some(*stage), sources),
-            ToRunner::End(attempt) => self.end(who, *attempt),
+            ToRunner::End(attempt) => {
+                self.end(who, *attempt);
+                self.end_prefetch(who, *attempt);
+            }
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
-            ToRunner::Forget(job) => node.disk.forget(*job),
+            ToRunner::Forget(job) => self.forget(who, *job),
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),
         }

@@ -26,6 +26,7 @@ mod reader;
 mod run;
 mod timeline;
 mod tricks;
+mod upload;
 
 pub use conduct::{ATTACKS, Conduct, Spread};
 pub use eta::EtaErrors;

@@ -59,7 +59,7 @@ pub(crate) struct Transfer {
     priority: Priority,
     /// The holder's [`Uplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
-    is_input: bool,
+    pub is_input: bool,
     is_relayed: bool,
 }
 
@@ -297,6 +297,7 @@ impl Sim {
         } += bytes;
         totals.bytes_relayed += bytes * u64::from(transfer.is_relayed);
         totals.input_bytes_from_notaries += bytes * u64::from(transfer.is_input && is_from_notary);
+        totals.input_bytes_between_workers += bytes * u64::from(transfer.is_input && !is_from_notary);
     }
 
     /// A chunk has left its uplink. Unless it had to queue on the downlink, it has arrived too.

@@ -11,6 +11,7 @@ use crate::{
     network::{Downlink, Uplink},
     progress::Reporter,
     reader::Fetch,
+    upload::Prefetching,
 };
 
 /// A runner's place in the simulation.
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     pub cpu: Line,
     pub disk: Disk,
     pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub prefetches: BTreeMap<AttemptId, Prefetching>,
 }
 
 pub(crate) struct Attempt {
@@ -86,6 +88,7 @@ impl Node {
             cpu: Line::default(),
             disk: Disk::default(),
             attempts: BTreeMap::new(),
+            prefetches: BTreeMap::new(),
         }
     }
 
@@ -115,7 +118,10 @@ impl Node {
             running: self
                 .attempts
                 .values()
-                .map(|attempt| self.sign(attempt.assignment.ticket(self.id, attempt.issued.as_secs())))
+                .filter(|attempt| !self.prefetches.contains_key(&attempt.assignment.attempt))
+                .map(|attempt| attempt.assignment.ticket(self.id, attempt.issued.as_secs()))
+                .chain(self.prefetches.values().map(|prefetch| prefetch.ticket.clone()))
+                .map(|ticket| self.sign(ticket))
                 .collect(),
             holding: self.disk.holdings(),
         }

@@ -47,6 +47,8 @@ pub struct Profile {
     /// The cores that read the input, and whether they must send it over the notaries' modelled links.
     pub upload_cores: u32,
     pub is_upload_capped: bool,
+    /// The least time that the upload takes, as over a submitter's slow line.
+    pub upload_seconds_min: f64,
     /// A job of 1 MB is submitted this many seconds after the large one.
     pub small_job_at: Option<f64>,
 }
@@ -125,6 +127,7 @@ impl Profile {
             liars_rejoin_every: None,
             upload_cores: 4,
             is_upload_capped: false,
+            upload_seconds_min: 0.0,
             small_job_at: None,
         }
     }
@@ -235,7 +238,7 @@ impl Profile {
         let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
             .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
         let sending = self.job.input_bytes as f64 / (self.notaries as f64 * self.notary.down_bytes_per_s());
-        if self.is_upload_capped { reading.max(sending) } else { reading }
+        reading.max(self.upload_seconds_min).max(if self.is_upload_capped { sending } else { 0.0 })
     }
 
     /// How many pieces cross the shuffle.

@@ -105,6 +105,7 @@ impl Sim {
         let Assignment { job, task, attempt, duty, ref pipeline, .. } = assignment;
         let (stage, read) = match duty {
             Duty::Publish => (None, 0..0),
+            Duty::Prefetch => (None, assignment.sources[0].index..assignment.sources[0].index + 1),
             _ if duty.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
             _ => (Some(task.stage), task.index..task.index + 1),
         };
@@ -198,16 +199,17 @@ impl Sim {
         let listed = source.holders.iter().map(|peer| index_of(peer.id)).filter(|&at| at != who);
         let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
         let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);
-        let rank = |at: NodeIndex| match self.nodes[at].is_notary {
+        let rank = |(place, at): (u8, NodeIndex)| match self.nodes[at].is_notary {
             true if prefers_notaries => holder(at, 1),
-            true => holder(at, 3),
+            true => holder(at, 32),
+            false if stage.is_none() => holder(at, 2 + place),
             false => holder(at, 2),
         };
-        let mut holders: Vec<_> = listed.map(rank).collect();
+        let mut holders: Vec<_> = (0..).zip(listed).map(rank).collect();
         if stage.is_none() {
             let (front, back) =
                 self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
-            holders.extend(back.iter().chain(front).zip(3..=u8::MAX).map(|(&at, rank)| holder(at, rank)));
+            holders.extend(back.iter().chain(front).zip(32..=u8::MAX).map(|(&at, rank)| holder(at, rank)));
         }
         holders
     }
@@ -222,17 +224,21 @@ impl Sim {
         let (node, at) = (&self.nodes[holder], piece.input as usize);
         let is_using_it = |of: &Attempt| {
             (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
+                && of.assignment.duty.runs_kernel()
                 && of.fetch.inputs[at].here.is_some()
         };
-        node.is_notary
+        self.has_output(holder, reader, id, piece)
             || node.disk.kept_inputs((*job, *task)).is_some_and(|pieces| pieces[at].is_some())
             || node.attempts.values().any(is_using_it)
     }
 
-    /// Whether the piece is in one of the holder's outputs or, for a notary, in the store.
+    /// Whether the piece is in one of the holder's outputs, was prefetched by it or, for a notary, is in the store.
     fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
         let Attempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
-        let Some(stage) = fetch.stage else { return self.nodes[holder].is_notary };
+        let Some(stage) = fetch.stage else {
+            let node = &self.nodes[holder];
+            return node.is_notary || node.disk.has_prefetched((assignment.job, fetch.first + piece.input));
+        };
         let held =
             self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
         held.is_some_and(|root| name_in(root, assignment, &self.jobs[&assignment.job]) == piece.name)

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Conduct, EtaErrors, NodeIndex, Sample, Sim, Spread,
+    data::mix,
     profile::{Liars, Profile, tidewater_job},
 };
 
@@ -53,6 +54,8 @@ pub struct Run {
     pub bytes_to_notaries: u64,
     /// How many times over the notaries sent the job's input.
     pub input_sent_times: f64,
+    /// How many times over the workers sent it to each other.
+    pub input_shared_times: f64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
     /// The most that any worker had to keep on its disk.
@@ -105,8 +108,7 @@ impl Profile {
     /// Like [`run`](Self::run), and shows how the job stands at regular intervals.
     pub fn watch(&self, seed: u64, mut show: impl FnMut(Sample)) -> Run {
         let mut run = Running::new(self, seed);
-        let (job, began, floor) =
-            (run.grid.submit(self.job.clone()), run.grid.now(), self.floor_seconds(seed));
+        let (job, began, floor) = (run.upload(), run.grid.now(), self.floor_seconds(seed));
         let (mut seconds, mut stage_seconds, mut sampled) =
             (0.0, Vec::new(), (0.0, run.grid.totals().clone()));
         let (mut small_job, mut small_job_seconds) = (None, None);
@@ -172,6 +174,7 @@ impl Profile {
             bytes_from_notaries: totals.bytes_from_notaries,
             bytes_to_notaries: totals.bytes_to_notaries,
             input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
+            input_shared_times: totals.input_bytes_between_workers as f64 / self.job.input_bytes as f64,
             full_disks: totals.full_disks,
             disk_bytes_max: totals.disk_bytes_max,
             cpu_seconds: totals.cpu_s,
@@ -205,6 +208,37 @@ impl<'a> Running<'a> {
         run
     }
 
+    /// Uploads the job at an even pace, while workers come and go. A task's parts are spread over the whole upload, as
+    /// the real client spreads them.
+    fn upload(&mut self) -> JobId {
+        let (job, began) = (self.grid.open_upload(self.profile.job.clone()), self.grid.now());
+        let (parts, upload_s) = (self.profile.job.parts, self.profile.upload_seconds());
+        let mut order: Vec<_> = (0..parts).collect();
+        order.sort_by_key(mix);
+        for (count, part) in (1..).zip(order) {
+            let due = began + Duration::from_secs_f64(upload_s * f64::from(count) / f64::from(parts));
+            while self.grid.now() + self.profile.timing.tick <= due {
+                self.grid.step();
+                self.replace_workers((self.grid.now() - began).as_secs_f64());
+            }
+            self.grid.save_part(job, part);
+        }
+        self.grid.acknowledge(job);
+        job
+    }
+
+    /// The churn that is due, this long after the upload began.
+    fn replace_workers(&mut self, seconds: f64) {
+        let Profile { churn_per_hour, workers, .. } = *self.profile;
+        while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
+            let seat = self.dice.random_range(0..workers);
+            let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
+            self.grid.kill(self.workers[seat], true);
+            self.workers[seat] = self.grid.add_worker(machine, Conduct::Honest);
+            self.replaced += 1;
+        }
+    }
+
     /// At some moment before the job could end, a quarter of the lines halve their rates, and a tenth of the PCs sleep.
     fn plan_mishaps(&mut self) {
         let (floor, first) = (self.profile.floor_seconds(self.seed), self.profile.notaries);
@@ -221,14 +255,8 @@ impl<'a> Running<'a> {
 
     /// Everything that is due to befall the fleet, this long after the job was submitted.
     fn befall(&mut self, job: JobId, seconds: f64) {
-        let Profile { churn_per_hour, workers, timing, .. } = *self.profile;
-        while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
-            let seat = self.dice.random_range(0..workers);
-            let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
-            self.grid.kill(self.workers[seat], true);
-            self.workers[seat] = self.grid.add_worker(machine, Conduct::Honest);
-            self.replaced += 1;
-        }
+        let timing = self.profile.timing;
+        self.replace_workers(self.profile.upload_seconds() + seconds);
         while let Some((_, who, mishap)) = self.mishaps.pop_if(|(due, ..)| *due <= seconds) {
             match mishap {
                 Mishap::RateHalves => {

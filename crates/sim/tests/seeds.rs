@@ -16,6 +16,12 @@ fn every_promise_holds_and_every_job_finalizes() {
     common::for_each_seed(SEEDS, run);
 }
 
+/// The same faults strike during uploads, while workers prefetch.
+#[test]
+fn every_promise_holds_when_uploads_take_time() {
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true));
+}
+
 /// Three stallers took turns at one task, and each failure doubled the patience with the next.
 #[test]
 fn stallers_cannot_pass_a_task_among_themselves() {
@@ -41,6 +47,10 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Sim {
+    run_with(seed, false)
+}
+
+fn run_with(seed: u64, uploads_take_time: bool) -> Sim {
     let dice = &mut StdRng::seed_from_u64(seed);
     let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let notaries = [(); 3].map(|()| grid.add_notary(Machine::NOTARY));
@@ -49,9 +59,14 @@ fn run(seed: u64) -> Sim {
     (0..hostile).for_each(|_| _ = grid.add_worker(machine(dice), misconduct(dice)));
 
     let mut jobs = vec![submit(&mut grid, dice, hostile)];
-    let mut down = Vec::new();
+    let (mut down, mut uploading) = (Vec::new(), Vec::new());
+    if uploads_take_time {
+        uploading.extend((0..2).map(|_| (grid.open_upload(model(dice, hostile)), 0)));
+        jobs.extend(uploading.iter().map(|&(job, _)| job));
+    }
     for _ in 0..dice.random_range(0..25) {
         grid.run_for(Duration::from_millis(dice.random_range(0..2500)));
+        uploading.retain_mut(|(job, saved)| go_on_uploading(&mut grid, *job, saved));
         let worker = grid.workers().choose(dice).copied().unwrap_or(notaries[0]);
         let victim = if dice.random_ratio(1, 5) { *notaries.choose(dice).unwrap() } else { worker };
         match dice.random_range(0..9) {
@@ -69,6 +84,7 @@ fn run(seed: u64) -> Sim {
         }
     }
 
+    uploading.into_iter().for_each(|(job, _)| grid.acknowledge(job));
     // The faults end, but the hostile workers stay.
     down.into_iter().for_each(|who| grid.restart(who));
     grid.add_worker(Machine::HOME, Conduct::Honest);
@@ -115,17 +131,32 @@ fn misconduct(dice: &mut StdRng) -> Conduct {
     }
 }
 
-fn submit(grid: &mut Sim, dice: &mut StdRng, hostile: u8) -> JobId {
+/// Saves one more part, or acknowledges the job if there is none. Returns whether the upload goes on.
+fn go_on_uploading(grid: &mut Sim, job: JobId, saved: &mut u32) -> bool {
+    let goes_on = *saved < grid.ledger().upload(job).unwrap().draft.parts;
+    if goes_on {
+        grid.save_part(job, *saved)
+    } else {
+        grid.acknowledge(job)
+    }
+    *saved += 1;
+    goes_on
+}
+
+fn model(dice: &mut StdRng, hostile: u8) -> JobModel {
     let reducers = dice.random_range(1..14);
     let model = tidewater_job(4e7, dice.random_range(1..9), reducers, reducers * dice.random_range(1..6));
-    let model = match dice.random_range(0..5) {
+    match dice.random_range(0..5) {
         0 => model.with_cover(Cover::FullAudit(hostile.max(1))),
         1 => two_shuffles(model, dice).with_cover(Cover::FullAudit(hostile.max(1))),
         2 => model.with_audit_rate(0.0),
         3 => model.with_audit_rate(0.5),
         _ => model,
-    };
-    let job = grid.submit(model);
+    }
+}
+
+fn submit(grid: &mut Sim, dice: &mut StdRng, hostile: u8) -> JobId {
+    let job = grid.submit(model(dice, hostile));
     if dice.random_ratio(1, 20) {
         grid.corrupt_tally(job, TaskId::new(dice.random_range(1..3), 0));
     }

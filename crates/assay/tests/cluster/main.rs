@@ -23,6 +23,7 @@ mod machines;
 mod memory;
 mod outages;
 mod pipelines;
+mod prefetch;
 mod public;
 mod scientist;
 mod self_update;

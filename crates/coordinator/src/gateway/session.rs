@@ -87,6 +87,7 @@ pub(super) enum Outgoing {
     Frame(Bytes),
     Assign(Box<Assignment>),
     Renew(Box<Ticket>),
+    Prefetch(Box<assay_protocol::Prefetch>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -376,6 +377,10 @@ impl Session {
         match message {
             Outgoing::Frame(frame) => frame,
             Outgoing::Renew(ticket) => encode_frame(&ToRunner::Renewed(sign(*ticket))),
+            Outgoing::Prefetch(prefetch) => {
+                let ticket = sign(prefetch.ticket(self.runner, unix_time()));
+                encode_frame(&ToRunner::Prefetch { prefetch, ticket })
+            }
             Outgoing::Assign(assignment) => {
                 gateway.shared.metrics.assignments.inc();
                 self.allowance.lock().unwrap().reward_assignment();

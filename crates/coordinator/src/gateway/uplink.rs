@@ -83,6 +83,11 @@ fn deliver(gateway: &Gateway, message: Down) {
                 session.send(Outgoing::Assign(assignment));
             }
         }
+        Down::Prefetch(id, prefetch) => {
+            if let Some(session) = session(id) {
+                session.send(Outgoing::Prefetch(prefetch));
+            }
+        }
         Down::Renew(id, ticket) => {
             if let Some(session) = session(id) {
                 session.send(Outgoing::Renew(ticket));

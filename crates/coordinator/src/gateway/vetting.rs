@@ -70,8 +70,9 @@ pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -
             }
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
-        Report::Copied { .. } | Report::Dropped { .. } | Report::Leaving => {}
         Report::Draining | Report::DiskLimit(_) => {}
+        Report::Saved(_) => _ = notary(roster, runner)?,
+        Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use std::{
 
 use assay_commit::NodeId;
 use assay_net::encode_frame;
-use assay_protocol::{Assignment, Build, Inventory, Report, Ticket, ToRunner};
+use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket, ToRunner};
 
 use crate::{
     link::{Down, LeaderEnd, SessionId, Up},
@@ -102,6 +102,12 @@ impl Routes {
     pub fn assign(&mut self, runner: NodeId, assignment: Box<Assignment>) {
         if let Some(&Route { seat, session }) = self.routes.get(&runner) {
             self.send_down(seat, Down::Assign(session, assignment));
+        }
+    }
+
+    pub fn prefetch(&mut self, worker: NodeId, prefetch: Box<Prefetch>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&worker) {
+            self.send_down(seat, Down::Prefetch(session, prefetch));
         }
     }
 

@@ -119,6 +119,7 @@ impl Term {
                 tracing::trace!(%to, job = %assignment.job, task = ?assignment.task, duty = ?assignment.duty, "assigned");
                 self.routes.assign(to, Box::new(assignment));
             }
+            Effect::Prefetch { to, prefetch } => self.routes.prefetch(to, Box::new(prefetch)),
             Effect::Renew(ticket) => self.routes.renew(Box::new(ticket)),
             Effect::Send { to, message } => self.routes.send(to, &message),
             Effect::Propose { proposal, command } => drop(self.proposals.send((proposal, command))),

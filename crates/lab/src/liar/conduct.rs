@@ -82,14 +82,10 @@ impl Mischief for Conduct {
     }
 
     fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
-        let serving = match self.liar.kind {
-            Kind::Corrupt => Serving::Corrupt,
-            Kind::Withhold => Serving::Withhold,
-            Kind::Stall => Serving::Stall,
-            _ => return Serving::Honest,
-        };
-        let is_told =
-            self.aims_at(job, task) && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
+        let serving = self.serving();
+        let is_told = serving != Serving::Honest
+            && self.aims_at(job, task)
+            && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
         if is_told { serving } else { Serving::Honest }
     }
 
@@ -97,6 +93,15 @@ impl Mischief for Conduct {
         let rate = self.liar.bytes_per_second().filter(|_| self.aims_at(job, task))?;
         *self.last_busy.lock().unwrap() = Some(Instant::now());
         self.confess(job, task, Form::Unprovable, Vec::new()).ok().map(|()| rate)
+    }
+
+    /// The input belongs to no stage, so a liar that aims at one stage serves it honestly.
+    fn serve_input(&self) -> Serving {
+        if self.liar.stage.is_none() { self.serving() } else { Serving::Honest }
+    }
+
+    fn input_bytes_per_second(&self) -> Option<u32> {
+        self.liar.bytes_per_second().filter(|_| self.liar.stage.is_none())
     }
 }
 
@@ -114,6 +119,15 @@ impl Conduct {
     /// Whether it has been busy, but not for this long. It says so once.
     pub fn has_rested(&self, rest: Duration) -> bool {
         self.last_busy.lock().unwrap().take_if(|busy| busy.elapsed() >= rest).is_some()
+    }
+
+    fn serving(&self) -> Serving {
+        match self.liar.kind {
+            Kind::Corrupt => Serving::Corrupt,
+            Kind::Withhold => Serving::Withhold,
+            Kind::Stall => Serving::Stall,
+            _ => Serving::Honest,
+        }
     }
 
     /// Ends only in an error, or by being dropped.

@@ -226,6 +226,7 @@ impl Grid {
             tally_round: self.tally_round,
             diagnose: duty == Duty::Judge,
             is_judged: self.is_judged,
+            attachment_holders: Vec::new(),
         }
     }
 

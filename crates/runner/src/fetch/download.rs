@@ -40,7 +40,7 @@ enum Rank {
     DoubtedNotary,
 }
 
-/// Notaries of one rank are preferred in their listed order, this far down the list.
+/// Notaries of one rank, and the holders of an input, are preferred in their listed order, this far down the list.
 const PLACES_IN_RANK: u8 = 32;
 
 pub struct Download<'a> {
@@ -188,8 +188,14 @@ impl<'a> Download<'a> {
             return Some(Piece::from_bytes(Vec::new()));
         }
         stash.get(name).or_else(|| {
-            let Place::Output { task, piece: index } = place else { return None };
-            let output = errand.node.shelf.get(errand.ticket.body.job, task)?;
+            let (shelf, job) = (&errand.node.shelf, errand.ticket.body.job);
+            let (task, index) = match place {
+                Place::Output { task, piece } => (task, piece),
+                Place::Input(kind) => {
+                    return stash.borrow_prefetched(shelf.prefetched(job, kind, name)?, name);
+                }
+            };
+            let output = shelf.get(job, task)?;
             let piece = output.ready(index).filter(|piece| piece.name() == name)?.clone();
             stash.borrow_from(output, piece.clone());
             Some(piece)
@@ -210,7 +216,8 @@ impl<'a> Download<'a> {
                 _ if prefers_notaries => Rank::PreferredNotary,
                 _ => Rank::Notary,
             };
-            let place = if is_notary { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
+            let is_ordered = is_notary || matches!(want.place, Place::Input(_));
+            let place = if is_ordered { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
             Holder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary }
         };
         holders.iter().enumerate().map(rank).collect()

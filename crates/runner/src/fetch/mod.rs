@@ -11,7 +11,7 @@ use std::{io, sync::Arc};
 
 use assay_commit::{Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{Reads, TaskId};
-use assay_protocol::{Peer, Source};
+use assay_protocol::{Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::Sources;
@@ -54,8 +54,13 @@ impl Fetcher<'_> {
         Ok(Inputs { pieces: pieces.into(), manifest: sources.manifest().await })
     }
 
-    pub async fn attachments(self, names: &[PieceRef]) -> io::Result<Vec<Piece>> {
-        self.uploaded(Input::Attachment, names.iter().map(|&name| (name, Vec::new())).collect()).await
+    /// Each large attachment is asked of another of the `holders` first, so that their uplinks add up.
+    pub async fn attachments(self, names: &[PieceRef], holders: &[Peer]) -> io::Result<Vec<Piece>> {
+        let with_holders = |(at, &name): (usize, &PieceRef)| {
+            let count = if is_shared_attachment(&name) { holders.len() } else { 0 };
+            (name, holders.iter().cycle().skip(at).take(count).cloned().collect())
+        };
+        self.uploaded(Input::Attachment, names.iter().enumerate().map(with_holders).collect()).await
     }
 
     /// The same piece of every source.
@@ -150,7 +155,7 @@ impl Fetcher<'_> {
     }
 
     /// What the client uploaded, each with the volunteers that probably have it. Any notary is the last resort.
-    async fn uploaded(self, kind: Input, inputs: Vec<(PieceRef, Vec<Peer>)>) -> io::Result<Vec<Piece>> {
+    pub async fn uploaded(self, kind: Input, inputs: Vec<(PieceRef, Vec<Peer>)>) -> io::Result<Vec<Piece>> {
         let (node, job) = (self.errand.node, self.errand.ticket.body.job);
         if let Some(office) = node.office() {
             let reads = stream::iter(inputs).map(|(name, _)| office.input(job, kind, name));

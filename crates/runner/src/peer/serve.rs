@@ -6,7 +6,7 @@ use assay_commit::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{Class, params::ACKNOWLEDGEMENT_DELAY};
 use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
-use assay_protocol::{Deposit, Duty, Grant, Ticket};
+use assay_protocol::{Deposit, Duty, Grant, PrefetchItem, Ticket};
 use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
@@ -97,19 +97,34 @@ impl Request {
         Ok(())
     }
 
-    fn allows(&self, place: Place) -> bool {
+    fn allows(&self, Want { place, name }: Want) -> bool {
         let ticket = &self.ticket;
         self.is_notary
-            || match place {
-                Place::Output { task, piece } => ticket.allows(task, piece),
-                Place::Input(Input::Part) => ticket.fetched_stage().is_none(),
-                Place::Input(Input::Attachment) => ticket.duty.runs_kernel(),
+            || match (place, &ticket.grant) {
+                (Place::Output { task, piece }, _) => ticket.allows(task, piece),
+                (Place::Input(Input::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
+                (Place::Input(Input::Attachment), Grant::Prefetch(item)) => {
+                    *item == PrefetchItem::Attachments
+                }
+                (Place::Input(Input::Part), _) => ticket.fetched_stage().is_none(),
+                (Place::Input(Input::Attachment), _) => ticket.duty.runs_kernel(),
             }
+    }
+
+    /// A worker has what it has prefetched, the attachments of the programs that it runs, and the parts of the tasks that
+    /// it has run. Of the last, a ticket is good only for its own task's.
+    fn kept_input(&self, kind: Input, name: PieceRef) -> Option<Piece> {
+        let (node, Ticket { job, task, .. }) = (&self.node, &self.ticket);
+        let used = match kind {
+            Input::Part => node.shelf.stashed((*job, *task), name),
+            Input::Attachment => node.programs.attachment(*job, name),
+        };
+        used.or_else(|| node.shelf.prefetched(*job, kind, name)?.get(name))
     }
 
     pub(super) async fn find(&self, want: Want) -> Option<Found> {
         let Want { place, name } = want;
-        let job = self.allows(place).then_some(self.ticket.job)?;
+        let job = self.allows(want).then_some(self.ticket.job)?;
         let found = match (place, self.node.office()) {
             (Place::Output { task, piece }, _) => self
                 .node
@@ -117,17 +132,16 @@ impl Request {
                 .await
                 .map(|(output, piece)| (Some(output), piece))?,
             (Place::Input(kind), Some(office)) => {
-                let found = office.input(job, kind, name).await;
+                let found = match self.ticket.grant {
+                    Grant::Prefetch(_) => office.uploaded(job, kind, name).await,
+                    _ => office.input(job, kind, name).await,
+                };
                 (
                     None,
                     found.inspect_err(|error| tracing::debug!(%job, %error, "cannot serve an input")).ok()?,
                 )
             }
-            // A worker has the parts of the tasks that it has run, and a ticket is good only for its own task's.
-            (Place::Input(Input::Part), None) => {
-                (None, self.node.shelf.stashed((job, self.ticket.task), name)?)
-            }
-            (Place::Input(Input::Attachment), None) => return None,
+            (Place::Input(kind), None) => (None, self.kept_input(kind, name)?),
         };
         #[cfg(feature = "lab")]
         let found = self.let_meddle(want, found).await?;
@@ -267,11 +281,13 @@ impl Request {
     async fn let_meddle(&self, want: Want, found: Found) -> Option<Found> {
         use crate::Serving;
 
-        let (Some(mischief), Place::Output { task, piece: index }) = (&self.node.mischief, want.place) else {
-            return Some(found);
+        let Some(mischief) = &self.node.mischief else { return Some(found) };
+        let serving = match want.place {
+            Place::Output { task, piece } => mischief.serve(self.ticket.job, task, piece),
+            Place::Input(_) => mischief.serve_input(),
         };
         let (output, mut piece) = found;
-        match mischief.serve(self.ticket.job, task, index) {
+        match serving {
             Serving::Honest => {}
             Serving::Withhold => return None,
             Serving::Stall => std::future::pending().await,

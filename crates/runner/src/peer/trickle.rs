@@ -16,7 +16,8 @@ impl Request {
         let (node, job) = (self.node.clone(), self.ticket.job);
         let rate = || match (&node.mischief, wants.first()?.place) {
             (Some(mischief), Place::Output { task, .. }) => mischief.bytes_per_second(job, task),
-            _ => None,
+            (Some(mischief), Place::Input(_)) => mischief.input_bytes_per_second(),
+            (None, _) => None,
         };
         let Some(bytes_per_second) = rate() else { return Ok(false) };
         let mut reply = Vec::new();

@@ -7,6 +7,7 @@
 mod budget;
 mod draft;
 mod output;
+mod prefetched;
 mod record;
 mod stash;
 
@@ -27,6 +28,7 @@ use assay_protocol::Holding;
 
 use self::{
     budget::{Budget, Lease},
+    prefetched::Prefetched,
     record::{Label, ShelfFile},
 };
 pub use self::{
@@ -51,6 +53,7 @@ pub struct Shelf {
     racks: Mutex<HashMap<JobId, Arc<Rack>>>,
     /// Oldest first.
     stashes: Mutex<VecDeque<(Reader, Arc<Stash>)>>,
+    prefetched: Mutex<Vec<Prefetched>>,
     disk: Budget,
     output_memory: Budget,
     stash_memory: Budget,
@@ -65,6 +68,7 @@ impl Shelf {
             files: AtomicU64::new(0),
             racks: Mutex::default(),
             stashes: Mutex::default(),
+            prefetched: Mutex::default(),
             disk: Budget::new(limits.disk_bytes),
             output_memory: Budget::new(limits.cache_bytes()),
             stash_memory: Budget::new(limits.cache_bytes()),
@@ -135,6 +139,7 @@ impl Shelf {
         let mut stashes = self.stashes.lock().unwrap();
         let (over, rest): (VecDeque<_>, _) = stashes.drain(..).partition(|((of, _), _)| *of == job);
         *stashes = rest;
+        self.drop_prefetches(|prefetched| prefetched.job == job);
         // Deleting gigabytes takes longer than a beat.
         tokio::task::spawn_blocking(move || drop((rack, over)));
     }
@@ -198,7 +203,11 @@ impl Shelf {
     }
 
     pub fn lease_disk(&self, bytes: u64) -> io::Result<Lease> {
-        self.lease(&self.disk, bytes).ok_or_else(|| {
+        let mut lease = self.lease(&self.disk, bytes);
+        while lease.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
+            lease = self.lease(&self.disk, bytes);
+        }
+        lease.ok_or_else(|| {
             let why = format!("{bytes} more bytes would pass the disk limit of {}", self.disk.limit());
             io::Error::new(io::ErrorKind::StorageFull, why)
         })

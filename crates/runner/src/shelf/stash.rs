@@ -19,15 +19,23 @@ pub struct Stash {
     pieces: Mutex<HashMap<PieceRef, (Piece, Backing)>>,
     /// The free end of the shared file.
     shared: Mutex<Option<Extent>>,
+    /// Its pieces may wait for hours, so they take no memory.
+    is_on_disk: bool,
 }
 
 pub enum Backing {
     Leased(#[expect(dead_code, reason = "held only to be dropped with the piece")] Lease),
     /// The piece is part of one of our own outputs.
     Shelved(Arc<Output>),
+    /// The piece was prefetched into another stash, which must not be evicted while this one needs it.
+    Prefetched(Arc<Stash>),
 }
 
 impl Stash {
+    pub fn on_disk() -> Self {
+        Self { is_on_disk: true, ..Self::default() }
+    }
+
     pub fn get(&self, name: PieceRef) -> Option<Piece> {
         self.pieces.lock().unwrap().get(&name).map(|(piece, _)| piece.clone())
     }
@@ -40,9 +48,15 @@ impl Stash {
         self.insert(piece, Backing::Shelved(output));
     }
 
+    pub fn borrow_prefetched(&self, lender: Arc<Stash>, name: PieceRef) -> Option<Piece> {
+        lender.get(name).inspect(|piece| self.insert(piece.clone(), Backing::Prefetched(lender)))
+    }
+
     /// Makes room for a piece that is about to arrive.
     pub fn expect(&self, shelf: &Shelf, name: PieceRef) -> io::Result<(Decoder, Backing)> {
-        if let Some(lease) = shelf.lease(&shelf.stash_memory, name.bytes) {
+        if !self.is_on_disk
+            && let Some(lease) = shelf.lease(&shelf.stash_memory, name.bytes)
+        {
             return Ok((Decoder::new(name, None), Backing::Leased(lease)));
         }
         let lease = shelf.lease_disk(name.bytes)?;
@@ -66,8 +80,12 @@ impl Stash {
         for piece in pieces {
             let Err(error) = check(&piece) else { continue };
             let dropped = self.pieces.lock().unwrap().remove(&piece.name());
-            if let Some((_, Backing::Shelved(output))) = dropped {
-                blame(&output, &error);
+            match dropped {
+                Some((_, Backing::Shelved(output))) => blame(&output, &error),
+                Some((_, Backing::Prefetched(lender))) => {
+                    drop(lender.pieces.lock().unwrap().remove(&piece.name()))
+                }
+                _ => {}
             }
         }
     }

@@ -189,6 +189,7 @@ impl Grid {
             tally_round: 0,
             diagnose: false,
             is_judged: false,
+            attachment_holders: Vec::new(),
         }
     }
 

@@ -119,6 +119,10 @@ impl Office for Drawer {
         part.ok_or(io::ErrorKind::NotFound.into())
     }
 
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        self.input(job, kind, name).await
+    }
+
     async fn table(&self, _: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
         self.tables.lock().unwrap().get(&root).cloned().ok_or(io::ErrorKind::NotFound.into())
     }

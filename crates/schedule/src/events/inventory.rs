@@ -4,10 +4,15 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commit::NodeId;
 use assay_ledger::{Ledger, Refusal};
-use assay_protocol::{Build, Holding, Inventory, Ticket, ToRunner};
+use assay_protocol::{Build, Duty, Holding, Inventory, Ticket, ToRunner};
 use rand::{Rng, RngExt};
 
-use crate::{params::FORGETTINGS_MAX, policy::claims, state::State, step::attempts};
+use crate::{
+    params::FORGETTINGS_MAX,
+    policy::claims,
+    state::State,
+    step::{attempts, prefetch},
+};
 
 pub(super) fn take(
     state: &mut State,
@@ -36,7 +41,10 @@ pub(super) fn take(
         (runner.away_until, runner.leaving) = (None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
-    take_attempts(state, ledger, id, inventory.running.into_iter().map(|ticket| ticket.body));
+    let tickets = inventory.running.into_iter().map(|ticket| ticket.body);
+    let (prefetches, attempts): (Vec<_>, _) = tickets.partition(|ticket| ticket.duty == Duty::Prefetch);
+    prefetch::take_inventory(state, ledger, id, &prefetches);
+    take_attempts(state, ledger, id, attempts.into_iter());
 }
 
 fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use assay_commit::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
-use assay_protocol::{Answer, AttemptId, Duty, Finding, Missing, Progress, Report, Table};
+use assay_protocol::{Answer, AttemptId, Duty, Finding, Missing, Progress, Report, Saved, Table};
 
 use super::outcomes;
 use crate::{
     Effect, Proposal,
     state::{Attempt, Pool, State},
-    step::attempts,
+    step::{attempts, prefetch},
 };
 
 pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: Report) {
@@ -27,6 +27,12 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 state.count_failure(job, task, runner);
                 state.end_attempt(id);
             }
+        }
+        Report::Saved(Saved { job, piece }) => prefetch::note_saved(state, ledger, job, piece),
+        Report::Prefetched(id) if prefetch::is_of(state, id, runner) => state.prefetches.complete(id),
+        Report::Prefetched(id) => _ = attempts::open(state, runner, id),
+        Report::GaveUp { attempt, .. } if prefetch::is_of(state, attempt, runner) => {
+            prefetch::fail(state, attempt)
         }
         Report::GaveUp { attempt, error } => outcomes::gave_up(state, ledger, runner, attempt, error),
         Report::Progress(reports) => {
@@ -77,6 +83,7 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
     };
     add_holder(state, ledger, id, said.root, bytes);
     state.task_mut(job, task).last_worker = Some(runner);
+    ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
     propose_outcome(state, id, Command::Answer { answer, duty });
 }
 

@@ -122,7 +122,7 @@ pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, duty: Duty) -> bo
     match duty {
         Duty::Produce => job.task(id).output.is_none() && !state.task(job.id, id).was_tried,
         Duty::Judge => job.pipeline.stage(id.stage).cover == Cover::NotaryRun,
-        Duty::Seal | Duty::Keep | Duty::Copy => true,
+        Duty::Seal | Duty::Keep | Duty::Copy | Duty::Prefetch => true,
         Duty::Audit | Duty::Restore | Duty::SpotCheck | Duty::Publish => false,
     }
 }

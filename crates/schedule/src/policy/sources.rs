@@ -1,13 +1,13 @@
 //! What a reader is told of an output or an input part: its root, and whom to ask.
 
-use assay_commit::Root;
+use assay_commit::{NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{Peer, Source};
 
-use super::{estimate, shuffle};
+use super::{estimate, prefetch, shuffle};
 use crate::{
-    params::HOLDERS_LISTED_MAX,
+    params::{CANDIDATES_MAX, HOLDERS_LISTED_MAX},
     state::{Runner, State},
 };
 
@@ -32,17 +32,34 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     Some(Source { index: id.index, root: output.root, table: output.table.clone(), holders: peers(holders) })
 }
 
-/// The input parts of a first-stage task. Workers that have run it still have them, and spare the notaries' link if
-/// the fleet's own uplinks have room.
+/// The input parts of a first-stage task. Each is listed with the worker that prefetched it, and then with those that have
+/// run the task before.
 pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
-    let earlier = state.task(job.id, id).holders.iter().filter_map(|&(holder, _)| state.fleet.get(holder));
-    let are_to_spare = estimate::are_uplinks_to_spare(state, job, id.stage);
-    let holders = peers(earlier.filter(|holder| are_to_spare && !holder.is_on_probation));
-    let source = |index| {
-        let table = job.part(index);
-        Source { index, root: table.root(), table: Some(table), holders: holders.clone() }
+    let earlier = state.task(job.id, id).holders.iter().map(|&(holder, _)| holder);
+    let source = |index: u32| {
+        let (table, prefetcher) =
+            (job.part(index), state.prefetches.holder(job.id, job.parts[index as usize]));
+        let others = earlier.clone().filter(|&holder| Some(holder) != prefetcher);
+        let holders = input_holders(state, job, id, prefetcher.into_iter().chain(others));
+        Source { index, root: table.root(), table: Some(table), holders }
     };
     job.pipeline.reads(id).producers.map(source).collect()
+}
+
+/// The workers that `reader` may ask for the program's large attachments.
+pub(crate) fn attachments(state: &State, job: &Job, id: TaskId, reader: NodeId) -> Vec<Peer> {
+    input_holders(state, job, id, prefetch::attachment_holders(state, job.id, reader).take(CANDIDATES_MAX))
+}
+
+/// Which of these workers to offer in place of the notaries, who have all of the input.
+///
+/// None is offered while the fleet's uplinks are needed for outputs. Nor is any offered once an attempt at the task has run
+/// late, since one of them may have been the cause. So slow holders can delay a task no more than one staller can.
+fn input_holders(state: &State, job: &Job, id: TaskId, holders: impl Iterator<Item = NodeId>) -> Vec<Peer> {
+    let are_wanted =
+        state.task(job.id, id).late_attempts == 0 && estimate::are_uplinks_to_spare(state, job, id.stage);
+    let holders = holders.take_while(|_| are_wanted).filter_map(|holder| state.fleet.get(holder));
+    peers(holders.filter(|holder| !holder.is_on_probation && !holder.is_notary()))
 }
 
 fn is_ready(state: &State, holder: &Runner) -> bool {

@@ -29,6 +29,8 @@ pub(crate) struct Attempt {
     pub cost: Cost,
     /// What it lacks of other runners' outputs. `None` if it reads none, or if what it says is not to count.
     pub reading: Option<Reading>,
+    /// Whether it may be reading from other workers, who could make it fail.
+    pub reads_from_workers: bool,
     /// Something that it reads has had to be made again. That is allowed for once, however often it happens.
     pub has_waited_for_repair: bool,
     /// When reducers that started after it began to finish before it.

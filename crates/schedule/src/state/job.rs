@@ -82,6 +82,13 @@ pub(crate) struct Queued {
     pub duty: Duty,
 }
 
+impl Queued {
+    /// The same need of another task in the same stage.
+    pub fn with_task(self, task: TaskId) -> Self {
+        Self { task, ..self }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct StageState {
     pub tasks: Vec<TaskState>,

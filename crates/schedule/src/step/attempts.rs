@@ -13,6 +13,7 @@ use crate::{
         claims, estimate,
         needs::{self, Needs, Start},
         placement::{self, Choice},
+        prefetch, sources,
     },
     state::{Attempt, POOLS, Pool, Queued, State},
 };
@@ -38,10 +39,9 @@ pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
 
 /// Deals with the head of a queue. Returns false if there is none, or it has to wait for capacity.
 fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
-    let Some(&queued) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
+    let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
     let Queued { task, duty, .. } = queued;
-    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == duty);
-    let choice = match if is_needed { needs::start(state, job, task, duty) } else { Start::No } {
+    let choice = match start(state, job, queued) {
         Start::Now => Some(placement::choose(state, job, pool, queued)),
         Start::Later => Some(Choice::Skip),
         Start::No => None,
@@ -49,7 +49,11 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
     match choice {
         Some(Choice::Wait) => return false,
         Some(Choice::Assign(runner)) => {
-            assign(state, job, task, duty, runner);
+            let local = prefetch::most_local(state, job, queued, runner);
+            if local != queued && start(state, job, local) == Start::Now {
+                queued = local;
+            }
+            assign(state, job, queued.task, duty, runner);
             state.takeover.assignments += u64::from(pool != Pool::Notary);
         }
         Some(Choice::Escalate) => {
@@ -61,6 +65,12 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
     }
     state.job_mut(job.id).dequeue(pool, queued);
     true
+}
+
+/// A queue is not kept up to date, so each entry is checked again when its turn comes.
+fn start(state: &State, job: &Job, Queued { task, duty, .. }: Queued) -> Start {
+    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == duty);
+    if is_needed { needs::start(state, job, task, duty) } else { Start::No }
 }
 
 pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to: NodeId) {
@@ -82,7 +92,12 @@ pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to:
         tally_round: job.tally_round,
         diagnose: duty == Duty::Judge && logged.seal == SealState::Broken,
         is_judged: logged.judged,
+        attachment_holders: sources::attachments(state, job, task, to),
     };
+    let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
+        || !assignment.attachment_holders.is_empty()
+        || assignment.sources.iter().any(|source| !source.holders.is_empty());
+    state.attempts.entry(attempt).and_modify(|attempt| attempt.reads_from_workers = reads_from_workers);
     state.effects.push(Effect::Assign { to, assignment });
 }
 
@@ -104,6 +119,7 @@ pub(crate) fn begin(state: &mut State, job: &Job, task: TaskId, duty: Duty, runn
         ticket_expires: state.date() + Ticket::LIFETIME_SECONDS,
         cost: estimate::cost(state, job, task, duty),
         reading: claims::reading(state, job, task, duty, on),
+        reads_from_workers: true,
         has_waited_for_repair: false,
         overtaken_at: None,
         is_late: false,
@@ -135,14 +151,8 @@ pub(crate) fn fail(state: &mut State, ledger: &Ledger, id: AttemptId) {
 /// Ends an attempt whose runner is here, and ran late or gave up. The workers that it reads from may be the cause.
 pub(crate) fn break_off(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
-    let reads_from =
-        ledger.running_job(attempt.job).and_then(|job| job.pipeline.producer_stage(attempt.task.stage));
-    end_unanswered(
-        state,
-        ledger,
-        id,
-        if reads_from.is_some() { Silence::Starved } else { Silence::Unanswered },
-    );
+    let silence = if attempt.reads_from_workers { Silence::Starved } else { Silence::Unanswered };
+    end_unanswered(state, ledger, id, silence);
 }
 
 /// Ends all of a runner's attempts, but for those whose outcome is on its way into the log.

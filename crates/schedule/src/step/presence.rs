@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commit::NodeId;
 use assay_ledger::Ledger;
 
-use super::attempts;
+use super::{attempts, prefetch};
 use crate::state::State;
 
 /// Forgets a runner, with all that it runs and holds.
@@ -24,5 +24,6 @@ pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
         job.shuffle_workers_lost += usize::from(job.shuffle_group.remove(&id));
         job.debts.remove(&id);
     }
+    prefetch::remove_worker(state, id);
     state.fleet.remove(id);
 }
