@@ -68,9 +68,11 @@ impl StageProof {
 
     pub fn describe(cover: Cover) -> String {
         match cover {
-            Cover::NextSeal => "the next stage's seal, which is checked against the input itself".into(),
-            Cover::Seal => "a notary's seal on every output".into(),
-            Cover::NotaryRun => "a notary's own run of every task".into(),
+            Cover::NextSeal => {
+                "the grid's own servers, which check the next stage's output against the input".into()
+            }
+            Cover::Seal => "the grid's own servers, which check every output".into(),
+            Cover::NotaryRun => "the grid's own servers, which run every task again".into(),
             Cover::FullAudit(0) => "nothing: the workers were taken at their word".into(),
             Cover::FullAudit(1) => "1 audit of every task".into(),
             Cover::FullAudit(auditors) => format!("{auditors} agreeing audits of every task"),

@@ -40,7 +40,7 @@ pub enum Command {
     Project(Remote<sign_up::Project>),
     /// List volunteers' accounts, suspend and pardon them, and set their teams
     Account(Remote<admin::Account>),
-    /// List the workers that were caught lying
+    /// List the workers that returned a wrong result, by cheating or by faulty hardware
     Conviction(Remote<admin::Conviction>),
     /// Manage the tokens that clients use
     Token(Remote<admin::Token>),

@@ -98,6 +98,7 @@ impl Coordinator {
             troubles: Default::default(),
             public_cache: Default::default(),
             rate_limits: Default::default(),
+            timelines: Default::default(),
         });
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
@@ -108,6 +109,7 @@ impl Coordinator {
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(old_members::refuse(shared.clone(), council.clone()));
         parts.spawn(log_health(shared.clone()));
+        parts.spawn(record_timelines(shared.clone()));
         parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
         let api = http::router(shared.clone(), gateway.clone());
         parts.spawn(gateway.follow(council.clone(), lobby));
@@ -133,6 +135,20 @@ impl Coordinator {
 
 async fn keep_time(shared: Arc<Shared>) {
     shared.pulse.run().await;
+}
+
+/// Notes each running job's throughput once a second, for the dashboard's charts.
+async fn record_timelines(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (ledger, view) =
+            (shared.replica.peek(|ledger| assay_ledger::Ledger::clone(ledger)), shared.view());
+        shared.timelines.lock().expect("its users do not panic").record(
+            &ledger,
+            &view.jobs,
+            shared::unix_time(),
+        );
+    }
 }
 
 /// Says in the log, each time that it changes, whether this node is ready and if not why not.

@@ -9,6 +9,7 @@ use std::{
 
 use assay_api::Fleet;
 use assay_commit::NodeId;
+use assay_dashboard::Timelines;
 use assay_dataflow::JobId;
 use assay_kernel::Catalog;
 use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     pub troubles: Troubles,
     pub public_cache: PublicCache,
     pub rate_limits: RateLimits,
+    /// The history of each job's throughput, for the dashboard.
+    pub timelines: std::sync::Mutex<Timelines>,
 }
 
 impl Shared {

@@ -283,7 +283,7 @@ async fn a_job_with_no_fleet_waits_says_why_and_can_be_cancelled() {
         explanation.waiting_for[0],
         "No worker is online. The job will wait for volunteers; it will not fail."
     );
-    assert!(explanation.waiting_for.contains(&"1 of 1 copy task is not committed yet.".into()));
+    assert!(explanation.waiting_for.contains(&"1 of 1 copy task is not done yet.".into()));
     assert_eq!(cause(grid.root.receipt(id).await), Some(Cause::Conflict));
     assert_eq!(cause(grid.root.download_pass(id).await), Some(Cause::Conflict));
 

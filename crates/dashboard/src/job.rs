@@ -8,16 +8,18 @@ use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
     Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
 };
+use assay_schedule::{JobActivity, TASK_RANGES, task_range};
 use serde::Serialize;
 
-use crate::verdict::Verdict;
+use crate::{Timeline, verdict::Verdict};
 
-const CELLS_MAX: u32 = 96;
 const TAINTS_MAX: usize = 12;
 
 #[derive(Serialize)]
 pub struct JobView {
     id: JobId,
+    name: Option<String>,
+    owner: String,
     program: String,
     params: String,
     phase: Phase,
@@ -28,6 +30,9 @@ pub struct JobView {
     input_files: usize,
     input_bytes: u64,
     progress: Progress,
+    work_done_percent: Option<u8>,
+    eta_s: Option<u64>,
+    timeline: Timeline,
     stages: Vec<StageView>,
     /// The newest first.
     taints: Vec<TaintView>,
@@ -42,6 +47,8 @@ struct StageView {
     proven_by: String,
     #[serde(flatten)]
     counts: StageCounts,
+    /// Runs of every kind that are under way.
+    running: u32,
     cells: Vec<Cell>,
 }
 
@@ -49,6 +56,7 @@ struct StageView {
 #[serde(rename_all = "lowercase")]
 enum Cell {
     Waiting,
+    Running,
     Committed,
     Auditing,
     Proven,
@@ -74,8 +82,10 @@ struct StageTaint {
 }
 
 impl JobView {
-    /// It visits every task, so call it where blocking is allowed.
-    pub fn of(ledger: &Ledger, job: &Job) -> Self {
+    /// `activity` is the leader's latest word on the job. This visits every task, so call it where blocking is allowed.
+    pub fn of(ledger: &Ledger, job: &Job, activity: Option<&JobActivity>, timeline: Timeline) -> Self {
+        let activity = activity.filter(|_| job.ending.is_none());
+        let live = |at: usize| activity.and_then(|it| it.stages.get(at)).copied().unwrap_or_default();
         let (ended_at, root, failure) = match &job.ending {
             None => (None, None, None),
             Some(Ending::Finalized { root, at, .. }) => (Some(*at), Some(*root), None),
@@ -84,19 +94,22 @@ impl JobView {
         let mut tasks = job
             .tasks()
             .map(|(id, task)| if job.is_proven_by_next(id.stage) { Cell::Proven } else { Cell::of(task) });
-        let stage = |(stage, counts): (&Stage, StageCounts)| StageView {
+        let stage = |(at, (stage, counts)): (usize, (&Stage, StageCounts))| StageView {
             name: stage.name.clone(),
             tasks: stage.tasks,
             edge: stage.edge,
             proven_by: StageProof::describe(stage.cover),
             counts,
+            running: live(at).running,
             cells: match job.ending {
-                None => cells(stage.tasks, &mut tasks),
+                None => mark_running(cells(stage.tasks, &mut tasks), live(at).running_ranges),
                 Some(_) => cells(stage.tasks, &mut (0..).map(|index| Cell::by_counts(&counts, index))),
             },
         };
         Self {
             id: job.id,
+            name: job.name.clone(),
+            owner: job.owner_name().into(),
             program: job.pipeline.program.name.clone(),
             params: job.pipeline.program.params.clone(),
             phase: job.phase,
@@ -107,7 +120,10 @@ impl JobView {
             input_files: job.inputs.len(),
             input_bytes: job.inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
             progress: job.progress,
-            stages: job.pipeline.stages.iter().zip(counts(job)).map(stage).collect(),
+            work_done_percent: work_done_percent(job, activity),
+            eta_s: activity.and_then(|it| it.forecast?.eta_s),
+            timeline,
+            stages: job.pipeline.stages.iter().zip(counts(job)).enumerate().map(stage).collect(),
             taints: job
                 .taints
                 .iter()
@@ -120,22 +136,34 @@ impl JobView {
     }
 }
 
-pub(crate) fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {
+fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {
     (0..job.stages.len() as u8).map(|stage| job.shown_counts(stage))
 }
 
-fn cell_of(index: u32, width: u32) -> u32 {
-    (u64::from(index) * u64::from(width.min(CELLS_MAX)) / u64::from(width)) as u32
+pub(crate) fn work_done_percent(job: &Job, activity: Option<&JobActivity>) -> Option<u8> {
+    match job.phase {
+        Phase::Finalized => Some(100),
+        Phase::Failed => None,
+        _ => Some(activity?.forecast?.work_done_percent),
+    }
+}
+
+/// The ledger cannot tell a running task from one that waits. The leader can, and gives a bit for each cell.
+fn mark_running(cells: Vec<Cell>, running_ranges: u128) -> Vec<Cell> {
+    let is_running = |at: usize| running_ranges >> at & 1 == 1;
+    let mark = |(at, cell)| if cell == Cell::Waiting && is_running(at) { Cell::Running } else { cell };
+    cells.into_iter().enumerate().map(mark).collect()
 }
 
 /// Takes the next `width` tasks. A cell shows their commonest state, but one doubt is never outvoted.
 fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
-    const STATES: [Cell; 5] = [Cell::Waiting, Cell::Committed, Cell::Auditing, Cell::Proven, Cell::Doubted];
-    let mut votes = vec![[0u32; STATES.len()]; width.min(CELLS_MAX) as usize];
+    const STATES: [Cell; 6] =
+        [Cell::Waiting, Cell::Running, Cell::Committed, Cell::Auditing, Cell::Proven, Cell::Doubted];
+    let mut votes = vec![[0u32; STATES.len()]; width.min(TASK_RANGES) as usize];
     for (index, state) in (0..width).zip(tasks) {
-        votes[cell_of(index, width) as usize][state as usize] += 1;
+        votes[task_range(index, width) as usize][state as usize] += 1;
     }
-    let elect = |votes: [u32; 5]| {
+    let elect = |votes: [u32; STATES.len()]| {
         let standing =
             |&state: &Cell| (state == Cell::Doubted && votes[state as usize] > 0, votes[state as usize]);
         STATES.into_iter().max_by_key(standing).unwrap_or(Cell::Waiting)
@@ -171,7 +199,7 @@ impl TaintView {
             let width = job.pipeline.stage(at).tasks;
             let sample = taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
             let located: BTreeSet<u32> = sample.collect();
-            let cells = located.iter().map(|&index| cell_of(index, width)).collect();
+            let cells = located.iter().map(|&index| task_range(index, width)).collect();
             StageTaint { tainted, located: located.len(), cells }
         };
         let stages = (0..).zip(&taint.tainted).map(stage).collect();

@@ -6,8 +6,10 @@
 mod job;
 mod overview;
 mod page;
+mod timeline;
 mod verdict;
 
 pub use job::JobView;
 pub use overview::Overview;
 pub use page::page;
+pub use timeline::{Timeline, Timelines};

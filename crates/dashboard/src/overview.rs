@@ -1,13 +1,14 @@
 //! The whole grid at a glance.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger, Phase, UnixTime};
+use assay_schedule::JobActivity;
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::{job::counts, verdict::Verdict};
+use crate::{job::work_done_percent, verdict::Verdict};
 
 const JOBS_MAX: usize = 30;
 const LEADERS_MAX: usize = 8;
@@ -27,12 +28,12 @@ pub struct Overview {
 #[derive(Serialize)]
 struct JobRow {
     id: JobId,
+    name: Option<String>,
+    owner: String,
     program: String,
     phase: Phase,
     submitted_at: UnixTime,
-    tasks: u64,
-    committed: u64,
-    proven: u64,
+    work_done_percent: Option<u8>,
 }
 
 #[derive(Serialize)]
@@ -43,7 +44,8 @@ struct Leader {
 }
 
 impl Overview {
-    pub fn of(ledger: &Ledger) -> Self {
+    /// `activities` are the leader's latest word on the running jobs.
+    pub fn of(ledger: &Ledger, activities: &BTreeMap<JobId, JobActivity>) -> Self {
         let jobs = ledger
             .jobs()
             .k_smallest_relaxed_by_key(JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
@@ -53,7 +55,7 @@ impl Overview {
             .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.proven_tasks), &account.name));
         let convictions = 0..ledger.convictions().len();
         Self {
-            jobs: jobs.map(JobRow::of).collect(),
+            jobs: jobs.map(|job| JobRow::of(job, activities.get(&job.id))).collect(),
             jobs_total: ledger.jobs().count(),
             leaders: leaders
                 .map(|it| Leader { account: it.name.clone(), tasks: it.proven_tasks, bytes: it.proven_bytes })
@@ -65,15 +67,15 @@ impl Overview {
 }
 
 impl JobRow {
-    fn of(job: &Job) -> Self {
+    fn of(job: &Job, activity: Option<&JobActivity>) -> Self {
         Self {
             id: job.id,
+            name: job.name.clone(),
+            owner: job.owner_name().into(),
             program: job.pipeline.program.name.clone(),
             phase: job.phase,
             submitted_at: job.submitted,
-            tasks: job.progress.tasks,
-            committed: job.progress.committed,
-            proven: counts(job).map(|stage| u64::from(stage.proven)).sum(),
+            work_done_percent: work_done_percent(job, activity),
         }
     }
 }

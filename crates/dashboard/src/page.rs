@@ -5,7 +5,7 @@ use axum::{Router, http::header, routing::get};
 const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/dashboard", HTML, include_str!("../web/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
     ("/dashboard/mark.svg", "image/svg+xml", include_str!("../web/mark.svg")),
@@ -14,6 +14,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/dashboard/dom.js", SCRIPT, include_str!("../web/dom.js")),
     ("/dashboard/grid.js", SCRIPT, include_str!("../web/grid.js")),
     ("/dashboard/job.js", SCRIPT, include_str!("../web/job.js")),
+    ("/dashboard/timeline.js", SCRIPT, include_str!("../web/timeline.js")),
     ("/dashboard/taint.js", SCRIPT, include_str!("../web/taint.js")),
     ("/dashboard/result.js", SCRIPT, include_str!("../web/result.js")),
 ];

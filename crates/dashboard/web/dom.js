@@ -27,6 +27,13 @@ export function show(id, ...children) {
   if (!next.isEqualNode(section)) section.replaceChildren(...next.childNodes);
 }
 
+/** The room inside a card. Pictures are drawn at this size, so that their text is as large on a phone as anywhere. */
+export function cardWidth() {
+  const card = document.getElementById("stages");
+  const { paddingLeft, paddingRight } = getComputedStyle(card);
+  return Math.floor(card.clientWidth - parseFloat(paddingLeft) - parseFloat(paddingRight));
+}
+
 /** A thin bar of [class, share] layers, each drawn from the left over the one before. */
 export const bar = (...layers) =>
   svg("svg.bar", layers.map(([kind, share]) => svg(`rect.${kind}`, { width: `${100 * share}%`, height: "100%" })));

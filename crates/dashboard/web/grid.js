@@ -4,10 +4,12 @@ import { bar, bytes, count, figure, html, plural, title, when } from "./dom.js";
 
 export const CAUGHT_BY = {
   audit: "an audit",
-  "spot-check": "a spot check",
-  seal: "a broken seal",
+  "spot-check": "a random spot check",
+  seal: "a notary's check",
   "notary-run": "a notary's run",
 };
+
+export const CAUSE_UNKNOWN = "The grid cannot tell cheating from faulty hardware, such as bad memory.";
 
 export const fleet = (fleet) => [
   figure(count(fleet.workers), "workers online"),
@@ -16,15 +18,16 @@ export const fleet = (fleet) => [
   figure(count(fleet.notaries), "notaries"),
 ];
 
+export const programName = (job) => ({ tidewater: "k-mer count", wasm: "own pipeline" })[job.program] ?? job.program;
+
 export const phase = (job) => html(`span.state.${job.phase}`, job.phase);
 
 export function jobs({ jobs, jobs_total }, selected) {
   const row = (job) =>
     html(`a.row.${job.id === selected ? "selected" : ""}`, { href: `#job=${job.id}` },
-      html(".line", html("code", job.id), phase(job)),
-      html(".line.note", html("span", `${job.program} · ${plural(job.tasks, "task")}`), when(job.submitted_at)),
-      !["finalized", "failed"].includes(job.phase) &&
-        bar(["committed", job.committed / job.tasks], ["proven", job.proven / job.tasks]));
+      html(".line", job.name ? html("span.name", job.name) : html("code", job.id), phase(job)),
+      html(".line.note", html("span.name", `${programName(job)} · ${job.owner}`), html("span.when", when(job.submitted_at))),
+      !["finalized", "failed"].includes(job.phase) && bar(["committed", (job.work_done_percent ?? 0) / 100]));
   return [title("Jobs", count(jobs_total)), html(".scroll", jobs.map(row))];
 }
 
@@ -44,11 +47,12 @@ export function leaders({ leaders }) {
 export function convictions({ convictions, convictions_total }) {
   const row = (it) =>
     html("a.row", { href: `#job=${it.job}&conviction=${it.number}` },
-      html(".line", html("span.name.bad", it.account), html("span.note", when(it.at))),
+      html(".line", html("span.name", it.account), html("span.note", when(it.at))),
       html(".note", `${it.stage} ${count(it.task)}, caught by ${CAUGHT_BY[it.caught_by]}`));
   return [
-    title("Convictions", count(convictions_total)),
-    convictions.length ? convictions.map(row) : html("p.note", "Nobody has been caught in a lie."),
+    title("Wrong results caught", count(convictions_total)),
+    convictions.map(row),
+    html("p.note", convictions.length ? CAUSE_UNKNOWN : "No worker has returned a wrong result."),
   ];
 }
 

@@ -1,9 +1,16 @@
 // One job: its headline figures, and its stages.
 
 import { bytes, count, duration, figure, html, plural, title, when } from "./dom.js";
-import { phase } from "./grid.js";
+import { phase, programName } from "./grid.js";
 
-const STATES = { waiting: "waiting", committed: "committed", auditing: "in audit", proven: "proven", doubted: "in doubt" };
+const STATES = {
+  waiting: "waiting",
+  running: "running",
+  committed: "done, not yet verified",
+  auditing: "in audit",
+  proven: "verified",
+  doubted: "in doubt",
+};
 
 export const welcome = () => [
   html("h1", "No jobs yet"),
@@ -21,46 +28,47 @@ function plainParams(json) {
 }
 
 export function heading(job) {
-  const { tasks, runs, audits, recomputed, regenerated } = job.progress;
+  const { tasks, recomputed, regenerated } = job.progress;
   const proven = job.stages.reduce((sum, stage) => sum + stage.proven, 0);
   const elapsed = duration((job.ended_at ?? Date.now() / 1000) - job.submitted_at);
   const facts = [
-    job.program,
+    job.name && job.id,
+    programName(job),
     ...plainParams(job.params),
     `${bytes(job.input_bytes)} in ${plural(job.input_files, "file")}`,
-    `submitted ${when(job.submitted_at)}`,
-    job.ended_at ? `took ${elapsed}` : `${elapsed} so far`,
+    `submitted ${when(job.submitted_at)} by ${job.owner}`,
   ];
   return [
-    html("h1", "Job ", html("code", job.id), phase(job)),
-    html("p.note", facts.join("  ·  ")),
+    html("h1", job.name ? html("span", job.name) : ["Job ", html("code", job.id)], phase(job)),
+    html("p.note", facts.filter(Boolean).join("  ·  ")),
     job.failure && html("p.failure", job.failure),
     html(".figures",
-      figure(`${Math.floor((100 * proven) / tasks)}%`, `of ${plural(tasks, "task")} proven`, "gold"),
-      figure(count(runs), "runs by volunteers"),
-      figure(count(audits), "audits"),
-      figure(count(job.taints_total), job.taints_total === 1 ? "conviction" : "convictions", job.taints_total ? "bad" : ""),
-      figure(count(recomputed), "redone after a lie"),
-      figure(count(regenerated), "redone after a loss")),
+      figure(job.work_done_percent == null ? "–" : `${job.work_done_percent}%`, "of the work done", "gold"),
+      job.ended_at ? figure(elapsed, "in all") : figure(job.eta_s == null ? "–" : `~${duration(job.eta_s)}`, `left, after ${elapsed}`),
+      figure(count(proven), `of ${plural(tasks, "task")} verified`),
+      figure(count(job.taints_total), job.taints_total === 1 ? "wrong result caught" : "wrong results caught", job.taints_total ? "bad" : ""),
+      figure(count(recomputed), "tasks redone for those"),
+      figure(count(regenerated), "redone as lost or slow")),
   ];
 }
 
 function stage(stage) {
   const news = [
-    stage.proven < stage.tasks && `${count(stage.committed)} committed`,
+    stage.running && `${count(stage.running)} running`,
+    stage.proven < stage.tasks && `${count(stage.proven)} verified`,
     stage.auditing && `${count(stage.auditing)} in audit`,
     stage.disputed && `${count(stage.disputed)} disputed`,
-    stage.broken && plural(stage.broken, "broken seal"),
+    stage.broken && plural(stage.broken, "failed check"),
     bytes(stage.bytes),
   ];
   const scale = Math.round(stage.tasks / stage.cells.length);
   return html(".stage",
-    html(".line", html("h3", stage.name), html("span", html("b", count(stage.proven)), ` / ${count(stage.tasks)}`)),
+    html(".line", html("h3", stage.name), html("span", html("b", count(stage.committed)), ` / ${count(stage.tasks)} done`)),
     html(`.cells.${stage.cells.length <= 24 ? "few" : stage.cells.length <= 60 ? "some" : ""}`,
       { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
       stage.cells.map((state) => html(`i.${state}`))),
     html("p", news.filter(Boolean).join(" · ")),
-    html("p.note", `Proof: ${stage.proven_by}`));
+    html("p.note", `Verified by ${stage.proven_by}`));
 }
 
 export const legend = (entries) =>

@@ -1,11 +1,12 @@
 // The page's one loop: ask, draw, rest. The address says which job and which conviction to show.
 
 import { Unauthorized, get, token } from "./api.js";
-import { html, show } from "./dom.js";
+import { cardWidth, html, show } from "./dom.js";
 import { convictions, fleet, jobs, leaders, nodes } from "./grid.js";
 import { heading, stages, welcome } from "./job.js";
 import { loadResult, receipt, spectrum } from "./result.js";
 import { taint } from "./taint.js";
+import { timeline } from "./timeline.js";
 
 const POLL_MS = 1000, POLL_MS_MAX = 10_000;
 /** Rest this many times as long as the answers took, so that a large job or a busy coordinator is asked less. */
@@ -37,9 +38,11 @@ async function drawJob(id) {
   const explanation = job.ended_at ? null : await get(`/v1/jobs/${id}/explanation`);
   show("heading", heading(job));
   show("stages", stages(job, explanation));
-  show("taint", taint(job, chosen("conviction")));
+  const width = cardWidth();
+  show("timeline", timeline(job, width));
+  show("taint", taint(job, chosen("conviction"), width));
   const result = loadResult(job, () => wake());
-  show("spectrum", spectrum(job, result));
+  show("spectrum", spectrum(job, result, width));
   show("receipt", receipt(result));
 }
 

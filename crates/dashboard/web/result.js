@@ -4,7 +4,7 @@ import { get, resultFile } from "./api.js";
 import { compact, count, html, svg, title } from "./dom.js";
 
 const RETRY_MS = 5000;
-const WIDTH = 520, HEIGHT = 310, LEFT = 42, RIGHT = 512, TOP = 14, BOTTOM = 268;
+const WIDTH_MAX = 520, HEIGHT = 310, LEFT = 42, TOP = 14, BOTTOM = 268;
 /** One repeat can have a count in the billions. The plot ends where this share of the k-mers is behind it. */
 const SHOWN_SHARE = 0.999, COUNT_MAX = 400;
 
@@ -27,22 +27,33 @@ export function loadResult(job, arrived) {
 
 const parseSpectrum = (text) => text.split("\n").filter(Boolean).map((line) => line.split(" ").map(Number));
 
-export function spectrum(job, { id, spectrum, error }) {
+export function spectrum(job, { id, spectrum, error }, width) {
   if (!id || job.program !== "tidewater") return null;
   if (!spectrum?.length) return [title("Spectrum"), html("p.note", spectrum ? "No k-mers." : (error ?? "Fetching…"))];
   const distinct = spectrum.reduce((sum, [, kmers]) => sum + kmers, 0);
   const { k, min_count } = JSON.parse(job.params);
-  return [title("Spectrum", `${count(distinct)} distinct ${k}-mers`), plot(spectrum, distinct, min_count)];
+  const download = html("button.tab", { "data-job": id, click: () => save(spectrum) }, "Download");
+  return [
+    html(".line", title("Spectrum", `${count(distinct)} distinct ${k}-mers`), download),
+    plot(spectrum, distinct, min_count, Math.min(width, WIDTH_MAX)),
+  ];
+}
+
+function save(spectrum) {
+  const href = URL.createObjectURL(new Blob(spectrum.map((line) => `${line.join(" ")}\n`)));
+  html("a", { href, download: "spectrum.histo" }).click();
+  URL.revokeObjectURL(href);
 }
 
 /** Distinct k-mers by count. The scale is logarithmic, or read errors at count 1 would flatten all else. */
-function plot(spectrum, distinct, minCount) {
+function plot(spectrum, distinct, minCount, width) {
+  const right = width - 8;
   let behind = 0;
   const [enough] = spectrum.find(([, kmers]) => (behind += kmers) >= SHOWN_SHARE * distinct);
   const last = Math.min(COUNT_MAX, Math.max(10, Math.ceil(enough * 1.15)));
   const shown = spectrum.filter(([seen]) => seen <= last);
   const decades = Math.max(1, Math.ceil(Math.log10(Math.max(1, ...shown.map(([, kmers]) => kmers)))));
-  const pitch = (RIGHT - LEFT) / last;
+  const pitch = (right - LEFT) / last;
   const x = (seen) => LEFT + (seen - 0.5) * pitch;
   const y = (kmers) => BOTTOM - ((BOTTOM - TOP) * (Math.log10(kmers) + 0.2)) / (decades + 0.2);
   const step = [1, 2, 5, 10, 20, 50].find((step) => last / step <= 8);
@@ -52,15 +63,15 @@ function plot(spectrum, distinct, minCount) {
       { x: x(seen) - pitch * 0.4, y: y(kmers), width: pitch * 0.8, height: BOTTOM - y(kmers) },
       svg("title", `${count(kmers)} k-mers were seen ${seen} times`));
   const level = (kmers) => [
-    svg("line.rule", { x1: LEFT, x2: RIGHT, y1: y(kmers), y2: y(kmers) }),
+    svg("line.rule", { x1: LEFT, x2: right, y1: y(kmers), y2: y(kmers) }),
     svg("text.tally", { x: LEFT - 8, y: y(kmers) + 4 }, compact(kmers)),
   ];
   const tick = (seen) => svg("text.tick", { x: x(seen), y: BOTTOM + 17 }, seen);
-  return svg("svg.plot", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" },
+  return svg("svg.plot", { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img" },
     Array.from({ length: decades + 1 }, (_, power) => level(10 ** power)),
     shown.map(column),
     Array.from({ length: Math.floor(last / step) }, (_, at) => tick((at + 1) * step)),
-    svg("text.tick", { x: (LEFT + RIGHT) / 2, y: HEIGHT - 3 }, `times seen (solid from ${minCount})`));
+    svg("text.tick", { x: (LEFT + right) / 2, y: HEIGHT - 3 }, `times seen (solid from ${minCount})`));
 }
 
 export function receipt({ receipt }) {
@@ -70,7 +81,7 @@ export function receipt({ receipt }) {
   const chance = (value) => (value >= 1 ? "unbounded" : `1 in ${(1 / value).toPrecision(2).replace("e+", " × 10^")}`);
   return [
     title("Receipt", "signed by the grid"),
-    html(".root", html("span.note", "Root"), html("code", receipt.root.slice(0, 32), html("wbr"), receipt.root.slice(32))),
+    html(".root", html("span.note", "Root (the result's checksum)"), html("code", receipt.root.slice(0, 32), html("wbr"), receipt.root.slice(32))),
     html("dl",
       entry("Grid key", html("code.name", { title: receipt.grid_key }, receipt.grid_key)),
       entry("Collusion", collusion ? raised(chance(collusion)) : "No proof rests on a volunteer's word"),

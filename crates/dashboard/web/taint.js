@@ -1,14 +1,21 @@
-// What one conviction cost a job: a row of cells for each stage, with the lie's lineage running down through them.
+// What one conviction cost a job: a row of cells for each stage, with the wrong result's lineage running down through them.
 
 import { count, html, plural, svg, title } from "./dom.js";
-import { CAUGHT_BY } from "./grid.js";
+import { CAUGHT_BY, CAUSE_UNKNOWN } from "./grid.js";
 import { legend } from "./job.js";
 
-const WIDTH = 1000, LEFT = 96, RIGHT = 850, ROW = 62, CELL_HEIGHT = 14, CELL_WIDTH_MAX = 44;
+const CELL_HEIGHT = 14, CELL_WIDTH_MAX = 44;
+/** A tainted cell is at least this wide, however many its row has. */
+const HIT_WIDTH_MIN = 5;
+/** In a narrower picture, each row has its name and figures above it and not beside it. */
+const WIDE_MIN = 640;
+const frameOf = (width) =>
+  width >= WIDE_MIN ? { width, left: 96, right: width - 150, top: 24, row: 62, labelY: CELL_HEIGHT - 2, markY: -7 }
+    : { width, left: 3, right: width - 3, top: 22, row: 84, labelY: -7, markY: CELL_HEIGHT + 15 };
 /** A lie in every piece of a shuffle would otherwise draw 96 × 96 threads. */
 const THREADS_MAX = 200;
 
-export function taint(job, number) {
+export function taint(job, number, width) {
   if (!job.taints.length) return null;
   const cost = (it) => it.stages.reduce((sum, stage) => sum + stage.tainted, 0);
   const costliest = job.taints.reduce((worst, it) => (cost(it) > cost(worst) ? it : worst));
@@ -19,27 +26,28 @@ export function taint(job, number) {
   const unlocated = shown.stages.some((stage) => stage.located < stage.tainted);
   return [
     html(".line",
-      title("What a lie tainted"),
+      title("What a wrong result affected"),
       legend({ doubted: "made again", ...(unlocated && { hazy: "some made again" }), spared: "spared" })),
     html(".tabs", job.taints.map(tab), earlier > 0 && html("span.note", `and ${count(earlier)} earlier`)),
     story(job, shown, cost(shown)),
-    picture(job, shown),
+    picture(job, shown, frameOf(width)),
+    html("p.note", CAUSE_UNKNOWN),
   ];
 }
 
 function story(job, it, cost) {
   const where = it.job === job.id ? "" : ` of job ${it.job}`;
   return html("p.story",
-    html("b.bad", it.account), ` signed a wrong result for ${it.stage} task ${count(it.task)}${where}, `,
-    `and was caught by ${CAUGHT_BY[it.caught_by]}. `,
+    "A worker of ", html("b", it.account), ` signed a wrong result for ${it.stage} task ${count(it.task)}${where}. `,
+    `It was caught by ${CAUGHT_BY[it.caught_by]}. `,
     cost ? html("b", `${plural(cost, "task")} had to be made again, and ${count(job.progress.tasks - cost)} did not.`)
       : html("b", "Nothing had to be made again."),
     cost > 0 && " That counts any output which rested on this account's word alone.",
     it.spared > 0 && ` ${count(it.spared)} of its outputs stood, as others had confirmed them.`);
 }
 
-function picture(job, it) {
-  const rows = job.stages.map((stage, at) => layOut(stage, it.stages[at], at));
+function picture(job, it, frame) {
+  const rows = job.stages.map((stage, at) => layOut(stage, it.stages[at], at, frame));
   const origin = it.job === job.id && rows.find((row) => row.name === it.stage);
   const lie = origin && Math.floor((it.task * origin.size) / origin.tasks);
   // The account's other outputs may have been true, so red threads run only from the lie that was proven.
@@ -47,30 +55,31 @@ function picture(job, it) {
     const descends = (cell) => at > 0 && rows[at - 1].lineage.some((it) => joined(rows[at - 1], it, row, cell));
     row.lineage = row === origin ? [lie].filter((cell) => row.hit.has(cell)) : [...row.hit].filter(descends);
   });
-  return svg("svg.lineage", { viewBox: `0 0 ${WIDTH} ${rows.at(-1).y + CELL_HEIGHT + 14}`, role: "img" },
+  return svg("svg.lineage", { viewBox: `0 0 ${frame.width} ${rows.at(-1).y + CELL_HEIGHT + 20}`, role: "img" },
     rows.slice(1).map((row, above) => threads(rows[above], row)),
-    rows.map(drawRow),
-    origin && svg("text.lie", { x: origin.x(lie), y: origin.y - 7 }, "the lie"));
+    rows.map((row) => drawRow(row, frame)),
+    origin && svg("text.lie",
+      { x: Math.min(Math.max(origin.x(lie), 44), frame.width - 44), y: origin.y + frame.markY }, "wrong result"));
 }
 
-function layOut(stage, taint, at) {
+function layOut(stage, taint, at, frame) {
   const size = stage.cells.length;
-  const pitch = Math.min(CELL_WIDTH_MAX, (RIGHT - LEFT) / size);
-  const x = (cell) => (LEFT + RIGHT) / 2 + (cell + 0.5 - size / 2) * pitch;
-  return { ...stage, ...taint, size, pitch, x, y: 24 + at * ROW, hit: new Set(taint.cells) };
+  const pitch = Math.min(CELL_WIDTH_MAX, (frame.right - frame.left) / size);
+  const x = (cell) => (frame.left + frame.right) / 2 + (cell + 0.5 - size / 2) * pitch;
+  return { ...stage, ...taint, size, pitch, x, y: frame.top + at * frame.row, hit: new Set(taint.cells) };
 }
 
-function drawRow(row) {
+function drawRow(row, frame) {
   const rest = row.tainted === row.tasks ? "doubted" : row.located < row.tainted ? "hazy" : "spared";
-  const width = row.pitch * 0.9 - 1;
-  const cell = (_, at) =>
-    svg(`rect.${row.hit.has(at) ? "doubted" : rest}`,
-      { x: row.x(at) - width / 2, y: row.y, width, height: CELL_HEIGHT, rx: 2 });
-  const y = row.y + CELL_HEIGHT - 2;
+  const usual = Math.max(row.pitch * 0.7, row.pitch * 0.9 - 1);
+  const cell = (kind, at, width) =>
+    svg(`rect.${kind}`, { x: row.x(at) - width / 2, y: row.y, width, height: CELL_HEIGHT, rx: Math.min(2, width / 3) });
+  const y = row.y + frame.labelY;
   return [
     svg("text.label", { x: 0, y }, row.name.slice(0, 12)),
-    Array.from({ length: row.size }, cell),
-    svg("text.tally", { x: WIDTH, y },
+    [...Array(row.size).keys()].filter((at) => !row.hit.has(at)).map((at) => cell(rest, at, usual)),
+    [...row.hit].map((at) => cell("doubted", at, Math.max(usual, HIT_WIDTH_MIN))),
+    svg("text.tally", { x: frame.width, y },
       svg(`tspan.${row.tainted ? "bad" : ""}`, count(row.tainted)), ` of ${count(row.tasks)}`),
   ];
 }

@@ -48,7 +48,10 @@ impl Pipeline {
         require(self.task_count() <= TASKS_MAX, format!("has more than {TASKS_MAX} tasks"))?;
         require(self.parts <= PARTS_MAX, format!("the input has more than {PARTS_MAX} parts"))?;
         require(program.name.len() <= NAME_BYTES_MAX, "the program's name is too long")?;
-        require(program.params.len() <= PARAMS_BYTES_MAX, "the parameters are too long")?;
+        require(
+            program.params.len() <= PARAMS_BYTES_MAX,
+            "the parameters are over 16 KiB; pass large data as a side input",
+        )?;
         require(program.attachments.len() <= ATTACHMENTS_MAX, "its modules and side inputs are too large")?;
         let is_attached = |seal: &Hash| program.attachments.iter().any(|attachment| attachment.hash == *seal);
         require(

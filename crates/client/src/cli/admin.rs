@@ -32,7 +32,7 @@ pub enum Cluster {
     /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
     /// jobs may be lost, and the absent coordinators must come back on empty disks. It takes the root token.
     Recover {
-        /// Confirm that you have read `--help`
+        /// Accept that jobs, results and accounts may be forgotten, if the disk of a coordinator that is up was wiped or restored
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },

@@ -2,28 +2,33 @@
 
 use assay_api::Cause;
 use assay_dashboard::{JobView, Overview};
-use axum::{Json, extract::Path};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use super::{Reply, auth::Reader, jobs::find};
+use super::{Api, Reply, auth::Reader, jobs::find};
 
 /// A view of 400,000 tasks takes some 50 ms. However many people watch, they get one core between them.
 static VIEWING: Mutex<()> = Mutex::const_new(());
 
 /// Sum up the grid for the dashboard: the latest jobs and convictions, and the leading volunteers.
 #[utoipa::path(get, path = "/v1/overview", tag = "dashboard", responses((status = OK, content_type = "application/json")))]
-pub async fn overview(Reader(ledger): Reader) -> Json<Overview> {
-    Json(Overview::of(&ledger))
+pub async fn overview(State(shared): Api, Reader(ledger): Reader) -> Json<Overview> {
+    Json(Overview::of(&ledger, &shared.view().jobs))
 }
 
 /// Sum up a job for the dashboard: its stages, and what each conviction tainted.
 #[utoipa::path(get, path = "/v1/jobs/{id}/view", tag = "dashboard", params(("id" = String, Path)),
     responses((status = OK, content_type = "application/json")))]
-pub async fn view(Reader(ledger): Reader, Path(id): Path<String>) -> Reply<JobView> {
+pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<JobView> {
     let turn = VIEWING.lock().await;
     let view = spawn_blocking(move || {
         let _turn = turn;
-        Ok(Json(JobView::of(&ledger, find(&ledger, &id)?)))
+        let job = find(&ledger, &id)?;
+        let timeline = shared.timelines.lock().expect("its users do not panic").of(job.id);
+        Ok(Json(JobView::of(&ledger, job, shared.view().jobs.get(&job.id), timeline)))
     });
     view.await.map_err(|stopped| Cause::Unavailable.because(stopped))?
 }

@@ -81,20 +81,23 @@ fn name_outage(outage: &Outage) -> String {
 
 fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {
     let proof = match stage.cover {
-        Cover::NextSeal => "committed, and will be proven by the next stage's seals",
-        Cover::Seal => "committed, but not yet sealed by a notary",
-        Cover::NotaryRun => "committed, but not yet confirmed by a notary's own run",
-        Cover::FullAudit(_) => "committed, but not yet confirmed by every audit from proven inputs",
+        Cover::NextSeal => "done, and will be verified along with the next stage",
+        Cover::Seal => "done, and not yet verified by a notary",
+        Cover::NotaryRun => "done, and not yet confirmed by a notary's own run",
+        Cover::FullAudit(_) => "done, and not yet confirmed by all the audits",
     };
     let unstored = if stage.is_kept() { now.proven.saturating_sub(now.stored) } else { 0 };
     let states = [
-        (stage.tasks - committed, "not committed yet"),
-        (committed.saturating_sub(now.standing.max(now.proven)), "tainted by a lie, and being recomputed"),
+        (stage.tasks - committed, "not done yet"),
+        (
+            committed.saturating_sub(now.standing.max(now.proven)),
+            "affected by a wrong result, and being recomputed",
+        ),
         (now.disputed, "in dispute, for a notary to settle"),
-        (now.broken_seals, "under a broken seal, while a notary finds the cause"),
+        (now.broken_seals, "held back by a failed check, while a notary finds the cause"),
         (now.auditing, "waiting for an auditor's answer"),
         (now.standing.saturating_sub(now.proven), proof),
-        (unstored, "proven, but not yet in the store"),
+        (unstored, "verified, but not yet in the store"),
     ];
     states.into_iter().filter(|&(tasks, _)| tasks > 0).map(|(tasks, state)| {
         format!("{} {} {state}.", share(tasks, stage), if tasks == 1 { "is" } else { "are" })
@@ -132,8 +135,8 @@ fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
     let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
     let how = match record.caught_by {
         CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",
-        CaughtBy::SpotCheck => "A piece that was drawn at random did not tally, so a notary ran the task",
-        CaughtBy::Seal => "A seal broke, so a notary ran the task",
+        CaughtBy::SpotCheck => "A random spot check failed, so a notary ran the task",
+        CaughtBy::Seal => "A notary's check (a seal) failed, so a notary ran the task",
         CaughtBy::NotaryRun => "A notary ran the task",
     };
     format!(
@@ -178,12 +181,12 @@ mod tests {
             ..Default::default()
         };
         let expected = [
-            "1 of 10 shuffle tasks is not committed yet.",
-            "2 of 10 shuffle tasks are tainted by a lie, and being recomputed.",
+            "1 of 10 shuffle tasks is not done yet.",
+            "2 of 10 shuffle tasks are affected by a wrong result, and being recomputed.",
             "1 of 10 shuffle tasks is in dispute, for a notary to settle.",
-            "1 of 10 shuffle tasks is under a broken seal, while a notary finds the cause.",
+            "1 of 10 shuffle tasks is held back by a failed check, while a notary finds the cause.",
             "2 of 10 shuffle tasks are waiting for an auditor's answer.",
-            "3 of 10 shuffle tasks are committed, but not yet sealed by a notary.",
+            "3 of 10 shuffle tasks are done, and not yet verified by a notary.",
         ];
         assert_eq!(stage_obstacles(&shuffle(), 9, now).collect::<Vec<_>>(), expected);
     }

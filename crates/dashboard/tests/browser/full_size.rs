@@ -8,7 +8,7 @@ use assay_protocol::{Answer, AttemptId, Commitment, Deposit, Duty, Finding, INLI
 pub const JOB: JobId = JobId(0x7a11_e5ca_1e00_0001);
 pub const LIAR: &str = "<img src=x onerror=alert(1)>";
 const ACCOUNTS: u32 = 25_000;
-const NOW: u64 = 1_800_000_000;
+pub const NOW: u64 = 1_800_000_000;
 
 pub fn ledger() -> Ledger {
     let mut grid = Grid(Ledger::default());
