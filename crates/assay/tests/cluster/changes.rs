@@ -168,11 +168,13 @@ fn uploads_and_jobs_outlast_new_secrets_and_a_notary_that_never_learned_them() {
         let status = reads.expect_result(&cluster, job);
         assert_eq!(status.progress.notary_runs, 1, "no seal broke, so they ran only summarize");
     }
-    let refusals = fs::read_to_string(cluster.log("notary-0")).unwrap();
-    assert!(
-        refusals.contains("without the job's tally secret"),
-        "it must not use an old secret for a new job"
-    );
+    // Which notary gets which seal is up to the scheduler.
+    let has_refused =
+        || fs::read_to_string(cluster.log("notary-0")).unwrap().contains("without the job's tally secret");
+    for _ in (0..10).take_while(|_| !has_refused()) {
+        reads.expect_result(&cluster, reads.submit(&cluster, TASKS));
+    }
+    assert!(has_refused(), "it must not use an old secret for a new job");
     fetch(&cluster, new);
 }
 
