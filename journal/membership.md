@@ -73,5 +73,6 @@ online. An operator would have seen the same, so a retired coordinator now sends
 |---|---|
 | A recovery ignores the settings | the model, for one voter and for three; two tests with whole members |
 | The leader adds learners without waiting for equal lists | `nobody_is_added_until_every_configuration_lists_it` |
+| A draining notary still owns its share | `one_host_grows_to_three_and_five_and_the_first_two_retire`: a result is short of copies |
 
 ## Torture

@@ -29,7 +29,11 @@ which the scheduler and the client already wait out or get around. Old secrets a
 secret says nothing about a later job.
 
 No honest worker was ever at risk of conviction here, under any option. A broken seal convicts nobody: a notary runs the task, and only
-two signed roots that differ convict. What was at risk was the job, which fails if its tallies cannot be found.
+two signed roots that differ convict. What was at risk was the job.
+
+We planted the first option, expecting every job across a rotation to break. The cluster test's three jobs all finished, since a notary makes the input's tallies again when it
+cannot find them, and the test caught the bug only because the notary with old settings did not refuse. The torture found the real damage at its first rotation: a job whose
+tables were sealed before the switch and whose shards after it never ended (**finishes**).
 
 ## The signing key
 

@@ -95,9 +95,12 @@ fn five_restart_without_one_that_has_long_been_dead() {
     cluster.kill(&dead);
     let job = reads.submit(&cluster, "");
     reads.expect_result(&cluster, job);
-    let has_demoted =
-        |name: &String| fs::read_to_string(cluster.log(name)).unwrap().contains("voters=Without");
-    until("the demotion", PATIENCE, || Ok(rest.iter().chain([&old]).any(has_demoted).then_some(()))).unwrap();
+    until("the demotion", PATIENCE, || {
+        let mut coordinators =
+            block_on(cluster.client().cluster()).into_iter().flat_map(|grid| grid.coordinators);
+        Ok(coordinators.any(|node| node.name == dead && node.votes == Some(false)).then_some(()))
+    })
+    .unwrap();
 
     rest.iter().for_each(|name| cluster.kill(name));
     restore(&mut cluster, &old, &backup);

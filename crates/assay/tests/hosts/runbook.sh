@@ -9,7 +9,7 @@ still_works() {
 }
 
 says() { { assay "${@:2}" 2>&1 || true; } | grep "$1"; }
-coordinators_ready() { [ "$(says '^coordinator-' cluster status | grep -cE ' (leader|ready)$')" = 3 ]; }
+coordinators_ready() { [ "$(says '^coordinator-' cluster status | grep -cE ' (leader|ready)( \(old settings\))?$')" = 3 ]; }
 
 say "found a grid"
 found_grid
