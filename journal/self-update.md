@@ -4,7 +4,7 @@
   which makes it a better prize than any result, and the grid's hosts face the internet.
 - **Decision.** The release keys and the download URL are compiled in, and the grid can only say "too old". One minisign signature covers the version and every platform's
   checksum. An update goes beside the installed program, never over it, and is kept in charge only once it has reached the grid.
-- **Result.** Nine tests with real processes play a hostile download site, crashes, broken releases and a change of key.
+- **Result.** Nine tests with real processes play a hostile download site, crashes, broken releases and a change of key. Each of 16 checks was removed in turn, and a test failed each time.
 - **Status.** Current. A site can still withhold updates, and one stolen key is enough to sign. [releasing.md](../docs/releasing.md) is the guide.
 
 ## Where the key is pinned
@@ -49,3 +49,22 @@ installed version.
 
 A parent process that watches the new program would notice later crashes too. It was not built: it must forward signals without doubling Ctrl-C, and it leaves an orphan when it is
 killed. Falling back *after* a release has been seen to work was rejected as well, since a crash that an attacker can cause would then bring back a dropped key.
+
+## Do the tests bite?
+
+With nothing removed, all nine pass. Then each of these was taken out alone, and the test for it was run.
+
+| Removed | What the test then saw |
+|---|---|
+| The signature check; the `assay` in its comment; the checksum; the platform's name | The worker ran the forged program. |
+| The refusal to go below a version already tried | It took the older release. |
+| The owner's permission | It updated unasked. |
+| The hand-over at start | The installed program accepted the dropped key. |
+| The comparison with the running version | It downloaded and ran 0.10.0. |
+| The size limits; the rule for redirects | It read the flood to its end; it followed the redirect. |
+| Asking the new program for its version | It tried to hand over to a program that cannot start. |
+| Waiting for the grid's answer before keeping a release; the wait between attempts | The worker crashed again at the next start. |
+| Deleting a partial download; looking at a second signature | It could not take a genuine release. |
+| Counting the download | The data cap never stopped it. |
+
+The first such run proved nothing: every test failed for an unrelated reason, a wrong fingerprint in the self-test. Only the failure messages showed that.

@@ -20,7 +20,7 @@ const CHECKSUMS: &str = "SHA256SUMS";
 const SIGNATURES: [&str; 3] = ["SHA256SUMS.minisig", "SHA256SUMS.minisig.2", "SHA256SUMS.minisig.3"];
 /// The checksums and a signature take under 1 kB each.
 const METADATA_BYTES_MAX: u64 = 16 * 1024;
-/// A program takes about 50 MB.
+/// A program takes about 65 MB.
 const PROGRAM_BYTES_MAX: u64 = 200_000_000;
 const METADATA_TIMEOUT: Duration = Duration::from_secs(60);
 /// The largest program takes 27 minutes at the lowest download limit that a worker accepts, 1 Mbit/s.
