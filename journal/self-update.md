@@ -43,9 +43,9 @@ The usual way is to rename the new program over the old. It needs a special case
 locks a running program, so it takes two renames, and a crash between them leaves no program at all. And a release that does not start has then
 destroyed the only program that could fetch a mended one.
 
-Leaving the installed program alone answers all three with one rule: *`worker run` starts the newest program that has been seen to work.* Only the new program
-can declare that, and it does so when a coordinator has answered it. This is how phones with two system partitions update. It costs a second copy on disk, and commands other than `worker run` stay at the
-installed version.
+Leaving the installed program alone answers all three with one rule: *`assay worker` runs the newest program that has been seen to work.* Only the new program
+can declare that, and it does so when a coordinator has answered it. This is how phones with two system partitions update. It costs a second copy on disk.
+At first only `worker run` handed over. That was wrong: an old `worker set` would have refused the settings file of a newer daemon.
 
 A parent process that watches the new program would notice later crashes too. It was not built: it must forward signals without doubling Ctrl-C, and it leaves an orphan when it is
 killed. Falling back *after* a release has been seen to work was rejected as well, since a crash that an attacker can cause would then bring back a dropped key.

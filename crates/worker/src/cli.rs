@@ -15,6 +15,7 @@ use crate::{
     home::{Home, Note, Record, key_at},
     page, restart,
     settings::{Changes, Priority, Settings},
+    update,
 };
 
 /// On the portable scale of 0 to 99. It is a niceness of 9 on Linux.
@@ -127,7 +128,12 @@ pub async fn run(
     catalog: Arc<dyn Catalog>,
     known_answers: impl FnOnce() -> anyhow::Result<Vec<KnownAnswer>>,
 ) -> anyhow::Result<()> {
-    match command.unwrap_or(Command::Open(folder)) {
+    let command = command.unwrap_or(Command::Open(folder));
+    // Only the newest program is sure to understand the folder's files. Uninstalling deletes that program.
+    if !matches!(command, Command::Uninstall(_)) {
+        update::hand_over_to_newer(command.folder().home()?.path())?;
+    }
+    match command {
         Command::Open(folder) => open(&folder.home()?).await?,
         Command::Install { invitation, folder, changes } => {
             install(&folder.home()?, invitation.parse()?, changes).await?
@@ -135,7 +141,6 @@ pub async fn run(
         Command::Uninstall(folder) => uninstall(&folder.home()?).await?,
         Command::Start(folder) => eprintln!("{}.", control::start(&folder.home()?).await?.summary),
         Command::Run(run) => {
-            crate::update::hand_over_to_newer(run.folder.home()?.path())?;
             let known_answers = known_answers()?;
             run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
         }
@@ -162,6 +167,24 @@ pub async fn run(
         Command::Leave(folder) => leave(&folder.home()?).await?,
     }
     Ok(())
+}
+
+impl Command {
+    fn folder(&self) -> &Folder {
+        match self {
+            Self::Run(run) => &run.folder,
+            Self::Open(folder)
+            | Self::Install { folder, .. }
+            | Self::Uninstall(folder)
+            | Self::Start(folder)
+            | Self::Status { folder, .. }
+            | Self::Set { folder, .. }
+            | Self::Pause { folder, .. }
+            | Self::Resume(folder)
+            | Self::Stop(folder)
+            | Self::Leave(folder) => folder,
+        }
+    }
 }
 
 impl InvitationFlag {
@@ -296,7 +319,7 @@ async fn uninstall(home: &Home) -> anyhow::Result<()> {
     autostart::disable(home).context("cannot stop the worker from starting at login")?;
     control::stop(home, Note::Leave).await?;
     home.clear().context("cannot delete the job data")?;
-    if let Err(error) = autostart::remove_program(home) {
+    if let Err(error) = autostart::remove_program(home).and(update::remove_all(home.path())) {
         eprintln!("The copy of the program could not be deleted: {error}");
     }
     eprintln!("The worker has stopped, will not start at login, and its job data is deleted.");

@@ -5,7 +5,7 @@
 //!
 //! The installed program is never replaced, since it may belong to root or, on Windows, be locked. An update goes
 //! into the worker's own folder and takes over the running process. Only when it has reached the grid does it call
-//! `confirm`, and from then on `worker run` hands over to it at every start. If it never gets that far, the old
+//! `confirm`, and from then on each `assay worker` command hands over to it. If it never gets that far, the old
 //! program stays in charge, and can fetch a mended release. `journal/self-update.md` has the reasoning.
 
 mod release;
@@ -85,6 +85,11 @@ pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
     let program = store.program(&newer);
     let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
     anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())
+}
+
+/// Deletes every downloaded release.
+pub fn remove_all(worker_dir: &Path) -> io::Result<()> {
+    Store::in_folder(worker_dir).remove()
 }
 
 #[cfg(unix)]

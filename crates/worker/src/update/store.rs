@@ -3,7 +3,7 @@
 //! | File | Meaning |
 //! |---|---|
 //! | `assay-VERSION` | A verified program. It gets this name only when it is complete and on disk. |
-//! | `current` | The version that `worker run` starts. That program writes it, once it has reached the grid. |
+//! | `current` | The version that `assay worker` hands over to. That program writes it, once it has reached the grid. |
 //! | `attempts.json` | How often the latest download has been tried, so that a bad release is not fetched in a loop. |
 //!
 //! Each file appears by one rename, so a crash at any moment leaves a program that has worked before in charge.
@@ -99,6 +99,10 @@ impl Store {
         download.as_file().sync_all()?;
         download.persist(self.program(version))?;
         Ok(self.program(version))
+    }
+
+    pub fn remove(self) -> io::Result<()> {
+        crate::home::unless_absent(fs::remove_dir_all(self.0))
     }
 
     /// Windows will not delete a program that is still running. It goes at the next start.

@@ -44,11 +44,11 @@ impl World {
         Self { cluster, site: Site::start(), invitation, pcs: Cell::new(0), _dir: dir }
     }
 
-    /// A program that calls itself `version`, and trusts these keys.
+    /// A program that calls itself `version`, and trusts these keys. It lists the commands that it is given in a file.
     fn program(&self, version: &str, trusted: &[&str]) -> String {
         let keys: Vec<_> = trusted.iter().map(|name| self.site.key(name)).collect();
         format!(
-            "#!/bin/sh\n[ \"$1\" != -V ] || exec echo assay {version}\n\
+            "#!/bin/sh\n[ \"$1\" != -V ] || exec echo assay {version}\necho \"$2\" >>\"${{0%/*}}/commands\"\n\
              ASSAY_LAB_RELEASE={version} ASSAY_LAB_RELEASE_KEYS='{}' exec {:?} \"$@\"\n",
             keys.join(" "),
             assay().path()
@@ -155,6 +155,10 @@ fn a_worker_that_is_too_old_waits_until_its_owner_allows_the_update_and_then_wor
     assert_eq!((pc.outcome(), world.site.requests("SHA256SUMS")), (Ok(()), 1));
     let status: Value = serde_json::from_str(&pc.tell("status --json").unwrap()).unwrap();
     assert_eq!(status["settings"]["allow_updates"], false);
+    assert!(fs::read_to_string(pc.dir.join("updates/commands")).unwrap().ends_with("status\n"));
+
+    pc.tell("uninstall").unwrap();
+    assert_eq!(pc.downloads(), [""; 0]);
 }
 
 #[test]
