@@ -41,4 +41,12 @@ for the hosts, as [operating.md](../docs/operating.md) says, gets what was measu
 ## The trial
 
 `scripts/try-release` unpacks a release as a user would, and restarts a lab's coordinators and notaries as the release's own program. It then adds one worker for
-each platform, each with its own account. A platform counts as having worked only if its own program reports credit, which the ledger gives only for tasks in finalized results.
+each platform, each with its own account. A platform counts as having worked only if its own program reports credit, which the ledger gives only for tasks and audits in finalized results.
+With the Windows worker paused, the script fails. Its first passing run took 20 s:
+
+| Credit, in tasks | x86-64 Linux | ARM Linux | Windows |
+|---|---|---|---|
+| k-mers: 55 tasks and 2 audits | 31 | 15 | 11 |
+| Sealed word count in WebAssembly: 13 tasks and 1 audit | 6 | 2 | 6 |
+
+The programs take 57 to 65 MB, and the packages 15 to 17. A whole release takes about 65 CPU-minutes once the dependencies are compiled.

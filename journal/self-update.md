@@ -68,3 +68,12 @@ With nothing removed, all nine pass. Then each of these was taken out alone, and
 | Counting the download | The data cap never stopped it. |
 
 The first such run proved nothing: every test failed for an unrelated reason, a wrong fingerprint in the self-test. Only the failure messages showed that.
+
+## Between two real releases
+
+The tests' releases are shell scripts around one build. So once, by hand, `scripts/release` built 0.2.0 and 0.2.1, and a lab's grid called the first too old.
+
+- **Linux,** installed from the `.deb` and run as `nobody`, and **Windows** under Wine, each fetched about 65 MB in 10 s, which is the default limit of 50 Mbit/s. Each was back in the
+  grid under a second later, under the same key, and came up as 0.2.1 after a restart.
+- **ARM** fetched and verified its program, and then said that it "does not start on this PC". That is right: this machine's kernel cannot start an ARM program without being given qemu.
+- It found one fault. Without a monthly cap the data count is saved only every 100 MB, so the restart forgot the download. It is now saved first.

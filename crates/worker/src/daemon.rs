@@ -245,9 +245,7 @@ impl Daemon {
         self.info.ask_through(None);
         let closed = worker.close().await;
         self.usage.add(closed.traffic_bytes.saturating_sub(std::mem::take(&mut self.counted_bytes)), today());
-        if let Err(error) = self.usage.settle(today()) {
-            tracing::warn!(%error, "cannot save the count of this month's data");
-        }
+        self.settle_data_count();
         if !self.is_stopping() && (outcome.is_ok() || self.options.keep_running) {
             closed.kernels.await;
         }
@@ -286,7 +284,10 @@ impl Daemon {
                 _ if allowance == Allowance::Spent || (allowance == Allowance::Closing && has_drained) => {
                     break;
                 }
-                State::Updating if has_drained => self.updater.restart(),
+                State::Updating if has_drained => {
+                    self.settle_data_count();
+                    self.updater.restart();
+                }
                 State::Running => worker.runner().set_paused(false),
                 _ if has_drained => worker.runner().set_paused(true),
                 _ => worker.runner().drain(),
@@ -335,6 +336,13 @@ impl Daemon {
         let saved = self.usage.save_ahead(&self.settings, today());
         let saved = if self.settings.monthly_data.0.is_some() { saved } else { Ok(()) };
         saved.context("cannot save the count of this month's data. Is the disk full?")
+    }
+
+    /// Saves the exact count, when no more traffic is expected of this process.
+    fn settle_data_count(&mut self) {
+        if let Err(error) = self.usage.settle(today()) {
+            tracing::warn!(%error, "cannot save the count of this month's data");
+        }
     }
 
     /// If the file is missing or damaged, the limits stay as they are.

@@ -124,7 +124,7 @@ impl DataUsage {
         if self.saved_ahead_bytes >= least_ahead { Ok(()) } else { self.save(margin, today) }
     }
 
-    /// Saves the exact count. Call it once the worker has disconnected.
+    /// Saves the exact count. Call it once the worker has disconnected, or just before it restarts.
     pub fn settle(&mut self, today: Date) -> io::Result<()> {
         self.save(0, today)
     }

@@ -138,7 +138,7 @@ impl Pc {
 #[test]
 fn a_worker_that_is_too_old_waits_until_its_owner_allows_the_update_and_then_works() {
     let (world, reads) = (World::new(), Reads::new("200K", 1));
-    world.publish_genuine(NEEDED);
+    world.publish(NEEDED, &(world.program(NEEDED, &["first"]) + &"#".repeat(5_000_000)));
     let mut pc = world.pc("");
     pc.expect_waiting("may not update itself");
     let status = pc.tell("status").unwrap();
@@ -155,6 +155,7 @@ fn a_worker_that_is_too_old_waits_until_its_owner_allows_the_update_and_then_wor
     assert_eq!((pc.outcome(), world.site.requests("SHA256SUMS")), (Ok(()), 1));
     let status: Value = serde_json::from_str(&pc.tell("status --json").unwrap()).unwrap();
     assert_eq!(status["settings"]["allow_updates"], false);
+    assert!(status["month"]["used_bytes"].as_u64() > Some(5_000_000), "{status}");
     assert!(fs::read_to_string(pc.dir.join("updates/commands")).unwrap().ends_with("status\n"));
 
     pc.tell("uninstall").unwrap();
