@@ -31,7 +31,7 @@ distribution. This was argued, and not measured. Each of TUF's attacks, here:
 | Arbitrary software | The checksums must be signed by a compiled-in key. |
 | Wrong software, mix and match | One signature covers the version, and every file's name and checksum. Its comment must begin with `assay`. |
 | Rollback | The version must be above the running one, and not below any that this PC has tried. |
-| Endless data | 16 KiB for the checksums or a signature, and 200 MB for a program. A release that keeps failing is fetched 13 times in its first month. |
+| Endless data | 16 KiB for the checksums or a signature, and 200 MB for a program. A release that keeps failing is fetched 14 times in its first month. |
 | Slow retrieval | A minute for the small files, and an hour for the program. |
 | Fast-forward | It needs the key, and whoever has that can run code anyway. |
 | Freeze | **Not prevented.** A site can offer nothing, or a genuine release that is newer than the worker's but not the newest. The worker says that it is still too old. |

@@ -45,10 +45,10 @@ impl Publisher {
     /// `keys` are minisign public keys in Base64, with spaces between them. All downloads pass through `limiter`.
     pub fn new(url: &str, keys: &str, limiter: Limiter) -> Result<Self, Error> {
         let keys = keys.split_whitespace().filter_map(|key| PublicKey::from_base64(key).ok()).collect();
-        let client = Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
-        // Loading the system's certificate authorities fails on a machine that has none.
-        let client = if url.starts_with("http:") { client.tls_certs_only([]) } else { client };
-        Ok(Self { url: url.trim_end_matches('/').to_owned(), keys, client: client.build()?, limiter })
+        let builder = || Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
+        // The first fails on a machine that has no certificate authorities, where plain HTTP still works.
+        let client = builder().build().or_else(|_| builder().tls_certs_only([]).build())?;
+        Ok(Self { url: url.trim_end_matches('/').to_owned(), keys, client, limiter })
     }
 
     /// The release that the folder holds now, if one of the trusted keys has signed it.

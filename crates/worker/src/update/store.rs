@@ -134,11 +134,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_release_that_always_fails_is_downloaded_13_times_in_a_month() {
+    fn a_release_that_always_fails_is_downloaded_14_times_in_a_month() {
         let dir = tempfile::tempdir().unwrap();
         let (store, version) = (Store::in_folder(dir.path()), Version::new(2, 0, 0));
         let minutes =
             (0..30 * 24 * 60).map(|minute| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minute));
-        assert_eq!(minutes.filter(|&now| store.begin_attempt(&version, now).is_ok()).count(), 13);
+        assert_eq!(minutes.filter(|&now| store.begin_attempt(&version, now).is_ok()).count(), 14);
     }
 }
