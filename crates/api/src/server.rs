@@ -1,8 +1,9 @@
 //! Serving an HTTP API, with or without TLS, to clients that may be slow or hostile.
 //!
 //! A server that is filling up asks idle connections to leave. One that is full all the same, of clients that will
-//! not finish, throws one out (`seats`).
+//! not finish, throws one out (`seats`). TLS handshakes beyond a rate must wait (`rate_limiter`).
 
+mod rate_limiter;
 mod seats;
 
 use std::{
@@ -36,7 +37,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-pub use self::seats::Seats;
+pub use self::{rate_limiter::RateLimiter, seats::Seats};
 
 /// A server with this many connections is crowded, and with half as many again it is full. That is below the usual
 /// limit of 1,024 open files, so that clients cannot keep a node from its own disk.
@@ -73,6 +74,7 @@ pub struct Server {
 #[derive(Clone)]
 struct Door {
     tls: Option<TlsAcceptor>,
+    handshakes: Arc<RateLimiter>,
     /// Another protocol on the same port, and the byte that its connections begin with.
     lodger: Option<(u8, Lodger)>,
 }
@@ -83,7 +85,7 @@ impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
-        Ok(Self { listener, door: Door { tls, lodger: None } })
+        Ok(Self { listener, door: Door { tls, handshakes: Arc::default(), lodger: None } })
     }
 
     /// Serves TLS with certificates that may change while it runs: `certificates` is asked at each handshake.
@@ -177,8 +179,13 @@ async fn greet(
         }
     }
     let Some(tls) = door.tls else { return converse(stream, from, router, dismissed).await };
+    // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
+    let handshake = async {
+        while !door.handshakes.admit_or_delay(from.ip()).await {}
+        tls.accept(stream).await
+    };
     let handshake = tokio::select! {
-        handshake = tokio::time::timeout(GREETING_TIMEOUT, tls.accept(stream)) => handshake,
+        handshake = tokio::time::timeout(GREETING_TIMEOUT, handshake) => handshake,
         () = &mut dismissed => return,
     };
     if let Ok(Ok(stream)) = handshake {

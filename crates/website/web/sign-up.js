@@ -44,33 +44,34 @@ async function statusOf(secret) {
 function describe({ state, name }) {
   const link = copyable("private-link", `${location.origin}/#request=${secret}`, "Copy link");
   const headline = (...words) => element("p", { className: `status ${state}` }, ...words);
+  const forget = (label) => element("button", { className: "link", onclick: () => follow(null) }, label);
   switch (state) {
     case "pending":
       return [
         headline("Your request is waiting for approval, ", isolated(name), "."),
-        paragraph("We send no e-mail. Keep this private link, and come back to it: your invitation will appear below."),
+        paragraph("We send no e-mail. Keep this private link, and come back to it: your invitation code will appear below."),
         link,
+        forget("Forget this link in this browser"),
       ];
     case "approved":
       return [
         headline("You are approved. Your account is ", isolated(name), "."),
         paragraph("Keep this private link to add more PCs. Anybody who has it can work under your name."),
         link,
+        forget("Forget this link in this browser"),
       ];
     default:
-      return [
-        headline("This request was declined, or its invitation was withdrawn."),
-        element("button", { className: "link", onclick: () => follow(null) }, "Make a new request"),
-      ];
+      return [headline("This request was declined, or its invitation was withdrawn."), forget("Make a new request")];
   }
 }
 
 function instructions(invitation) {
-  if (!invitation) return [paragraph("Once you are approved, the command that starts it appears here.")];
+  if (!invitation) return [paragraph("Once you are approved, your invitation code appears here.")];
   return [
-    paragraph("Paste this into a terminal. If your download has a longer name, first rename it to assay (assay.exe on Windows)."),
-    copyable("command", `assay worker run --invitation ${invitation}`, "Copy command"),
-    note("Use the same command on each of your PCs."),
+    paragraph("Open the file that you downloaded. A page opens in your browser: paste this code into it, and press Join."),
+    copyable("invitation", invitation, "Copy code"),
+    note("Use the same code on each of your PCs. On Linux, first allow the file to run as a program."),
+    note("In a terminal: ", element("code", {}, "assay worker install --invitation CODE")),
   ];
 }
 
@@ -110,7 +111,8 @@ addEventListener("hashchange", () => secretInAddress() && location.reload());
 function follow(next) {
   secret = next;
   storage((local) => (next ? local.setItem(STORAGE_KEY, next) : local.removeItem(STORAGE_KEY)));
-  history.replaceState(null, "", next ? `#request=${next}` : "#join");
+  // The secret stays out of the address bar, whose text a new volunteer may well send to friends.
+  history.replaceState(null, "", "#join");
   return refreshRequest();
 }
 

@@ -44,7 +44,7 @@ fn await_summary(api: &str, is_wanted: impl Fn(&PublicSummary) -> bool) -> Publi
 }
 
 #[test]
-fn a_stranger_signs_up_in_a_browser_is_approved_after_a_power_cut_and_reaches_the_leaderboard() {
+fn a_stranger_signs_up_in_a_browser_is_approved_after_a_restart_and_reaches_the_leaderboard() {
     let (mut cluster, reads) = (cluster("--workers 0"), Reads::new("1M", 1));
     let api = cluster.manifest().api.clone();
     run(&cluster, "project set --name <b>Tidewater</b> --releases https://example.org/latest/");
@@ -58,7 +58,8 @@ fn a_stranger_signs_up_in_a_browser_is_approved_after_a_power_cut_and_reaches_th
         send('<img src=x>');
         await until(() => document.body.innerText.includes('Sorry, the name must'));
         send(' Ada ');
-        return until(() => document.querySelector('#private-link')?.textContent);"#,
+        const link = await until(() => document.querySelector('#private-link')?.textContent);
+        return location.href.includes('request') ? 'the secret is in the address bar' : link;"#,
     );
     let link = link.as_str().unwrap().replace(&api[0], &api[1]);
 
@@ -73,8 +74,9 @@ fn a_stranger_signs_up_in_a_browser_is_approved_after_a_power_cut_and_reaches_th
     let [request]: [PendingRequest; 1] = run_json(&cluster, "request list");
     assert_eq!((&*request.name, &*request.note), ("Ada", "Hello"));
     run(&cluster, &format!("request approve {:.8}", request.id));
-    let command = browser(&link, "return until(() => document.querySelector('#command')?.textContent);");
-    let invitation = command.as_str().unwrap().split(' ').next_back().unwrap();
+    let invitation =
+        browser(&link, "return until(() => document.querySelector('#invitation')?.textContent);");
+    let invitation = invitation.as_str().unwrap();
     let mut worker = assay().command(["worker", "run", "--cores", "1", "--invitation", invitation, "--dir"]);
     let _worker =
         Process::spawn(worker.arg(cluster.dir().join("ada")).stdout(Stdio::null()).stderr(Stdio::null()));
