@@ -121,8 +121,6 @@ fn bad_input_is_named_and_leaves_no_job() {
 fn a_job_finalizes_when_workers_can_reach_only_the_relay() {
     let (cluster, reads) = (cluster("--workers 3 --relay-only"), Reads::new("1M", 8));
     reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 6 --reducers 6"));
-    let relay =
-        cluster.roster().relay.as_ref().unwrap().split('#').next().unwrap().replace("https:", "http:");
-    let relayed = assay_lab::Metrics::scrape(&relay).unwrap().get("assay_relay_bytes_total").unwrap();
+    let relayed = cluster.relayed_bytes().unwrap();
     assert!(relayed > 250_000.0, "the packed reads alone are more than {relayed} bytes");
 }

@@ -151,7 +151,7 @@ impl Gauges {
 }
 
 /// Every counter `assay_notary_NAME_bytes_total` by its name, summed over the notaries that answer.
-pub fn notary_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
+fn notary_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
     let mut sums = BTreeMap::new();
     for metrics in cluster.roster().notaries.iter().flat_map(|notary| Metrics::scrape(&notary.url)) {
         for (name, bytes) in metrics.between("assay_notary_", "_bytes_total") {
@@ -159,4 +159,11 @@ pub fn notary_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
         }
     }
     sums
+}
+
+/// The notaries' counters, and what went through the relay if that answers.
+pub fn operator_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
+    let mut bytes = notary_bytes(cluster);
+    bytes.extend(cluster.relayed_bytes().map(|relayed| ("relay".to_owned(), relayed)));
+    bytes
 }

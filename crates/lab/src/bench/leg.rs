@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::{
     dataset::Dataset,
-    gauges::{Gauges, notary_bytes},
+    gauges::{Gauges, operator_bytes},
     timed::{Submission, Timed, Widths},
     workload::Workload,
 };
@@ -57,7 +57,7 @@ pub struct Outcome {
     pub small_job_seconds: Option<f64>,
     pub lies: usize,
     payload: Payload,
-    notary_bytes: BTreeMap<String, f64>,
+    operator_bytes: BTreeMap<String, f64>,
     gauges: Gauges,
     given_up: GivenUp,
     workers_replaced: usize,
@@ -137,9 +137,9 @@ impl Leg<'_> {
             small_job.map(|job| job.join().expect("the client's thread does not panic")).transpose()?;
         let is_small_right =
             small_job.as_ref().is_none_or(|(_, status)| status.root == small.map(|it| it.root));
-        let notary_bytes = notary_bytes(cluster);
+        let operator_bytes = operator_bytes(cluster);
         payload.see(&timed.status);
-        payload.input = notary_bytes.get("input").copied().unwrap_or_default();
+        payload.input = operator_bytes.get("input").copied().unwrap_or_default();
         let uplinks = gauges.mean(|sample| sample.uplinks).unwrap_or_else(|| cluster.uplinks());
         let notary_link = self.spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
         let given_up = GivenUp::in_logs(&cluster.dir().join("logs"))?;
@@ -155,7 +155,7 @@ impl Leg<'_> {
             floor_seconds: payload.floor_seconds(uplinks, notary_link),
             small_job_seconds: small_job.map(|(seconds, _)| seconds),
             payload,
-            notary_bytes,
+            operator_bytes,
             gauges,
             given_up,
             lies,
@@ -212,7 +212,7 @@ impl Outcome {
 
     /// All that notaries sent to workers, over one copy of the input.
     pub fn input_sent_times(&self) -> f64 {
-        self.notary_bytes.get("to_workers").copied().unwrap_or_default() / self.payload.input
+        self.operator_bytes.get("to_workers").copied().unwrap_or_default() / self.payload.input
     }
 
     pub fn figures(&self) -> Value {
@@ -231,7 +231,7 @@ impl Outcome {
             "workers_replaced": self.workers_replaced,
             "small_job_seconds": self.small_job_seconds,
             "payload_bytes": self.payload,
-            "operator_bytes": self.notary_bytes.iter().map(whole).collect::<BTreeMap<_, _>>(),
+            "operator_bytes": self.operator_bytes.iter().map(whole).collect::<BTreeMap<_, _>>(),
             "fullest_worker_disk_bytes": disks.max(),
             "uplinks_used": self.gauges.mean(|sample| sample.uplinks_used),
             "cores_used": self.gauges.mean(|sample| sample.cores_used),

@@ -25,7 +25,7 @@ mod workload;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-pub(crate) use gauges::notary_bytes;
+pub(crate) use gauges::operator_bytes;
 pub(crate) use leg::Payload;
 use serde_json::Value;
 pub(crate) use timed::{Submission, Timed, Widths};

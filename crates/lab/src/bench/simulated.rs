@@ -54,6 +54,12 @@ fn figures(name: &str, profile: &Profile, unchecked: &Run, sealed: &Run, began: 
         "upload_hours": sealed.upload_seconds / 3600.0,
         "upload_cores": profile.upload_cores,
         "input_sent_times": sealed.input_sent_times,
+        "operator_bytes": {
+            "input": profile.job.input_bytes,
+            "to_workers": sealed.bytes_from_notaries,
+            "from_workers": sealed.bytes_to_notaries,
+            "relay": sealed.bytes_relayed,
+        },
         "redone_share": sealed.redone_for_churn + sealed.redone_for_lies,
         "real_seconds": began.elapsed().as_secs_f64(),
         "legs": { "unchecked": unchecked, "sealed": sealed },

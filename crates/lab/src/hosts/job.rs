@@ -18,7 +18,7 @@ use serde_json::json;
 use super::{Plan, record::unix_time};
 use crate::{
     Assay, Cluster, Process, Run, Scratch,
-    bench::{Payload, Submission, Timed, Widths, notary_bytes},
+    bench::{Payload, Submission, Timed, Widths, operator_bytes},
     check::{self, Sampling, Verdict},
     cluster::{bytes_per_second, census::Census},
     reads::{Bases, Recipe, Share},
@@ -86,9 +86,9 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     })?;
     record(Some(&timed.status))?;
 
-    let notary_bytes = notary_bytes(&cluster);
+    let operator_bytes = operator_bytes(&cluster);
     payload.see(&timed.status);
-    payload.input = notary_bytes.get("input").copied().unwrap_or_default();
+    payload.input = operator_bytes.get("input").copied().unwrap_or_default();
     let uplink = |worker| spec.line(worker).map_or(f64::INFINITY, |line| bytes_per_second(line.up_mbit));
     let uplinks = (0..spec.workers as u64).map(uplink).sum();
     let floor_seconds =
@@ -100,9 +100,9 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     figures["root"] = json!(timed.status.root);
     figures["floor_seconds"] = floor_seconds.into();
     figures["time_vs_floor"] = (timed.seconds / floor_seconds).into();
-    figures["input_sent_times"] = notary_bytes.get("to_workers").map(|sent| sent / payload.input).into();
+    figures["input_sent_times"] = operator_bytes.get("to_workers").map(|sent| sent / payload.input).into();
     figures["payload_bytes"] = json!(payload);
-    figures["operator_bytes"] = json!(notary_bytes);
+    figures["operator_bytes"] = json!(operator_bytes);
     println!("{figures}");
     ensure!(timed.status.phase == Phase::Finalized, "the job failed");
 
