@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
 
 use assay_dataflow::{Cover, JobId};
+use assay_ledger::AuditPolicy;
 use assay_protocol::{Duty, Report};
 use assay_sim::{
     ATTACKS, Conduct, JobModel, Machine, NodeIndex, Sim, Timing,
@@ -68,6 +69,14 @@ fn a_large_fleet_takes_the_input_once_during_the_upload_and_serves_it_to_mappers
     assert_eq!(run(&mut grid, job), 0);
     grid.step();
     assert_eq!(parts_held(&grid), 0);
+}
+
+#[test]
+fn a_large_fleet_gives_each_prefetched_mapper_a_second_holder_without_the_notaries() {
+    let mut grid = grid(200, Machine::HOME);
+    let job = upload(&mut grid, JobModel { audits: AuditPolicy::Weighted, ..model(10, 4) });
+    assert!(run(&mut grid, job) <= 10);
+    assert_eq!(grid.assigned().iter().filter(|it| (it.task.stage, it.duty) == (0, Duty::Audit)).count(), 10);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
 use assay_protocol::Duty;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, needs, shuffle};
+use super::{estimate, needs, prefetch, shuffle};
 use crate::{
     Proposal,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
@@ -47,12 +47,9 @@ pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) ->
 pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
-        // An auditor that agrees is a second holder. That is worth having where workers leave, if uplinks are to spare.
-        AuditPolicy::Weighted
-            if job.feeds_a_shuffle(id.stage) && wants_second_holders(state, job, id.stage) =>
-        {
-            1.0
-        }
+        // An auditor that agrees is a second holder. If uplinks are to spare, that is worth having where workers leave,
+        // or where it costs nothing: the shuffle then waits for the slowest pair of uplinks, and not for the slowest one.
+        AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) && wants_second_holder(state, job, id) => 1.0,
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
     };
@@ -62,8 +59,9 @@ pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, i
     wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
 }
 
-fn wants_second_holders(state: &State, job: &Job, stage: u8) -> bool {
-    shuffle::has_churn(state, job) && estimate::are_uplinks_to_spare(state, job, stage)
+fn wants_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
+    (shuffle::has_churn(state, job) || prefetch::is_free_to_repeat(state, job, id))
+        && estimate::are_uplinks_to_spare(state, job, id.stage)
 }
 
 /// Up to `count` accounts, uniformly from those that answer and have had no say on this output.

@@ -117,6 +117,16 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &Wanted, worker: &Runn
             .all(|(id, it)| !state.prefetches.is_under_way(id) && (it.job, it.item) != (job, wanted.item))
 }
 
+/// Whether a second run of a mapper would use only what is idle: the fleet is much larger than the shuffle, and workers
+/// have prefetched most of its parts.
+pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
+    let (parts, mappers) = (job.pipeline.reads(id).producers, job.pipeline.stage(id.stage).tasks as usize);
+    let is_held = |&part: &u32| state.prefetches.holder(job.id, job.parts[part as usize]).is_some();
+    id.stage == job.pipeline.input_stage()
+        && state.fleet.ranked(job.id, Pool::Narrow).len() >= WORKERS_PER_MAPPER_TO_SPARE * mappers
+        && 2 * parts.clone().filter(is_held).count() > parts.len()
+}
+
 /// The task to give a worker that has been chosen for `head`.
 ///
 /// First tries in the first stage are interchangeable. So the worker gets the one of which it has prefetched the most, or

@@ -46,8 +46,12 @@ pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
     job.pipeline.reads(id).producers.map(source).collect()
 }
 
-/// The workers that `reader` may ask for the program's large attachments.
+/// The workers that `reader` may ask for the program's large attachments. A reader on probation is sent to the
+/// notaries, or a slow holder could make each of its attempts run late, and begin the download again.
 pub(crate) fn attachments(state: &State, job: &Job, id: TaskId, reader: NodeId) -> Vec<Peer> {
+    if state.fleet.get(reader).is_none_or(|reader| reader.is_on_probation) {
+        return Vec::new();
+    }
     input_holders(state, job, id, prefetch::attachment_holders(state, job.id, reader).take(CANDIDATES_MAX))
 }
 
