@@ -21,7 +21,7 @@ pub const ATTACKS: [(&str, Conduct); 19] = [
     ("starve", Conduct::Starves(16)),
     ("trickle", Conduct::Trickles(140.0)),
     ("trickle-21k", Conduct::Trickles(DRIP_RATE)),
-    ("trickle-input", Conduct::TricklesInput(130_000.0)),
+    ("trickle-input", Conduct::TricklesInput(200_000.0)),
     ("pulse", Conduct::Pulses),
     ("fade", Conduct::Fades),
     ("tire", Conduct::Tires),

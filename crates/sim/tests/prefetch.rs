@@ -13,8 +13,8 @@ use assay_sim::{
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PART_BYTES: u64 = 10_000_000;
-/// Just too fast for a reader to ask another holder. A part takes 77 s.
-const TRICKLE: Conduct = Conduct::TricklesInput(130_000.0);
+/// Too fast for a reader to ask another holder. A part takes 50 s.
+const TRICKLE: Conduct = Conduct::TricklesInput(200_000.0);
 
 fn grid(workers: usize, machine: Machine) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
