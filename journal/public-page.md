@@ -6,7 +6,7 @@
   accounts stay on the leaderboard. Strangers beyond a rate limit are held for a second, and TLS handshakes beyond it wait.
 - **Result.** The summary for 25,000 accounts is 10 kB, and takes 3 ms once a second. Under floods from one address the median status call stayed at 8 to 10 ms, and a job of 2.8 s took
   up to 3.5 s. The worst 99th percentile was 119 ms, against 15 with no flood.
-- **Status.** Current. [acme.md](acme.md) has the certificate. Floods from many addresses are bounded by the same code, but were not measured.
+- **Status.** Current. [acme.md](acme.md) has the certificate. A flood from many addresses was tried once, without TLS.
 
 ## Getting the invitation to the applicant
 
@@ -62,6 +62,15 @@ For the first column, raise both constants in `crates/api/src/server/rate_limite
   have a handshake a second. Making it wait until it is within the limit gave the figures above. Its price is that a client who shares the flooder's address waits too.
 - **A job still loses up to a quarter** where the flood takes a tenth of one of the grid's two cores, or less. We did not find out why the clients' port fares worse than the public one there, nor why
   wrong tokens cost more in the final runs.
+
+One more run, by hand and without TLS, sent 34,000 requests for accounts from 1,700 loopback addresses in 100 /16s, all for the same name. In 19 s, 25,000 were taken, 6,100 refused and 2,900 rate
+limited, and the ledger stopped at 7.4 MB. A job on limited links took 2.7 s, as it had before. Listing the queue then took 0.3 s, and approving all of it a second.
+
+## Do the tests guard anything?
+
+Each of these made a test fail: raising the provider's or the queue's bound, approving into an existing account, a pardon that ignores a later suspension, dropping suspended accounts from the leaderboard,
+inserting names as markup, forgetting earlier approvals from an address, switching off the limit on requests, never renewing the certificate, and letting only the leader answer challenges.
+That the server applies its limit to handshakes is shown only by `scripts/flood`.
 
 ## What looking at it showed
 

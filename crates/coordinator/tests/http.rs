@@ -155,7 +155,13 @@ async fn every_route_asks_for_the_scope_that_it_should() {
         };
         let url = format!("{}{}", grid.url, path.replace("{id}", "0"));
         let request = || http.request(method.to_uppercase().parse().unwrap(), &url);
-        let status = async |request: reqwest::RequestBuilder| request.send().await.unwrap().status().as_u16();
+        let status = async |request: reqwest::RequestBuilder| loop {
+            // Two requests for each route come close to the rate limit for strangers.
+            let status = request.try_clone().unwrap().send().await.unwrap().status().as_u16();
+            if status != 429 {
+                break status;
+            }
+        };
         assert_eq!(status(request()).await, 401, "{method} {path} with no token");
         assert!(matches!(status(request().bearer_auth("guess")).await, 401 | 403), "{method} {path}");
         for (scope, token) in &tokens {
