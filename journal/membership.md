@@ -76,3 +76,21 @@ online. An operator would have seen the same, so a retired coordinator now sends
 | A draining notary still owns its share | `one_host_grows_to_three_and_five_and_the_first_two_retire`: a result is short of copies |
 
 ## Torture
+
+`assay lab torture --changes` starts on one host. Between its usual storms it grows the grid, retires two coordinators and two notaries at random, rotates each
+secret, and edits the grid key by hand, which must be refused. Its operator is careless: it restarts nodes in any order, waits for none, and asks for the second half of a change
+before each restart. Meanwhile nodes are killed, cut off, wiped and restored, from backups that may date from a smaller grid. The moment that a removal is
+accepted, it wipes one more notary, so a drain that ended too soon loses results. After a rotation, one node comes back with its old settings.
+
+| `--seconds` | Seed | Changes | Jobs | Faults | Longest wait for a change's second half | Promises broken |
+|---|---|---|---|---|---|---|
+| 480 | 2 | 8 | 417 | 480 | 20 s | 0 |
+| 420 | 3 | 8 | 406 | 423 | 4 s | 0 |
+| 0, with no storms and smaller jobs | 1, 4, 5, 6, 7 | 30 | 471 | 507 | 19 s | 0 |
+| The same, where a draining notary still owns its share | 1 | 6 | 67 | 104 | 8 s | **result-kept** |
+
+These are all the runs that were made, apart from the test suite's and one with [a planted bug in the tallies](rotation.md#the-tally-secret). That is only seven retirements, of megabytes.
+The torture's grid has no relay, which would get around its partitions, so its workers are given new invitations as it grows. Finding the grid through the relay is tested without faults.
+
+In virtual time, `nothing_is_lost_while_the_members_change_under_faults` takes whole members from one to three, five, three, four and three. Seeds 0 to 59 acknowledged
+36,273 commands and lost none.
