@@ -75,6 +75,7 @@ Entries record what was true when they were written. Start with the first.
 | [releases](releases.md) | Static programs for three platforms, and what their allocator costs. |
 | [self-update](self-update.md) | Updating workers without trusting the grid or the download site. |
 | [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
+| [eta](eta.md) | Estimating a job's time left from its bytes, and how far off that has been. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [acme](acme.md) | One public certificate for several coordinators. |

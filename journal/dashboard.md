@@ -23,3 +23,12 @@ failed, as it should, when we made the page insert strings as markup.
 - Red threads ran from a liar's honest outputs, which a conviction voids too. They now run only from the proven lie.
 - Drawing every 12th edge of a shuffle made it look like a fan-in to four tasks.
 - A stage had "2 of 1" tasks tainted, because one cascade had reached the same task twice.
+
+**What a new user's review changed.**
+- The headline counted verified tasks, and stood at 1% for most of a job. It now shows [the work done and the time left](eta.md).
+- The ledger cannot tell a running task from a waiting one. The leader now sends one bit for each cell, which is 16 bytes a stage.
+- The lineage picture was drawn 1,000 units wide and scaled down, so a phone showed 3 px text. Every picture is now drawn at the width that it gets, and on a
+  narrow screen a row's name moves above it.
+- The timeline of throughput could have come from the leader with its other figures. Then it would be sent five times a second, and be lost with every failover and at the job's end. Instead
+  each coordinator notes the figures once a second, and halves a timeline's points whenever it has 96. A restarted coordinator has lost its timelines.
+- The page called people liars, in red. Faulty memory looks exactly the same to the grid, so it now says "wrong result", and says that too.

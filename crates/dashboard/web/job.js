@@ -68,7 +68,7 @@ function stage(stage) {
       { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
       stage.cells.map((state) => html(`i.${state}`))),
     html("p", news.filter(Boolean).join(" · ")),
-    html("p.note", `Verified by ${stage.proven_by}`));
+    html("p.note", `Checked by ${stage.proven_by}`));
 }
 
 export const legend = (entries) =>

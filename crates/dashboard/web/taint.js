@@ -38,7 +38,7 @@ export function taint(job, number, width) {
 function story(job, it, cost) {
   const where = it.job === job.id ? "" : ` of job ${it.job}`;
   return html("p.story",
-    "A worker of ", html("b", it.account), ` signed a wrong result for ${it.stage} task ${count(it.task)}${where}. `,
+    "Account ", html("b", it.account), ` signed a wrong result for ${it.stage} task ${count(it.task)}${where}. `,
     `It was caught by ${CAUGHT_BY[it.caught_by]}. `,
     cost ? html("b", `${plural(cost, "task")} had to be made again, and ${count(job.progress.tasks - cost)} did not.`)
       : html("b", "Nothing had to be made again."),

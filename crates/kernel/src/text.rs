@@ -77,7 +77,7 @@ struct Parser<'a, R> {
 impl<R: Records> Parser<'_, R> {
     fn all(&mut self, only: Option<Format>) -> Result<u64, CutError> {
         let unexpected = match only {
-            None => "neither FASTA nor FASTQ, which start with '>' and '@'",
+            None => "neither FASTA nor FASTQ, which start with '>' and '@' (give a list of files as @LIST)",
             Some(Format::Fasta) => "not FASTA, which starts with '>'",
             Some(Format::Fastq) => "not FASTQ, which starts with '@'",
         };

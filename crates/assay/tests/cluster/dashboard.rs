@@ -15,7 +15,9 @@ fn every_coordinator_shows_the_lie_the_spectrum_and_the_receipt() {
         let job = status.id.to_string();
         let parts =
             ["signed a wrong result for count task", "k-mers were seen 2 times", "class=\"volunteer\""];
-        for expected in [&job, &root[..32], ">finalized<", ">100%<", ">leader<"].into_iter().chain(parts) {
+        for expected in
+            [&job, &root[..32], ">finalized<", ">100%<", "k-mer count", ">leader<"].into_iter().chain(parts)
+        {
             assert!(page.contains(expected), "no {expected:?} in {page}");
         }
     }

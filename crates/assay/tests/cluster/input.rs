@@ -84,3 +84,32 @@ fn reads_that_yield_no_kmer_or_are_not_dna_draw_a_warning() {
         );
     }
 }
+
+#[test]
+fn every_format_gives_the_same_root_and_one_that_is_not_read_is_named_with_a_way_round() {
+    let (cluster, reads) = (cluster("--coordinators 1 --workers 2"), Reads::new("200K", 6));
+    let dir = reads.file.parent().unwrap();
+    let script = "zstd -q reads.fq && xz -k reads.fq && bzip2 -k reads.fq
+        samtools import -0 reads.fq -o reads.bam && samtools view -C -o reads.cram reads.bam
+        split -l 2000 reads.fq part- && ls part-* > list.txt";
+    Command::new("sh").args(["-ec", script]).current_dir(dir).succeed().unwrap();
+
+    for name in ["reads.fq.zst", "reads.fq.xz", "reads.fq.bz2", "reads.bam", "@list.txt"] {
+        let (said, job) = submit(&cluster, dir, name);
+        reads.expect_result(&cluster, job.unwrap_or_else(|| panic!("{name}: {said}")));
+    }
+    let mut piped = cluster.command(["job", "submit", "-"]);
+    let job = piped.stdin(fs::File::open(dir.join("reads.fq.zst")).unwrap()).output().unwrap().stdout;
+    reads.expect_result(&cluster, str::from_utf8(&job).unwrap().trim().parse().unwrap());
+
+    for (name, advice) in [
+        ("reads.cram", ["CRAM", "samtools fasta"]),
+        ("list.txt", ["list of files", "@LIST"]),
+        ("SRR000001", ["SRA", "fasterq-dump"]),
+        ("https://example.org/reads.fq", ["does not download", "curl"]),
+    ] {
+        let (said, job) = submit(&cluster, dir, name);
+        let said = said.replace(name, "");
+        assert!(job.is_none() && advice.iter().all(|words| said.contains(words)), "{name}: {said}");
+    }
+}

@@ -27,6 +27,7 @@ mod prefetch;
 mod public;
 mod scientist;
 mod self_update;
+mod snakemake;
 mod upgrade;
 mod user_seals;
 mod volunteer;

@@ -1,6 +1,11 @@
 //! A scientist's daily commands: naming jobs, finding them again, and fetching and querying part of a result.
 
-use std::process::{Command, Output};
+use std::{
+    process::{Command, Output},
+    time::Duration,
+};
+
+use assay_lab::waiting::until;
 
 use super::*;
 
@@ -95,4 +100,24 @@ fn part_of_a_result_is_fetched_verified_and_queried_and_never_passes_for_the_who
     assert!(
         complains(&cluster, "result verify whole", 1).contains("0000004.shard is not part of the result")
     );
+}
+
+/// The uplinks are so slow that the job would take many minutes. It is cancelled once it has shown its estimates.
+#[test]
+fn a_running_job_has_an_eta_and_has_one_again_after_the_leader_is_killed() {
+    let (mut cluster, reads) = (cluster("--workers 4 --link 10/0.1"), Reads::new("30M", 3));
+    let job = reads.submit(&cluster, "--mappers 32 --reducers 4");
+    let percent_once_estimated = |cluster: &Cluster, at_least: u8| {
+        until("an ETA", Duration::from_secs(300), || {
+            let activity = cluster.status(job).map(|status| status.activity).unwrap_or_default();
+            Ok(activity.eta_s.and(activity.work_done_percent).filter(|&percent| percent >= at_least))
+        })
+        .unwrap()
+    };
+    let before = percent_once_estimated(&cluster, 1);
+    cluster.kill(&cluster.leader().unwrap());
+    assert!(percent_once_estimated(&cluster, before + 1) < 100);
+    says(&cluster, &format!("job cancel {job}"));
+    let activity = cluster.status(job).unwrap().activity;
+    assert_eq!((activity.eta_s, activity.work_done_percent), (None, None));
 }

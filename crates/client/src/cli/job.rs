@@ -225,7 +225,7 @@ impl StageBars {
         }
         for ((bar, stage), now) in self.bars.iter().zip(&status.stages).zip(&status.activity.stages) {
             bar.set_position(stage.committed.into());
-            bar.set_message(format!("{} proven", now.proven));
+            bar.set_message(format!("{} verified", now.proven));
         }
         if let [.., whole, details] = &self.bars[..] {
             details.set_message(format!("{}; {}", show::fleet_at_work(status), show::checks(status)));

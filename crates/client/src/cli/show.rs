@@ -116,7 +116,7 @@ pub fn checks(JobStatus { progress, convicted, .. }: &JobStatus) -> String {
 
 pub fn status(status: &JobStatus) -> String {
     let stages: Vec<_> = status.stages.iter().zip(&status.activity.stages).collect();
-    let stages = table("STAGE\tTASKS\tCOMMITTED\tPROVEN\tRECOMPUTED", &stages, "", |(stage, now)| {
+    let stages = table("STAGE\tTASKS\tDONE\tVERIFIED\tRECOMPUTED", &stages, "", |(stage, now)| {
         let figures = [stage.tasks, stage.committed, now.proven, stage.recomputed];
         format!("{}\t{}", stage.name, figures.map(|figure| HumanCount(figure.into()).to_string()).join("\t"))
     });
@@ -172,7 +172,7 @@ pub fn receipt(verified: &Verified) -> String {
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root (result checksum)\t{}\nprogram\t{} ({} version {})\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nproven by\t\n{}\
+         root (result checksum)\t{}\nprogram\t{} ({} version {})\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
          risk of collusion\t{}\nassuming that\n{}",
         share_of_files(verified.files, &verified.receipt),
         receipt.job,

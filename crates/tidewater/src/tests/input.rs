@@ -30,7 +30,10 @@ fn refusal(text: &[u8]) -> String {
 fn bad_input_is_refused_with_the_file_the_place_and_the_cause() {
     let good = fastq();
     let cases = [
-        ("\n\nhello".into(), "reads: line 3: neither FASTA nor FASTQ, which start with '>' and '@'"),
+        (
+            "\n\nhello".into(),
+            "reads: line 3: neither FASTA nor FASTQ, which start with '>' and '@' (give a list of files as @LIST)",
+        ),
         (format!("{good}@b"), "reads: line 5: the file ends within this record"),
         (format!("{good}@b\nACGT\n+\n"), "reads: line 5: the file ends within this record"),
         (format!("{good}@b\nACGT\n+\nII"), "reads: line 8: 2 qualities for 4 bases"),

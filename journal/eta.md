@@ -1,0 +1,93 @@
+# Estimating the time left
+
+- **Problem.** A job had no ETA, and the dashboard's headline counted verified tasks: it said 1% at 17 s of a 25 s job. The aim was an ETA within a
+  quarter of the truth, from a third of the way through `pilot`.
+- **Decision.** Measure a job in what it needs of three resources: the workers' uplinks, the notaries' links and the workers' cores. The time left is what the most needed one
+  would take at full capacity, divided by the recent utilization of the busiest.
+- **Result.** In 8 real legs of `pilot`, the predicted end was never off by more than 24% of the job's time. Measured against the time that was *left*, the aim is
+  **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 30% of the job.
+- **Status.** Current. The code is [`schedule/forecast`](../crates/schedule/src/forecast.rs).
+
+## How an ETA is judged
+
+"Within a quarter of the truth" has two readings, and the benchmarks report both. All figures count from a third of the way between the acknowledgement and the end.
+
+| Figure | Is |
+|---|---|
+| Of total | The worst error in seconds, over the job's whole time. It says how well the time of the end was predicted. |
+| Of remaining | The worst error over the time that was really left, up to nine tenths of the way. No estimate can meet this to the very end, where the divisor is zero. |
+| Within | The share of all ETAs, to the very end, that were within a quarter of the time left. |
+
+## Why tasks cannot be counted
+
+In `pilot` no reducer finishes for the first third of the job, though the uplinks are full. Then a quarter of them finish within 20 s, and almost none in the next 20 s.
+The scheduler already knows how many pieces each running reducer still lacks, so the forecast counts those, and progress becomes nearly a straight line.
+
+## What was tried
+
+We recorded the scheduler's figures once a second in simulated runs (`pilot` and `miniature` with seeds 1 to 6, calm and with liars and churn), and replayed them through each candidate.
+The candidates were scripts, and are not in the history. The table has the worst error over the time left, from a third to nine tenths of the way, in any of those runs. A minus means too optimistic.
+
+| Candidate | `pilot` | `miniature` |
+|---|---|---|
+| Bytes that workers must send, at the average rate since the start | +49% | +58% |
+| The same, at the rate of the latest half of the job | +28% | -64% |
+| The same, at the rate of the latest quarter | +30% | -72% |
+| Three resources, and the bottleneck's own recent rate | -30% | +49% |
+| The same, without counting seals that are under way (latest third) | +30% | +628% |
+| Three resources and the busiest one's utilization, plus the last task's transfers | +22% | +160% |
+| The same, adding the last task only when uplinks are the bottleneck (the first in Rust) | 35% | 50% (one run) |
+| **The same, telling the bytes for the next stage from those for notaries** | **21%** | **36% (one run)** |
+
+The last two rows ran under a newer scheduler than the others, and their figures have no sign.
+
+- **The average since the start** is too slow, because uplinks idle while the first mappers compute.
+- **One resource is not enough.** In `miniature` the notaries' link is scarce. Workers' bytes flow quickly until the last minute, and then crawl.
+- **Seals must count while they are under way.** On a scarce link they all run at once and all finish at once, so the job looked stalled for 45 s.
+- **The tail is real.** Uplinks cannot stay full to the end, and without the last task's transfers the estimate was half too low in the last minute. Our first guess
+  for that tail was the scheduler's own estimate of an attempt. It came to 800 s, because it assumes that the last stage reads all that the graph stage writes, where in truth it reads a kilobyte from each task.
+  The same mistake counted witnesses and result files as read by workers. The ledger has the sizes of the pieces of small tables, so the forecast now looks there.
+
+## Figures
+
+The formula was fixed before any run below. Seed 1 of the real benchmark was looked at during development, and is left out.
+
+    assay lab bench pilot --seed 2 --legs calm,hostile --t 240 --json
+
+These are real processes, from a development build on three cores of a busy machine. Seed 5 ran after workers began to fetch input during the upload.
+
+| Seed | Leg | Seconds | Of total | Of remaining | Within |
+|---|---|---|---|---|---|
+| 2 | calm | 293 | 9% | 26% | 85% |
+| 2 | hostile | 320 | 6% | 24% | 86% |
+| 3 | calm | 272 | 10% | 23% | 86% |
+| 3 | hostile | 309 | 24% | 39% | 83% |
+| 4 | calm | 276 | 13% | 19% | 88% |
+| 4 | hostile | 320 | 5% | 7% | 90% |
+| 5 | calm | 272 | 7% | 20% | 86% |
+| 5 | hostile | 301 | 6% | 17% | 92% |
+
+In the worst leg the estimate was half a minute too high for about 20 s, and over a minute for a moment, just as the first reducers finished. We did not find the cause. A stage's size is the mean of its outputs so far, so one odd output among the first few
+could do that.
+
+    cargo run --release -p assay-sim --example profile -- pilot 11 --leg calm --quiet
+
+These are **simulated**, on seeds that development never saw. Each cell is the worst run.
+
+| Profile | Runs | Of total | Of remaining | Within |
+|---|---|---|---|---|
+| `pilot`, calm | 20 | 17% | 32%; 1 run over 25% | 80% |
+| `pilot`, liars and churn | 20 | 9% | 48%; 4 runs over 25% | 71% |
+| `pilot`, unchecked | 3 | 12% | 28% | 81% |
+| `pilot`, with lines that fail and PCs that sleep | 3 | 26% | 73% | 4% |
+| `miniature` | 6 | 10% | 33% | 91% |
+| `terabyte` | 2 | 2% | 3% | 96% |
+| `tenth` (of the full-size job) | 1 | 30% | 59% | 24% |
+
+`tenth` was run again after workers began to fetch input during the upload, and gave 28%, 87% and 39%.
+
+## What it cannot see
+
+- **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail. The ETA then sits at a few seconds for minutes, in `tenth`.
+- **A stage's computing, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
+- **The time before a new leader.** The history is soft state. After a failover there is no ETA for some seconds, and then a noisier one.
