@@ -172,14 +172,14 @@ pub fn receipt(verified: &Verified) -> String {
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root (result checksum)\t{}\nprogram\t{} ({} version {})\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
+         root (result checksum)\t{}\nprogram\t{} version {}: {}\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
          risk of collusion\t{}\nassuming that\n{}",
         share_of_files(verified.files, &verified.receipt),
         receipt.job,
         receipt.root,
-        program(&receipt.program.name, &numeric_params(&receipt.program)),
         receipt.program.name,
         receipt.program.version,
+        program(&receipt.program.name, &numeric_params(&receipt.program)),
         input_files(&receipt.inputs),
         receipt.convictions.len(),
         stages.collect::<String>(),
