@@ -49,4 +49,6 @@ With the Windows worker paused, the script fails. Its first passing run took 20 
 | k-mers: 55 tasks and 2 audits | 31 | 15 | 11 |
 | Sealed word count in WebAssembly: 13 tasks and 1 audit | 6 | 2 | 6 |
 
+A second run, on a later commit, gave 11, 10 and 35, and 4, 3 and 7.
+
 The programs take 57 to 65 MB, and the packages 15 to 17. A whole release takes about 65 CPU-minutes once the dependencies are compiled.

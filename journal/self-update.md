@@ -77,3 +77,5 @@ The tests' releases are shell scripts around one build. So once, by hand, `scrip
   grid under a second later, under the same key, and came up as 0.2.1 after a restart.
 - **ARM** fetched and verified its program, and then said that it "does not start on this PC". That is right: this machine's kernel cannot start an ARM program without being given qemu.
 - It found one fault. Without a monthly cap the data count is saved only every 100 MB, so the restart forgot the download. It is now saved first.
+
+A second run went through a redirect to HTTPS, with a private certificate authority. Linux updated. Wine's own certificate check refused the site, so on Windows that path is untried.
