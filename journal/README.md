@@ -76,6 +76,7 @@ Entries record what was true when they were written. Start with the first.
 | [self-update](self-update.md) | Updating workers without trusting the grid or the download site. |
 | [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
 | [eta](eta.md) | Estimating a job's time left from its bytes, and how far off that has been. |
+| [worker-settings](worker-settings.md), [worker-page](worker-page.md) | Pauses, limits and a data cap that cost the grid little; a local page that only its owner can use, and starting at login. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [acme](acme.md) | One public certificate for several coordinators. |

@@ -5,7 +5,7 @@ differ between systems. `pause`, `leave` and `status` leave an empty file, and t
 pause therefore outlasts a restart. Credit is asked for only when somebody wants the status, so an idle fleet asks nothing.
 
 **A pause stops computing, and not serving.** Otherwise everything that the worker holds would be made again elsewhere.
-Attempts under way are given up, so that they move at once.
+Attempts under way were at first given up, so that they moved at once. [Now they are finished first](worker-settings.md), and there is [a local page](worker-page.md) as well.
 
 **The self-test** first compared only a test vector's spectrum and summary. But a conviction is about any task's bytes, so a build
 that packed its pieces differently would have passed, and then been convicted. Now it runs that vector and a WebAssembly sample, and

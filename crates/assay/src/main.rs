@@ -138,6 +138,11 @@ fn report(error: anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     eprintln!("error: {error:#}");
+    if cfg!(windows) && was_double_clicked() {
+        // The window closes when the program ends.
+        eprintln!("Press Enter to close this window.");
+        let _ = io::stdin().read_line(&mut String::new());
+    }
     match error {
         error if error.is::<Usage>() => ExitCode::from(2),
         error if error.is::<TimedOut>() => ExitCode::from(3),

@@ -7,7 +7,7 @@ use std::{
 
 use assay_dataflow::{Cover, Edge, JobId, TaskId};
 use assay_ledger::{CaughtBy, Ending};
-use assay_protocol::{AttemptId, FailureKind, Ticket};
+use assay_protocol::{AttemptId, Duty, FailureKind, Report, Ticket};
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
@@ -315,6 +315,26 @@ fn a_worker_that_leaves_politely_hands_over_what_it_holds() {
     finish(&mut grid, job);
     assert!(!grid.workers().contains(&leaver));
     assert_eq!(grid.job(job).progress.regenerated, 0);
+}
+
+#[test]
+fn a_draining_worker_keeps_its_tasks_and_gets_no_more_but_draining_does_not_shield_a_staller() {
+    for (conduct, is_redone) in [(Conduct::Honest, false), (Conduct::Stalls, true)] {
+        let mut grid = grid(7, 9);
+        let drainer = grid.add_worker(Machine::HOME, conduct);
+        grid.step();
+        let job = grid.submit(tidewater_job(1e9, 60, 10, 10).with_audit_rate(0.0));
+        assert!(grid.run_until(LONG_ENOUGH, |grid| !grid.inventory(drainer).running.is_empty()));
+        grid.say(drainer, Report::Draining);
+        let begun = grid.inventory(drainer).running;
+        finish(&mut grid, job);
+
+        let given = grid.assigned().iter().filter(|it| it.who == drainer).count();
+        let runs_of =
+            |task| grid.assigned().iter().filter(|it| it.task == task && it.duty == Duty::Produce).count();
+        assert_eq!(given, begun.len());
+        assert!(begun.iter().all(|ticket| (runs_of(ticket.body.task) > 1) == is_redone), "{conduct:?}");
+    }
 }
 
 #[test]

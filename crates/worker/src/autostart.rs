@@ -47,11 +47,17 @@ pub fn start_as_service(home: &Home) -> bool {
     is_enabled(home) && system::start()
 }
 
+/// The release of the copy that [`enable`] made, if it made one.
+pub fn copied_release(home: &Home) -> Option<String> {
+    fs::read_to_string(copy_in(home).with_extension("release")).ok()
+}
+
 /// Deletes the copy that [`enable`] made. Windows refuses while that is running.
 pub fn remove_program(home: &Home) -> io::Result<()> {
     let copy = copy_in(home);
     unless_absent(fs::remove_file(&copy))?;
-    let _ = (fs::remove_file(copy.with_extension("old")), copy.parent().map(fs::remove_dir));
+    let _ = ["old", "release"].map(|extension| fs::remove_file(copy.with_extension(extension)));
+    let _ = copy.parent().map(fs::remove_dir);
     Ok(())
 }
 
@@ -75,6 +81,7 @@ fn lasting_program(home: &Home) -> io::Result<PathBuf> {
             let _ = fs::rename(&copy, copy.with_extension("old"));
         }
         fs::rename(draft, &copy)?;
+        fs::write(copy.with_extension("release"), assay_runner::release())?;
     }
     Ok(copy)
 }

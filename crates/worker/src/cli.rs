@@ -139,7 +139,12 @@ pub async fn run(
             install(&folder.home()?, invitation.parse()?, changes).await?
         }
         Command::Uninstall(folder) => uninstall(&folder.home()?).await?,
-        Command::Start(folder) => eprintln!("{}.", control::start(&folder.home()?).await?.summary),
+        Command::Start(folder) => {
+            control::start(&folder.home()?).await?;
+            eprintln!(
+                "The worker is running in the background. `assay worker status` says what it is doing."
+            );
+        }
         Command::Run(run) => {
             let known_answers = known_answers()?;
             run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
@@ -288,6 +293,7 @@ fn adopt(priority: Priority) {
 }
 
 async fn open(home: &Home) -> anyhow::Result<()> {
+    control::retire_older_release(home).await?;
     let report = control::start(home).await?;
     let link: String =
         home.read(Record::PageLink).context("this worker has no page. Was it started with --no-page?")?;
@@ -310,6 +316,7 @@ async fn install(home: &Home, invitation: Option<Invitation>, changes: Changes) 
     if home.invitation().is_none() {
         return open(home).await;
     }
+    control::retire_older_release(home).await?;
     let report = control::start(home).await?;
     eprintln!("It will use {}. `assay worker` opens its page.", report.settings.describe());
     Ok(())

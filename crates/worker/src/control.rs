@@ -18,6 +18,7 @@ use crate::{
     grid_info::GridInfo,
     home::{Home, Note, Record},
     report::{Report, State},
+    update::is_older,
 };
 
 /// A daemon answers once its self-test is done, which can take this long on a PC that is logging in.
@@ -50,6 +51,19 @@ pub async fn start(home: &Home) -> anyhow::Result<Report> {
         }
         sleep(TICK / 5).await;
     }
+}
+
+/// Makes way for this program if an older release is installed or running. Opening a new download is then all
+/// that an upgrade by hand takes.
+pub async fn retire_older_release(home: &Home) -> anyhow::Result<()> {
+    if autostart::is_enabled(home) && autostart::copied_release(home).is_some_and(|it| is_older(&it)) {
+        autostart::enable(home).context("cannot replace the older release that starts at login")?;
+    }
+    if home.is_running()? && is_older(&report(home).await?.release) {
+        eprintln!("An older release is running, and this one will take over.");
+        stop(home, Note::Stop).await?;
+    }
+    Ok(())
 }
 
 fn spawn(home: &Home, log: File) -> io::Result<Child> {

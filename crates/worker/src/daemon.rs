@@ -56,6 +56,7 @@ pub struct Options {
     pub patience: Duration,
     /// Whether to wait, instead of exiting, when the worker is refused or cannot start.
     pub keep_running: bool,
+    /// Whether to serve the local page. Without one, nobody is taken to be watching.
     pub has_page: bool,
 }
 
@@ -378,6 +379,9 @@ impl Daemon {
 
     fn send(&mut self, report: Report) {
         self.narrator.tell(&report);
+        if self.options.has_page {
+            self.info.learn_project(&report);
+        }
         let is_settled = report.state != State::Starting;
         self.reports.send_replace(report);
         if is_settled && self.home.has(Note::StatusWanted) {

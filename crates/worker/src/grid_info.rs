@@ -1,7 +1,7 @@
 //! What only the coordinators know: the project, the account's credit and rank, and the names of jobs.
 //!
-//! They are asked only when somebody looks, so a fleet that nobody watches asks nothing. The credit is saved, so that
-//! it can be shown while the worker is offline or stopped.
+//! After a worker's first join they are asked only when somebody looks, so a fleet that nobody watches asks nothing.
+//! The credit is saved, so that it can be shown while the worker is offline or stopped.
 
 use std::{
     collections::BTreeMap,
@@ -61,6 +61,13 @@ impl GridInfo {
             job.name = known.names.get(&job.id).cloned().flatten();
         }
         report
+    }
+
+    /// Asks once, if nothing was ever learnt, so that the status can name the project after the worker has stopped.
+    pub fn learn_project(self: &Arc<Self>, report: &Report) {
+        if matches!(*self.known.lock().unwrap(), Known { credit: None, asked: None, .. }) {
+            self.refresh_in_background(report);
+        }
     }
 
     /// Starts a [`refresh`](Self::refresh) if the last is old, or the report has a new job.

@@ -17,6 +17,9 @@ use crate::{data_usage::Month, settings::Settings};
 pub struct Report {
     /// `None` unless it is connected, or trying to be.
     pub id: Option<NodeId>,
+    /// The release of the program that made this report.
+    #[serde(default)]
+    pub release: String,
     pub state: State,
     /// The state in words.
     pub summary: String,
@@ -74,6 +77,7 @@ impl Report {
         let summary = summarize(state, &settings, &month, &status);
         Self {
             id: None,
+            release: assay_runner::release(),
             state,
             summary,
             jobs: Vec::new(),

@@ -2,10 +2,12 @@
 //!
 //! Each is looked at only if the owner has asked to pause for it. What cannot be read counts as no reason to pause.
 
+#[cfg_attr(windows, path = "sensors/cpu_windows.rs")]
+mod cpu;
+
 use std::time::{Duration, Instant};
 
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
-
+use self::cpu::CpuMeter;
 use crate::settings::Settings;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
@@ -19,8 +21,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(30);
 pub struct Sensors {
     pub is_on_battery: bool,
     busy: Debounced,
-    /// It holds the previous sample, which the next is compared with.
-    system: Option<System>,
+    cpu: Option<CpuMeter>,
     sampled: Option<Instant>,
 }
 
@@ -39,11 +40,11 @@ impl Sensors {
         self.is_on_battery = settings.pause_on_battery && is_discharging().unwrap_or(false);
         match settings.pause_when_busy.0 {
             Some(threshold) => {
-                self.system = self.system.take().or_else(|| System::new().ok());
-                let percent = self.system.as_mut().and_then(others_cpu_percent);
+                self.cpu = self.cpu.take().or_else(CpuMeter::new);
+                let percent = self.cpu.as_mut().and_then(CpuMeter::others_percent);
                 self.busy.note(percent.is_some_and(|percent| percent > threshold.into()), now);
             }
-            None => (self.busy, self.system) = Default::default(),
+            None => (self.busy, self.cpu) = Default::default(),
         }
     }
 }
@@ -52,16 +53,6 @@ impl Sensors {
 fn is_discharging() -> Option<bool> {
     let mut batteries = starship_battery::Manager::new().ok()?.batteries().ok()?.flatten();
     Some(batteries.any(|battery| battery.state() == starship_battery::State::Discharging))
-}
-
-/// The share of the whole processor that everything but this process has used since the last call.
-fn others_cpu_percent(system: &mut System) -> Option<f32> {
-    let own = sysinfo::get_current_pid().ok()?;
-    system.refresh_cpu_usage();
-    let only_cpu = ProcessRefreshKind::nothing().with_cpu().without_tasks();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, only_cpu);
-    // A process's figure is a percentage of one core.
-    Some(system.global_cpu_usage() - system.process(own)?.cpu_usage() / system.cpus().len() as f32)
 }
 
 /// Changes only once the samples have disagreed with it for a while.

@@ -141,6 +141,9 @@ handle("pause", "click", "now-error", () => request("pause", { now: false }));
 handle("pause-now", "click", "now-error", () => request("pause", { now: true }));
 handle("resume", "click", "now-error", () => request("resume", {}));
 handle("stop", "click", "now-error", () => request("stop", {}));
+handle("uninstall", "click", "now-error", async () => {
+  if (confirm("Stop assay, delete its job data, and no longer start it at login? You keep your credit.")) await request("uninstall", {});
+});
 
 handle("change-code", "click", "join-error", () => {
   wantsNewCode = true;
@@ -181,6 +184,7 @@ handle("limits", "submit", "saved", async () => {
 });
 
 for (;;) {
-  await refresh();
+  // A forgotten tab would otherwise have the grid asked for the credit all day.
+  if (!document.hidden) await refresh();
   await new Promise((resolve) => setTimeout(resolve, POLL_MS));
 }

@@ -130,10 +130,15 @@ fn await_cores(cluster: &Cluster, cores: u64) {
 fn limits_and_credit_are_remembered_and_a_damaged_file_raises_no_limit() {
     let cluster = cluster("--workers 0");
     let mut pc = Pc::join(&cluster, "ann", "worker run --upload 5 --disk 1.25GB");
-    pc.await_status(|status| status["is_credit_current"] == true);
+    until("word of the project", PATIENCE, || Ok(fs::metadata(pc.dir.join("credit.json")).ok())).unwrap();
     pc.process.kill();
     let stopped = pc.tell("status").unwrap();
-    assert!(["Stopped", "for ann", "5 Mbit/s up"].iter().all(|part| stopped.contains(part)), "{stopped}");
+    assert!(
+        ["Stopped", "A volunteer computing grid", "for ann", "5 Mbit/s up"]
+            .iter()
+            .all(|part| stopped.contains(part)),
+        "{stopped}"
+    );
 
     let pc = Pc::start(pc.dir, "worker run --download 7");
     let settings = pc.await_state("running")["settings"].clone();

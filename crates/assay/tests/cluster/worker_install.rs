@@ -11,7 +11,7 @@ use assay_lab::{Assay, Run, waiting::until};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{Reads, assay, cluster, volunteer::PATIENCE};
+use crate::{Reads, assay, cluster, volunteer::PATIENCE, worker_page::drive};
 
 /// Its name needs every kind of quoting.
 const FOLDER: &str = r#"Ann's "PC" 100% $HOME"#;
@@ -113,6 +113,39 @@ fn under_systemd_the_worker_is_installed_as_a_user_unit() {
         assert!(calls.contains(&format!("--user {verb} assay-worker.service")), "{calls}");
     }
     assert!(!unit.exists());
+}
+
+#[test]
+fn the_page_installs_and_uninstalls_too() {
+    let user = User::new(false);
+    let (link, entry) = (user.tells_worker("open"), user.path("config/autostart/assay-worker.desktop"));
+    drive(
+        link.trim(),
+        "await says('Lend this PC'); limits.starts_at_login.click(); save.click(); await says('Saved');",
+    );
+    assert!(entry.exists());
+    fs::create_dir(user.dir().join("shelf")).unwrap();
+    drive(
+        link.trim(),
+        "await says('Uninstall'); confirm = () => true; uninstall.click(); await says('not connected');",
+    );
+    user.await_state("stopped");
+    assert!([entry, user.dir().join("bin"), user.dir().join("shelf")].iter().all(|path| !path.exists()));
+}
+
+#[test]
+fn opening_a_newer_download_replaces_the_installed_release_and_an_older_one_does_not() {
+    let user = User::new(false);
+    let releases_after = |release, verb| {
+        let mut download = assay().command(["worker", verb]);
+        download.env("ASSAY_LAB_RELEASE", release);
+        user.runs(download).unwrap();
+        let running = user.await_state("needs-invitation")["release"].as_str().unwrap().to_owned();
+        [running, fs::read_to_string(user.dir().join("bin/assay.release")).unwrap()]
+    };
+    assert_eq!(releases_after("1.9.0", "install"), ["1.9.0"; 2]);
+    assert_eq!(releases_after("1.10.0", "open"), ["1.10.0"; 2]);
+    assert_eq!(releases_after("1.9.0", "open"), ["1.10.0"; 2]);
 }
 
 #[test]

@@ -23,7 +23,7 @@ const HELPERS: &str = "const says = (text) => until(() => document.body.innerTex
     const limits = document.forms.limits;";
 
 /// Runs JavaScript on a page in Chromium, at a phone's width.
-fn drive(url: &str, script: &str) -> Value {
+pub fn drive(url: &str, script: &str) -> Value {
     let mut drive = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/drive"));
     serde_json::from_str(&drive.args([url, &format!("{HELPERS} {script}"), "--width=360"]).succeed().unwrap())
         .unwrap()
@@ -142,7 +142,7 @@ fn the_page_obeys_only_its_own_token_host_and_origin() {
     let (_dir, mut pc, address, token) = idle_pc();
     let [host, bearer] = [format!("Host: {address}"), format!("Authorization: Bearer {token}")];
     let wrong_bearer = format!("Authorization: Bearer {}", "0".repeat(64));
-    let changes = ["settings", "invitation", "autostart", "pause", "resume", "stop"]
+    let changes = ["settings", "invitation", "autostart", "pause", "resume", "stop", "uninstall"]
         .map(|it| format!("POST /api/{it}"));
     for request in changes.iter().map(String::as_str).chain(["GET /api/status"]) {
         assert_eq!(send(&address, request, &[&host]), 401, "{request}");

@@ -108,7 +108,7 @@ impl Invitation {
             Self::Create { accounts, expires_in } => {
                 let issued = client.invite(accounts, expires_in).await?;
                 eprintln!(
-                    "An invitation is shown only once. A volunteer joins with: assay worker run --invitation ..."
+                    "An invitation is shown only once. A volunteer opens the program, and pastes it into the page that appears."
                 );
                 output.print(&issued, show::issued_invitations(&issued))
             }

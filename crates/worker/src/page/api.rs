@@ -35,7 +35,6 @@ struct Status {
     report: Report,
     starts_at_login: bool,
     pc_cores: usize,
-    release: &'static str,
 }
 
 #[derive(Deserialize)]
@@ -65,6 +64,7 @@ pub fn router(home: Home, reports: watch::Receiver<Report>, info: Arc<GridInfo>)
         )
         .route("/resume", post(async |State(api): State<Api>| api.home.resume().map_err(refuse)))
         .route("/stop", post(async |State(api): State<Api>| api.home.post(Note::Stop).map_err(refuse)))
+        .route("/uninstall", post(uninstall))
         .with_state(Api { home, reports, info })
 }
 
@@ -77,7 +77,6 @@ async fn status(State(api): State<Api>) -> Json<Status> {
         report: api.info.complete(report),
         starts_at_login: autostart::is_enabled(&api.home),
         pc_cores: available_parallelism().map_or(1, usize::from),
-        release: assay_protocol::RELEASE,
     })
 }
 
@@ -100,6 +99,16 @@ async fn set_autostart(
     Json(Autostart { enabled }): Json<Autostart>,
 ) -> Result<(), Refusal> {
     blocking(move || if enabled { autostart::enable(&api.home) } else { autostart::disable(&api.home) }).await
+}
+
+async fn uninstall(State(Api { home, .. }): State<Api>) -> Result<(), Refusal> {
+    blocking(move || {
+        autostart::disable(&home)?;
+        // On Windows the copy is running, and stays. Nothing will start it again.
+        let _ = autostart::remove_program(&home);
+        home.post(Note::Leave)
+    })
+    .await
 }
 
 /// The page shares its threads with the worker's transfers, which must not wait for the disk.

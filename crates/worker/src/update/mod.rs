@@ -129,6 +129,11 @@ fn publisher(limiter: Limiter) -> Result<Publisher, Error> {
     Publisher::new(&url, &keys, limiter)
 }
 
+/// Whether this names a release before that of this program.
+pub fn is_older(release: &str) -> bool {
+    release.parse::<Version>().is_ok_and(|release| release < running_version())
+}
+
 fn running_version() -> Version {
     assay_runner::release().parse().expect("Cargo accepts only semantic versions")
 }
