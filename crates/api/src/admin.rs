@@ -50,7 +50,7 @@ pub struct InvitationInfo {
 pub enum Scope {
     /// Watch jobs and the fleet, and fetch results.
     Read,
-    /// Submit and cancel jobs.
+    /// Submit, cancel and delete jobs.
     Submit,
     /// Invite, pardon, and manage tokens.
     Admin,

@@ -16,6 +16,7 @@ mod receipt;
 #[cfg(feature = "axum")]
 pub mod server;
 mod status;
+mod storage;
 mod upload;
 
 pub use admin::{
@@ -37,4 +38,5 @@ pub use status::{
     Activity, JobInput, JobStatus, MissingProgram, Phase, Progress, StageActivity, StageStatus, StatusQuery,
     numeric_params,
 };
+pub use storage::{NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

@@ -24,6 +24,9 @@ pub struct JobStatus {
     #[schema(value_type = Option<String>)]
     pub root: Option<Hash>,
     pub failure: Option<String>,
+    /// Whether the job's data and receipt have been deleted, by request or by age. The rest of its status stays.
+    #[serde(default)]
+    pub deleted: bool,
     pub program: String,
     /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
     #[serde(default)]
@@ -141,6 +144,12 @@ pub struct Activity {
     #[serde(default)]
     pub work_done_percent: Option<u8>,
     pub stages: Vec<StageActivity>,
+    /// What the job counts for in its owner's quota.
+    #[serde(default)]
+    pub stored_bytes: u64,
+    /// The Unix time at which the grid's retention period will delete the result, if it has one.
+    #[serde(default)]
+    pub expires_at: Option<u64>,
 }
 
 /// The version of a program that a job was submitted with, and who would have to have it for the job to go on.

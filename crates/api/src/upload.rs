@@ -18,6 +18,9 @@ pub struct NewUpload {
     /// change at submission.
     #[schema(value_type = Object)]
     pub draft: Pipeline,
+    /// The least that the upload will store, if that is known. It is refused at once if this does not fit in the quota.
+    #[serde(default)]
+    pub expected_bytes: u64,
 }
 
 /// An upload is not a job: it has no status, and no list shows it.

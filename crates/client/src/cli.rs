@@ -11,6 +11,7 @@ mod pipeline;
 mod result;
 mod show;
 mod sign_up;
+mod storage;
 mod submit;
 
 use std::sync::Arc;
@@ -44,6 +45,10 @@ pub enum Command {
     Conviction(Remote<admin::Conviction>),
     /// Manage the tokens that clients use
     Token(Remote<admin::Token>),
+    /// See and limit what each token may store and run
+    Quota(Remote<storage::Quota>),
+    /// See and set how long results are kept
+    Retention(Remote<storage::Retention>),
 }
 
 /// The command line, the environment or the configuration file is wrong. The exit code is 2.
@@ -68,6 +73,8 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Command::Project(project) => project.command.run(&project.grid.connect()?, project.output).await,
         Command::Account(account) => account.command.run(&account.grid.connect()?, account.output).await,
         Command::Conviction(liars) => liars.command.run(&liars.grid.connect()?, liars.output).await,
+        Command::Quota(quota) => quota.command.run(&quota.grid.connect()?, quota.output).await,
+        Command::Retention(rule) => rule.command.run(&rule.grid.connect()?, rule.output).await,
         Command::Token(token) => token.command.run(&token.grid.connect()?, token.output).await,
     }
 }

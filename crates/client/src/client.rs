@@ -120,6 +120,31 @@ impl Client {
         self.post(&format!("/v1/jobs/{job}/cancel"), &()).await
     }
 
+    /// Frees all that the grid stores for a job that has ended, and returns the status that stays.
+    pub async fn delete_job(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.call(Method::DELETE, &format!("/v1/jobs/{job}"), Bytes::new(), Duration::ZERO).await
+    }
+
+    /// Each submitter's limits and usage.
+    pub async fn quotas(&self) -> Result<Vec<assay_api::QuotaUsage>, Error> {
+        self.get("/v1/quotas").await
+    }
+
+    /// Replaces one submitter's limits.
+    pub async fn set_quota(&self, quota: &assay_api::Quota) -> Result<(), Error> {
+        self.post("/v1/quotas", quota).await
+    }
+
+    /// How long the grid keeps results.
+    pub async fn retention(&self) -> Result<assay_api::Retention, Error> {
+        self.get("/v1/retention").await
+    }
+
+    /// Sets how long the grid keeps results.
+    pub async fn set_retention(&self, retention: assay_api::NewRetention) -> Result<(), Error> {
+        self.post("/v1/retention", &retention).await
+    }
+
     pub async fn explain(&self, job: JobId) -> Result<Explanation, Error> {
         self.get(&format!("/v1/jobs/{job}/explanation")).await
     }

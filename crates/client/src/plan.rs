@@ -29,6 +29,13 @@ pub trait Plan: Send + Sync {
     /// The user's choices that the program's parameters do not show. A retry must make the same ones.
     fn choices(&self) -> String;
 
+    /// A low estimate of the bytes that the upload will store, by which a grid can refuse it at once if it cannot fit in
+    /// the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
+    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+        let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
+        files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
+    }
+
     /// The bytes of the program's attachments, in order.
     fn attachments(&self) -> &[Piece] {
         &[]
@@ -69,6 +76,12 @@ impl Plan for TidewaterPlan {
             0 => plan::finish(draft, self.widths, part_sizes),
             _ => plan::finish_for_pipes(draft, self.params, narrow(fleet), self.widths, part_sizes),
         }
+    }
+
+    /// Four bases pack into a byte. But their number is a guess, which long names and poor compression can make three
+    /// times too high.
+    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+        bases(input) / 4 / 3
     }
 
     fn choices(&self) -> String {

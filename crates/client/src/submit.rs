@@ -57,7 +57,8 @@ impl Client {
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let Input::Bucket(urls) = input { urls.as_slice() } else { &[] };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
-        let opening = NewUpload { key: key.clone(), fingerprint, draft };
+        let expected_bytes = plan.stored_bytes_min(&samples);
+        let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes };
 
         let mut upload = self.open_upload(&opening).await?;
         let mut outcome = self.complete(request, &upload, &samples, fleet, program.clone(), progress).await;
@@ -122,7 +123,8 @@ impl Client {
     /// asked for under an upload of its own, which is then abandoned.
     async fn measure(&self, urls: &[String], plan: &dyn Plan) -> anyhow::Result<Sample> {
         let draft = valid(plan.draft(&[], Fleet::default()))?;
-        let scout = NewUpload { key: JobRequest::fresh_key(), fingerprint: Hash::of(&[]), draft };
+        let scout =
+            NewUpload { key: JobRequest::fresh_key(), fingerprint: Hash::of(&[]), draft, expected_bytes: 0 };
         let scout = self.open_upload(&scout).await?;
         let uploader = Uploader::new(self, &scout, &ProgressBar::hidden());
         let bytes =

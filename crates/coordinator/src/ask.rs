@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use assay_commit::{Hash, NodeId};
 use assay_dataflow::JobId;
-use assay_ledger::Ledger;
+use assay_ledger::{Command, Ledger, Outcome};
 use assay_net::{Endpoint, Relay, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
 use assay_replica::Unavailable;
@@ -90,6 +90,13 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
         }
         // The format never falls, so an old answer only delays a migration.
         (Asker::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
+        (Asker::Notary, Ask::Charge { upload, piece }) => {
+            match replica.propose(Command::Charge { upload, piece }).await {
+                Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
+                Ok(_) => Reply::Charged(Ok(())),
+                Err(why) => Reply::Unavailable(why.to_string()),
+            }
+        }
         (Asker::Notary, Ask::Note(trouble)) => {
             shared.troubles.note(trouble);
             Reply::Noted

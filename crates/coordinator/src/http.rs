@@ -14,6 +14,7 @@ mod jobs;
 mod public;
 mod rate_limit;
 mod report;
+mod storage;
 mod volunteers;
 
 use std::sync::Arc;
@@ -91,7 +92,9 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(intake::renew))
         .routes(routes!(intake::abandon))
         .routes(routes!(jobs::list))
-        .routes(routes!(jobs::status))
+        .routes(routes!(jobs::status, storage::delete))
+        .routes(routes!(storage::quotas, storage::set_quota))
+        .routes(routes!(storage::retention, storage::set_retention))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::explanation))
         .routes(routes!(jobs::receipt))
@@ -193,7 +196,9 @@ fn refused(refusal: Refusal) -> Problem {
     use Refusal::*;
     match refusal {
         UnknownJob | UnknownAccount | UnknownInvitation | UnknownToken => Cause::NotFound.because(refusal),
-        JobEnded | KeyReused => Cause::Conflict.because(refusal),
+        JobEnded | JobRunning | OverJobQuota { .. } | OverByteQuota { .. } | KeyReused => {
+            Cause::Conflict.because(refusal)
+        }
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),
         _ => Cause::Invalid.because(refusal),
     }

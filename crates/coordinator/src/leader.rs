@@ -13,7 +13,7 @@ mod term;
 
 use std::{
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_ledger::Command;
@@ -33,6 +33,8 @@ const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
 /// two days at 100 Mbit/s.
 const UPLOAD_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const UPLOAD_REVIEW_PERIOD: Duration = Duration::from_secs(600);
+/// How soon a new retention period is noticed.
+const RETENTION_POLL: Duration = Duration::from_secs(1);
 
 /// Where gateways' links wait for the leader's loop. While this node does not lead, they are dropped.
 #[derive(Clone, Default)]
@@ -92,6 +94,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, lobby: &Lobby) {
                 }
             }
             () = abandon_old_uploads(shared) => {}
+            () = expire_old_results(shared) => {}
             () = acme::keep_renewed(shared) => {}
         }
         tracing::info!(term = elected.term, "no longer leading");
@@ -109,6 +112,20 @@ async fn abandon_old_uploads(shared: &Shared) {
         for job in old {
             let outcome = shared.replica.propose(Command::Abandon(job)).await;
             tracing::info!(%job, ?outcome, "abandoning an upload that was never finished");
+        }
+    }
+}
+
+/// Moves the ledger's retention clock on. The pace comes from a monotonic clock, so that a wrong date cannot hurry it.
+async fn expire_old_results(shared: &Shared) {
+    let mut last = Instant::now();
+    loop {
+        tokio::time::sleep(RETENTION_POLL).await;
+        let retention = shared.replica.peek(|ledger| ledger.retention());
+        if retention.is_some_and(|retention| last.elapsed().as_secs() >= retention.period_s()) {
+            last = Instant::now();
+            let outcome = shared.replica.propose(Command::Expire { now: unix_time() }).await;
+            tracing::debug!(?outcome, "expiring old results");
         }
     }
 }

@@ -78,7 +78,14 @@ impl Grid {
     }
 
     async fn open(&self, key: &str, draft: Pipeline) -> Result<Upload, Error> {
-        self.root.open_upload(&NewUpload { key: key.into(), fingerprint: Hash::of(b"request"), draft }).await
+        self.root
+            .open_upload(&NewUpload {
+                key: key.into(),
+                fingerprint: Hash::of(b"request"),
+                draft,
+                expected_bytes: 0,
+            })
+            .await
     }
 
     async fn job(&self, key: &str) -> JobId {
@@ -325,7 +332,12 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
     let submitter =
         async |name| client(&grid.url, &grid.root.create_token(name, Scope::Submit).await.unwrap().token);
     let (ada, ada_again, eve) = (submitter("ada").await, submitter("ada").await, submitter("eve").await);
-    let upload = |key: &str| NewUpload { key: key.into(), fingerprint: Hash::of(b""), draft: pipeline() };
+    let upload = |key: &str| NewUpload {
+        key: key.into(),
+        fingerprint: Hash::of(b""),
+        draft: pipeline(),
+        expected_bytes: 0,
+    };
     for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
         let id = ada.open_upload(&upload(key)).await.unwrap().id;
         assert_eq!(cause(eve.open_upload(&upload(key)).await), Some(Cause::Conflict));

@@ -21,16 +21,14 @@ pub(crate) struct Verdict {
 
 impl Verdict {
     pub(crate) fn of(ledger: &Ledger, number: usize) -> Self {
-        let Conviction { account, lie, caught_by, at, .. } = &ledger.convictions()[number];
+        let Conviction { account, lie, caught_by, at, stage, .. } = &ledger.convictions()[number];
         let (job, task) = (lie.body.job, lie.body.task);
         Self {
             number,
             account: ledger.members().account(*account).name.clone(),
             worker: lie.signer,
             job,
-            stage: ledger
-                .job(job)
-                .map_or_else(String::new, |job| job.pipeline.stage(task.stage).name.clone()),
+            stage: stage.clone(),
             task: task.index,
             caught_by: *caught_by,
             at: *at,

@@ -13,6 +13,7 @@ let loaded = null;
 /** Returns what has arrived so far, and calls `arrived` when there is more. A result never changes. */
 export function loadResult(job, arrived) {
   if (job.phase !== "finalized") return {};
+  if (job.deleted) return { id: job.id, error: "The result was deleted." };
   if (loaded?.id === job.id && !(loaded.retryAt < Date.now())) return loaded;
   const result = (loaded = { ...(loaded?.id === job.id && loaded), id: job.id, retryAt: undefined });
   const keep = (key, promise) =>

@@ -1,11 +1,12 @@
 //! What goes into the log, and what comes out.
 
-use assay_commit::{Hash, NodeId, Root};
+use assay_commit::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{Answer, Duty, Finding, Project};
+use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AcmeUpdate, Admin, Format, SignUp, Submission, Upload};
+use crate::{AccountId, AcmeUpdate, Admin, Format, Quota, Retention, SignUp, Submission, Upload};
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
 pub type UnixTime = u64;
@@ -64,6 +65,23 @@ pub enum Command {
     Acme(Box<AcmeUpdate>),
     /// Migrates the ledger to the format after the active one. The proposer has checked that every node supports it.
     Activate(Format),
+    /// Frees all that the store holds for a job that has ended.
+    Delete(JobId),
+    SetRetention(Option<Retention>),
+    /// Moves the retention clock on, and deletes the results that are due.
+    Expire {
+        now: UnixTime,
+    },
+    /// Replaces the limits of the submitter with this name.
+    SetQuota {
+        owner: String,
+        quota: Quota,
+    },
+    /// Counts a part or an attachment against its submitter's quota, before a notary stores it.
+    Charge {
+        upload: JobId,
+        piece: PieceRef,
+    },
 }
 
 impl Command {
@@ -130,6 +148,18 @@ pub enum Refusal {
     TooManyRequestsFromNetwork,
     #[error("the queue of requests is full; try again in a few days")]
     TooManyRequests,
+    #[error("the job is still running; wait for it to end, or cancel it")]
+    JobRunning,
+    #[error(
+        "your quota allows {limit} running jobs and unfinished uploads at a time; `assay quota list` shows them, and \
+         `assay job delete` gives up an upload"
+    )]
+    OverJobQuota { limit: u32 },
+    #[error(
+        "your quota is {} and you use {}, which leaves no room for {} more; free some with `assay job delete`, or ask the \
+         grid's operator", ByteSize(*.limit).display().si(), ByteSize(*.used).display().si(), ByteSize(*.wanted).display().si()
+    )]
+    OverByteQuota { used: u64, wanted: u64, limit: u64 },
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

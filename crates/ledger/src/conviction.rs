@@ -20,6 +20,8 @@ pub struct Conviction {
     pub truth: Signed<Commitment>,
     pub caught_by: CaughtBy,
     pub at: UnixTime,
+    /// The name of the task's stage. The ledger may forget the job, but other jobs' receipts can cite this conviction.
+    pub stage: String,
 }
 
 /// What brought the task before a notary.

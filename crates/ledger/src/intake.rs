@@ -3,7 +3,7 @@
 //! An upload has an id, so that notaries can store and tally its parts, but it is not a job: nobody lists it,
 //! and abandoning it leaves only a note that its bytes may be deleted.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commit::{Hash, PieceRef};
 use assay_dataflow::{Cover, JobId, Pipeline};
@@ -24,6 +24,8 @@ pub struct Upload {
     pub fingerprint: Hash,
     pub draft: Arc<Pipeline>,
     pub opened: UnixTime,
+    /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at once.
+    pub expected_bytes: u64,
 }
 
 /// The proposer has checked that every part and attachment is saved.
@@ -56,6 +58,7 @@ impl Ledger {
     /// What the store should hold for `id`.
     pub fn job_state(&self, id: JobId) -> JobState {
         match (self.job(id), self.upload(id)) {
+            (Some(job), _) if job.is_deleted => JobState::Discarded,
             (Some(job), _) => match &job.ending {
                 None => JobState::Running {
                     pipeline: job.pipeline.clone(),
@@ -65,8 +68,11 @@ impl Ledger {
                 Some(Ending::Finalized { listing, .. }) => JobState::Finalized { listing: *listing },
                 Some(Ending::Failed { .. }) => JobState::Discarded,
             },
-            (None, Some(upload)) => JobState::Uploading { draft: upload.draft.clone() },
-            (None, None) if self.abandoned.contains(&id) => JobState::Discarded,
+            (None, Some(upload)) => JobState::Uploading {
+                draft: upload.draft.clone(),
+                is_metered: self.quota(&upload.owner).bytes.is_some(),
+            },
+            (None, None) if self.tombstones.has_id(id) => JobState::Discarded,
             (None, None) => JobState::Unknown,
         }
     }
@@ -93,6 +99,9 @@ impl Ledger {
         if self.job_state(id) != JobState::Unknown {
             return Outcome::Stale;
         }
+        if let Err(refusal) = self.check_room_for_job(&upload.owner, upload.expected_bytes) {
+            return Outcome::Refused(refusal);
+        }
         self.keys.insert(upload.key.clone(), id);
         self.uploads.insert(id, upload);
         Outcome::Opened(id)
@@ -101,7 +110,8 @@ impl Ledger {
     pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
         let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
         self.keys.remove(&upload.key);
-        self.abandoned.insert(id);
+        self.quotas.close_upload(id);
+        self.tombstones.add_id(id);
         changes.push(Change::Job(id));
         Outcome::Done
     }
@@ -115,7 +125,14 @@ impl Ledger {
         if let Err(cause) = submission.check_against(&upload.draft) {
             return Outcome::Refused(Refusal::InvalidJob(cause));
         }
-        let job = Job::new(self.jobs.len() as u64, upload, submission);
+        // Parts that were saved before the submitter had a quota have not been charged for.
+        let (bytes, charged) = (submission.distinct_bytes(), self.upload_bytes(id));
+        if let Err(refusal) = self.check_room(&upload.owner, bytes.saturating_sub(charged)) {
+            return Outcome::Refused(refusal);
+        }
+        let job = Job::new(self.job_count, upload, submission, bytes.max(charged));
+        self.job_count += 1;
+        self.quotas.close_upload(id);
         self.uploads.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.running.insert(id);
@@ -125,6 +142,12 @@ impl Ledger {
 }
 
 impl Submission {
+    /// What the store holds for it: equal parts are one object.
+    fn distinct_bytes(&self) -> u64 {
+        let pieces: BTreeSet<_> = self.parts.iter().chain(&self.pipeline.program.attachments).collect();
+        pieces.into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+    }
+
     fn check_against(&self, draft: &Pipeline) -> Result<(), String> {
         self.pipeline.validate().map_err(|invalid| invalid.to_string())?;
         if self.parts.len() != self.pipeline.parts as usize {

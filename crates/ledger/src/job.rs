@@ -46,6 +46,15 @@ pub struct Job {
     pub(crate) involvements: OrdSet<(AccountId, TaskId)>,
     /// What each account is credited with if the job finalizes as it stands, so that need not visit them either.
     pub(crate) earnings: OrdMap<AccountId, Earned>,
+    /// The client's idempotency key.
+    pub(crate) key: String,
+    /// How many files its input had, and their size in all. `inputs` keeps only the first once the job has no data.
+    pub input_files: u64,
+    pub input_file_bytes: u64,
+    /// One copy of its input while it runs, and then of its result.
+    pub(crate) stored_bytes: u64,
+    /// Its owner, an operator or the retention period has deleted it. Nothing else in its status changes.
+    pub is_deleted: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -115,6 +124,8 @@ pub struct StageCounts {
     pub committed: u32,
     pub recomputed: u32,
     pub convictions: u32,
+    /// The size of the outputs that notaries have sealed or stored.
+    pub held_bytes: u64,
 }
 
 impl StageCounts {
@@ -130,11 +141,14 @@ impl StageCounts {
         add(&mut self.broken, task.seal == SealState::Broken);
         let bytes = task.root().and(task.output.as_ref()).map_or(0, |output| output.bytes);
         self.bytes = if sign > 0 { self.bytes.wrapping_add(bytes) } else { self.bytes.wrapping_sub(bytes) };
+        if task.stored || task.seal == SealState::Holds {
+            self.held_bytes = self.held_bytes.wrapping_add(bytes.wrapping_mul(i64::from(sign) as u64));
+        }
     }
 }
 
 impl Job {
-    pub(crate) fn new(number: u64, upload: &Upload, submission: Submission) -> Self {
+    pub(crate) fn new(number: u64, upload: &Upload, submission: Submission, stored_bytes: u64) -> Self {
         let Submission { job: id, pipeline, parts, inputs, audits, at, name } = submission;
         let blank = Arc::new(Task::default());
         let parts = PieceTable(parts);
@@ -146,6 +160,11 @@ impl Job {
             fingerprint: upload.fingerprint,
             draft: upload.draft.clone(),
             submitted: at,
+            key: upload.key.clone(),
+            input_files: inputs.len() as u64,
+            input_file_bytes: inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
+            stored_bytes,
+            is_deleted: false,
             inputs: Arc::new(inputs),
             input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
             parts: Arc::new(parts.0),
@@ -263,5 +282,14 @@ impl Job {
     /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
     pub(crate) fn shed_tasks(&mut self) {
         (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
+        if self.phase == Phase::Failed {
+            self.shed_data();
+        }
+    }
+
+    /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job stored.
+    pub(crate) fn shed_data(&mut self) -> u64 {
+        self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
+        std::mem::take(&mut self.stored_bytes)
     }
 }

@@ -10,10 +10,12 @@
 mod acme;
 mod command;
 mod conviction;
+mod deletion;
 mod format;
 mod intake;
 mod job;
 mod members;
+mod quota;
 mod sign_up;
 mod task;
 mod work;
@@ -28,10 +30,12 @@ use serde::{Deserialize, Serialize};
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
+pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
 pub use format::Format;
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
 pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
+pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use task::{Output, SealState, Signer, SpotCheck, Standing, Task};
 use work::Work;
@@ -42,7 +46,7 @@ pub struct Ledger {
     format: Format,
     members: Members,
     uploads: OrdMap<JobId, Upload>,
-    abandoned: OrdSet<JobId>,
+    tombstones: deletion::Tombstones,
     keys: OrdMap<String, JobId>,
     jobs: OrdMap<JobId, Arc<Job>>,
     running: OrdSet<JobId>,
@@ -50,6 +54,10 @@ pub struct Ledger {
     project: Arc<Project>,
     account_requests: AccountRequests,
     acme: Arc<Acme>,
+    /// How many jobs were ever acknowledged.
+    job_count: u64,
+    retention: Option<Retention>,
+    quotas: quota::Quotas,
 }
 
 impl Ledger {
@@ -76,6 +84,14 @@ impl Ledger {
                 self.project = project.into();
                 Outcome::Done
             }
+            Command::Delete(job) => self.delete(job),
+            Command::SetRetention(retention) => {
+                self.retention = retention;
+                Outcome::Done
+            }
+            Command::Expire { now } => self.expire(now),
+            Command::SetQuota { owner, quota } => self.set_quota(owner, quota),
+            Command::Charge { upload, piece } => self.charge(upload, piece),
             Command::SignUp(command) => self.sign_up(command),
             Command::Acme(update) => {
                 Arc::make_mut(&mut self.acme).apply(*update);
@@ -102,7 +118,7 @@ impl Ledger {
         self.jobs.get(&id).map(Arc::as_ref)
     }
 
-    /// Every acknowledged job. [`Job::number`] gives the order of submission.
+    /// Every acknowledged job, but for the oldest of those that have no data ([`STATUSES_KEPT_MAX`]). [`Job::number`] gives the order of submission.
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
         self.jobs.values().map(Arc::as_ref)
     }
@@ -137,7 +153,8 @@ impl Ledger {
         at: UnixTime,
         changes: &mut Vec<Change>,
     ) -> Outcome {
-        let first_conviction = self.convictions.len();
+        let (first_conviction, at) = (self.convictions.len(), self.no_earlier_than_clock(at));
+        let stores_output = matches!(finding, Finding::Sealed { holds: true, .. } | Finding::Kept { .. });
         let mut liars = Vec::new();
         let outcome = self.on_task(job, task, changes, |work| match finding {
             Finding::Ran { answer, blame, rejection } => {
@@ -148,10 +165,15 @@ impl Ledger {
             Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds, at),
             Finding::Oversized { root } => work.oversized(task, root),
             Finding::Kept { root } => work.kept(task, root),
-            Finding::Published { revision, root, listing } => work.finalize(revision, root, listing, at),
+            Finding::Published { revision, root, listing, bytes } => {
+                work.finalize(revision, root, listing, bytes, at)
+            }
         });
         for conviction in liars {
             self.convict(conviction, changes);
+        }
+        if stores_output {
+            self.fail_if_over_quota(job, at, changes);
         }
         outcome
     }
@@ -184,10 +206,15 @@ impl Ledger {
         let job = Arc::make_mut(job);
         let outcome = act(&mut Work { job, changes });
         if job.ending.is_some() {
-            if job.phase == Phase::Finalized {
+            let has_result = job.phase == Phase::Finalized;
+            if has_result {
                 self.members.credit(&job.earnings);
+                self.quotas.add_result(&job.owner, job.stored_bytes);
             }
             job.shed_tasks();
+            if !has_result {
+                self.add_tombstone(id);
+            }
             self.running.remove(&id);
             changes.push(Change::Job(id));
         }

@@ -67,6 +67,7 @@ fn open(job: JobId, fingerprint: u8) -> Command {
             draft,
             owner: String::new(),
             opened: 0,
+            expected_bytes: 0,
         }
         .into(),
     )
@@ -90,8 +91,16 @@ impl Grid {
         }
         let (draft, fingerprint) = (pipeline.clone().into(), Hash([0; 32]));
         grid.apply(Command::Open(
-            Upload { job: JOB, key: "key".into(), fingerprint, draft, owner: String::new(), opened: 0 }
-                .into(),
+            Upload {
+                job: JOB,
+                key: "key".into(),
+                fingerprint,
+                draft,
+                owner: String::new(),
+                opened: 0,
+                expected_bytes: 0,
+            }
+            .into(),
         ));
         let audits = AuditPolicy::Weighted;
         grid.apply(Command::Submit(
@@ -163,7 +172,10 @@ impl Grid {
     }
 
     fn publish(&mut self, revision: u64) -> bool {
-        self.find(LAST, Finding::Published { revision, root: Hash([7; 32]), listing: PieceRef::of(&[]) });
+        self.find(
+            LAST,
+            Finding::Published { revision, root: Hash([7; 32]), listing: PieceRef::of(&[]), bytes: 1000 },
+        );
         self.job().phase == Phase::Finalized
     }
 
@@ -515,7 +527,7 @@ proptest! {
                 5 => grid.end_audit(task, who.into(), Silence::Unanswered),
                 6 => grid.find(task, Finding::Sealed { root: table(variant).root(), tally_round: 0, holds: index == 0 }),
                 7 => grid.find(task, Finding::Kept { root: table(variant).root() }),
-                _ => grid.find(task, Finding::Published { revision: who.into(), root: Hash([who; 32]), listing: PieceRef::of(&[]) }),
+                _ => grid.find(task, Finding::Published { revision: who.into(), root: Hash([who; 32]), listing: PieceRef::of(&[]), bytes: 1000 }),
             };
             prop_assert!(ending.is_none() || ending == grid.job().ending);
         }

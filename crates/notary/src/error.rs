@@ -14,6 +14,9 @@ pub(crate) enum Error {
     Invalid(String),
     #[error("job {job} is not {expected}")]
     Phase { job: JobId, expected: &'static str },
+    /// The ledger does not allow it: the submitter is over their quota, or the result was deleted.
+    #[error("{0}")]
+    Refused(String),
     /// Something that was confirmed as saved is on no notary any more.
     #[error(
         "DATA IS LOST: no notary has a good copy of {0}. Restore a notary from a backup, or submit the job again"
@@ -68,7 +71,9 @@ impl From<Error> for io::Error {
             Error::Lost(_) | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
                 FailureKind::InputsLost
             }
-            Error::Store(_) | Error::Phase { .. } | Error::Local(_) => FailureKind::Unavailable,
+            Error::Store(_) | Error::Phase { .. } | Error::Refused(_) | Error::Local(_) => {
+                FailureKind::Unavailable
+            }
         };
         kind.because(error).into()
     }
@@ -81,7 +86,7 @@ impl From<Error> for Problem {
                 return Error::Store(assay_store::Error::Full).into();
             }
             Error::Invalid(_) => Cause::Invalid,
-            Error::Phase { .. } => Cause::Conflict,
+            Error::Phase { .. } | Error::Refused(_) => Cause::Conflict,
             Error::Lost(_) => Cause::Lost,
             Error::Store(assay_store::Error::Full) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,

@@ -8,13 +8,20 @@ use assay_kernel::Program;
 use assay_protocol::{Ask, JobState, Reply};
 use assay_store::{Kind, Needed, Needs};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
-use tokio::time::timeout;
+use tokio::time::{error::Elapsed, timeout};
 
 use crate::{error::Error, job::Job, notary::Notary};
 
 /// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
 const CLIENT_HELD_MAX: Duration = Duration::from_secs(5);
 const ATTACHMENTS_AT_ONCE: usize = 4;
+
+/// An upload that was open when we last asked.
+pub(crate) struct OpenUpload {
+    pub job: JobId,
+    pub draft: Arc<Pipeline>,
+    is_metered: bool,
+}
 
 impl Notary {
     async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
@@ -25,11 +32,22 @@ impl Notary {
     }
 
     /// Asked afresh each time, so that no slip is signed for an upload that was abandoned.
-    pub async fn draft(&self, job: JobId) -> Result<Arc<Pipeline>, Error> {
-        let late = |_| Error::Local("no coordinator answers this notary".into());
+    pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
         match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
-            JobState::Uploading { draft } => Ok(draft),
+            JobState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
+        }
+    }
+
+    /// Counts a piece against its submitter's quota, if they have one. It must not be stored unless this succeeds.
+    pub async fn charge(&self, upload: &OpenUpload, piece: PieceRef) -> Result<(), Error> {
+        if !upload.is_metered {
+            return Ok(());
+        }
+        let ask = Ask::Charge { upload: upload.job, piece };
+        match timeout(CLIENT_HELD_MAX, self.asker.ask(&ask)).await.map_err(late)?? {
+            Reply::Charged(charged) => charged.map_err(Error::Refused),
+            _ => Err(off_topic()),
         }
     }
 
@@ -45,16 +63,35 @@ impl Notary {
 
     pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
         let load = async {
-            let JobState::Finalized { listing } = self.job_state(job).await? else {
-                return Err(Error::Phase { job, expected: "finalized" });
+            let listing = match self.job_state(job).await? {
+                JobState::Finalized { listing } => listing,
+                JobState::Discarded => return Err(deleted(job)),
+                _ => return Err(Error::Phase { job, expected: "finalized" }),
             };
-            let loaded = self.store.load(Kind::Result.key(job, listing.hash)).await;
-            let bytes = loaded.map_err(|error| self.lost_or(error))?;
+            let bytes = match self.store.load(Kind::Result.key(job, listing.hash)).await {
+                Ok(bytes) => bytes,
+                Err(error) => {
+                    return Err(self
+                        .check_not_deleted(job)
+                        .await
+                        .err()
+                        .unwrap_or_else(|| self.lost_or(error)));
+                }
+            };
             let garbled =
                 || Error::Local("the result's listing is in a form that this build cannot read".into());
             self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
         };
         self.caches.listings.get(job, (), load).await
+    }
+
+    /// A pass to download outlives a deletion, and so may our caches. So the ledger is asked before a file of a result is
+    /// called lost.
+    pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
+        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
+            JobState::Discarded => Err(deleted(job)),
+            _ => Ok(()),
+        }
     }
 
     /// Makes an error of a failure to read something that the ledger relies on. The store calls an object missing or
@@ -117,6 +154,14 @@ impl Needs for Notary {
             })
         })
     }
+}
+
+fn deleted(job: JobId) -> Error {
+    Error::Refused(format!("job {job} was deleted"))
+}
+
+fn late(_: Elapsed) -> Error {
+    Error::Local("no coordinator answers this notary".into())
 }
 
 fn off_topic() -> Error {

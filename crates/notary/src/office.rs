@@ -45,7 +45,9 @@ impl Office for Notary {
     }
 
     async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
-        if kind == Input::Attachment && !self.draft(job).await?.program.attachments.contains(&name) {
+        if kind == Input::Attachment
+            && !self.open_upload(job).await?.draft.program.attachments.contains(&name)
+        {
             return Err(
                 Error::Invalid(format!("upload {job} has no such attachment as {}", name.hash)).into()
             );

@@ -84,5 +84,11 @@ pub enum Finding {
     /// The task's result files are in the store, and the notary holds its output.
     Kept { root: Root },
     /// The listing of the kept outputs, as they stood at `revision`, is in the store.
-    Published { revision: u64, root: Hash, listing: PieceRef },
+    Published {
+        revision: u64,
+        root: Hash,
+        listing: PieceRef,
+        /// The size of the listing and of the distinct files that it names.
+        bytes: u64,
+    },
 }

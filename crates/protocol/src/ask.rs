@@ -30,6 +30,8 @@ pub enum Ask {
     Format,
     /// Workers only: what a running job is called, to show to the volunteer.
     JobName(JobId),
+    /// Notaries only: count this piece against the quota of the upload's submitter, if there is room.
+    Charge { upload: JobId, piece: PieceRef },
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -72,6 +74,8 @@ pub enum Reply {
     Format(u32),
     /// `None` if the job has no name, or is not running.
     JobName(Option<String>),
+    /// If the piece may not be stored, why not.
+    Charged(Result<(), String>),
 }
 
 /// What the store should hold for a job.
@@ -80,7 +84,11 @@ pub enum JobState {
     /// Never heard of. That is no reason to delete anything.
     Unknown,
     /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width.
-    Uploading { draft: Arc<Pipeline> },
+    Uploading {
+        draft: Arc<Pipeline>,
+        /// Whether each piece takes an [`Ask::Charge`] before it is stored.
+        is_metered: bool,
+    },
     Running {
         pipeline: Arc<Pipeline>,
         /// What the parts were tallied for.
@@ -89,7 +97,7 @@ pub enum JobState {
     },
     /// Only the listing, and the files that it names, are still needed.
     Finalized { listing: PieceRef },
-    /// Failed, cancelled or abandoned. Nothing is needed.
+    /// Failed, cancelled, abandoned or deleted. Nothing is needed.
     Discarded,
 }
 

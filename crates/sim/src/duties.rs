@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use assay_commit::{Hash, PieceRef, Root};
-use assay_dataflow::Cover;
 use assay_protocol::{
     Answer, Assignment, AttemptId, Commitment, Deposit, Duty, FailureKind, Finding, INLINE_PIECES_MAX,
     Report, Table, manifest, spot_check_pieces,
@@ -122,7 +121,7 @@ impl Sim {
 
     fn judge(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
         let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
-        let can_blame = *diagnose && pipeline.stage(task.stage - 1).cover == Cover::NextSeal;
+        let can_blame = *diagnose && pipeline.is_sealed_against_input(task.stage);
         let blame = can_blame
             .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| is_harmful(flaw)).map(|(at, _)| at).collect());
         Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
@@ -167,7 +166,12 @@ impl Sim {
         let root = Hash::of_value("listing", &roots);
         let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
         self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));
-        Finding::Published { revision: job.revision, root, listing: PieceRef { hash: root, bytes: 0 } }
+        Finding::Published {
+            revision: job.revision,
+            root,
+            listing: PieceRef { hash: root, bytes: 0 },
+            bytes: 0,
+        }
     }
 }
 

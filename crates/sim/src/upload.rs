@@ -34,7 +34,8 @@ impl Sim {
             "the model is not a valid job"
         );
         let (key, fingerprint, owner) = (job.to_string(), Hash([0; 32]), String::new());
-        let upload = Upload { job, key, fingerprint, draft: pipeline.into(), owner, opened: 0 };
+        let upload =
+            Upload { job, key, fingerprint, draft: pipeline.into(), owner, opened: 0, expected_bytes: 0 };
         self.leader.append(Command::Open(upload.into()));
         self.jobs.insert(job, JobData::new(job, model));
         job

@@ -1,6 +1,9 @@
 //! Deleting what ended jobs no longer need. Only the ledger's explicit word deletes: silence never does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use assay_commit::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing};
@@ -8,7 +11,7 @@ use futures::future::BoxFuture;
 
 use crate::{Error, Kind, Store};
 
-/// For jobs whose end we were not told of, and for writes that landed after it.
+/// For deleted results, for jobs whose end we were not told of, and for writes that landed after it.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
 
 /// What the store must hold for a job. It only ever shrinks, so acting on an old answer is safe.
@@ -51,11 +54,24 @@ impl Store {
 
     /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
     pub async fn collect(&self, needs: &dyn Needs) -> Result<(), Error> {
-        let mut outcome = Ok(());
-        for job in self.volume.jobs().await? {
-            if !self.volume.is_tidy(job) {
-                outcome = outcome.and(self.collect_job(job, needs).await);
-            }
+        let (mut outcome, here) = (Ok(()), self.volume.jobs().await?);
+        let lost: Vec<_> = self.health().lost.into_keys().collect();
+        if here.is_empty() && lost.is_empty() {
+            return outcome;
+        }
+        // A tidy result may have been deleted since. Absence from this list only makes us ask about it.
+        let listed: BTreeSet<_> = needs
+            .jobs()
+            .await?
+            .into_iter()
+            .filter(|(_, needed)| *needed != Needed::Nothing)
+            .map(|(job, _)| job)
+            .collect();
+        if lost.iter().any(|job| !listed.contains(job)) {
+            self.volume.damage.look_again();
+        }
+        for job in here.into_iter().filter(|job| !self.volume.is_tidy(*job) || !listed.contains(job)) {
+            outcome = outcome.and(self.collect_job(job, needs).await);
         }
         outcome
     }
@@ -63,7 +79,7 @@ impl Store {
     async fn collect_job(&self, job: JobId, needs: &dyn Needs) -> Result<(), Error> {
         let kept = match needs.of(job).await? {
             Needed::Everything => return Ok(()),
-            Needed::Nothing => BTreeMap::new(),
+            Needed::Nothing => return self.volume.erase(job).await,
             Needed::Result { listing } => self.result_files(job, listing).await?,
         };
         self.volume.prune(job, |key| key.kind == Kind::Result && kept.contains_key(&key.name)).await

@@ -78,8 +78,9 @@ impl Store {
         let is_checked = is_whole || earlier.is_caught_up();
         let is_confirmed = is_whole && all_answered && all_answer() && !survey.has_blind_spot;
         if !is_confirmed {
-            // Only a survey that heard everybody can show that a loss has been made good.
-            lost.extend(earlier.lost);
+            // Only a survey that heard everybody can show that a loss has been made good. But deleting the job ends it too.
+            let is_needed = |job: &JobId| survey.listed.as_ref().is_none_or(|listed| listed.contains(job));
+            lost.extend(earlier.lost.into_iter().filter(|(job, _)| is_needed(job)));
         }
         findings.health = Health {
             is_checked,

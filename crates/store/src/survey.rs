@@ -29,6 +29,8 @@ pub(crate) struct Survey {
     pub has_blind_spot: bool,
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
+    /// The jobs that the ledger needs something for, if it answered.
+    pub listed: Option<BTreeSet<JobId>>,
 }
 
 impl Store {
@@ -39,10 +41,11 @@ impl Store {
             Ok(jobs) => jobs,
             Err(error) => return failed(error),
         };
+        let mut all =
+            Survey { listed: Some(jobs.iter().map(|&(job, _)| job).collect()), ..Survey::default() };
         let mut surveys = stream::iter(jobs)
             .map(|(job, needed)| self.survey_job(job, needed, needs))
             .buffer_unordered(JOBS_AT_ONCE);
-        let mut all = Survey::default();
         while let Some(one) = surveys.next().await {
             let one = one.unwrap_or_else(failed);
             all.missing.extend(one.missing);

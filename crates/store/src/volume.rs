@@ -255,6 +255,17 @@ impl Volume {
         Ok(())
     }
 
+    /// Deletes all that is here of a job, even a pack that is too damaged to be listed.
+    pub async fn erase(&self, job: JobId) -> Result<(), Error> {
+        self.prune(job, |_| false).await?;
+        self.tidy.lock().unwrap().remove(&job);
+        let Some(folder) = self.dir.as_ref().map(|dir| dir.join(job.to_string())) else { return Ok(()) };
+        match tokio::task::spawn_blocking(|| fs::remove_dir_all(folder)).await.map_err(io::Error::other)? {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
         let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash));
         let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();

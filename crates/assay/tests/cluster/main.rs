@@ -28,6 +28,7 @@ mod public;
 mod scientist;
 mod self_update;
 mod snakemake;
+mod storage;
 mod upgrade;
 mod user_seals;
 mod volunteer;

@@ -280,6 +280,8 @@ fn pipeline_check_finds_each_hole_that_is_cut_into_the_reusable_seals() {
 fn an_earlier_jobs_result_is_the_input_of_the_next() {
     let (cluster, words) = (cluster("--workers 2"), Words::new());
     let first = words.expect_result(&cluster).id;
+    let ranking = |job| fs::read(fetch(&cluster, job).join("top.tsv")).unwrap();
+    let first_ranking = ranking(first);
     let stage =
         "name = 'sort', module = 'parts.wasm', params = 'largest-first', tasks = 1, files = ['top.tsv']";
     let stages = format!("input = {{ split = 'lines' }}\nstage = [{{ {stage}, seal = 'tally' }}]");
@@ -287,10 +289,12 @@ fn an_earlier_jobs_result_is_the_input_of_the_next() {
     let submit =
         |path| cluster.submit([&words.args()[..2], &[format!("job:{first}/{path}").into()]].concat());
 
-    let second = cluster.wait(submit("counts").unwrap()).unwrap().id;
-    let ranking = |job| fs::read(fetch(&cluster, job).join("top.tsv")).unwrap();
-    assert!(ranking(second) == ranking(first));
+    assert!(submit("count").unwrap_err().to_string().contains("has no file or folder count"));
+    let second = submit("counts").unwrap();
+    // The new job has a copy of its own.
+    cluster.command(["job", "delete", &first.to_string()]).succeed().unwrap();
+    assert!(ranking(cluster.wait(second).unwrap().id) == first_ranking);
     let inputs = block_on(cluster.client().receipt(second)).unwrap().receipt.inputs;
     assert_eq!(inputs[3].name, format!("job:{first}/counts/0000003.tsv"));
-    assert!(submit("count").unwrap_err().to_string().contains("has no file or folder count"));
+    assert!(submit("counts").unwrap_err().to_string().contains("was deleted"));
 }

@@ -69,6 +69,11 @@ pub enum Command {
         #[arg(help = JOB)]
         job: String,
     },
+    /// Delete an ended job's result and receipt from the grid, for good. Its status stays
+    Delete {
+        /// A job's id, the first few digits of its id, or its name. Or the id of an unfinished upload
+        job: String,
+    },
     /// Say why a job is not final yet, and what each conviction cost it
     Explain {
         #[arg(help = JOB)]
@@ -113,6 +118,7 @@ impl Command {
                 let status = client.cancel(client.resolve(&job).await?).await?;
                 output.print(&status, show::headline(&status))
             }
+            Self::Delete { job } => super::storage::delete(&grid.connect()?, &job, output).await,
             Self::Explain { job } => {
                 let client = grid.connect()?;
                 let explanation = client.explain(client.resolve(&job).await?).await?;

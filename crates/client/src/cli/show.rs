@@ -39,11 +39,18 @@ fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> Str
 pub fn headline(status: &JobStatus) -> String {
     let JobStatus { id, phase, .. } = status;
     match (status.root, &status.failure) {
+        (Some(root), _) if status.deleted => {
+            format!("Job {id} was finalized, and its result has been deleted.\nroot {root}")
+        }
         (Some(root), _) if status.activity.data_lost => format!(
             "Job {id} is finalized, but its DATA IS LOST: no notary has a copy of some of its files. Restore a \
              notary from a backup, or submit the job again.\nroot {root}"
         ),
-        (Some(root), _) => format!("Job {id} is finalized.\nroot {root}"),
+        (Some(root), _) => {
+            let expiry =
+                status.activity.expires_at.map(|due| format!(" Its result is kept until {}.", time(due)));
+            format!("Job {id} is finalized.{}\nroot {root}", expiry.unwrap_or_default())
+        }
         (_, Some(why)) => format!("Job {id} {}", failure(why)),
         _ => {
             let state = format!(
@@ -150,6 +157,7 @@ pub fn jobs(jobs: &[JobStatus]) -> String {
 
 fn phase(job: &JobStatus) -> String {
     match job.failure.as_deref() {
+        _ if job.deleted => "deleted".into(),
         Some(JobStatus::CANCELLED) => JobStatus::CANCELLED.into(),
         _ => match job.activity.work_done_percent.filter(|_| !job.phase.is_final()) {
             Some(percent) => format!("{} {percent}%", job.phase.name()),

@@ -30,7 +30,7 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Only its owner or an operator may add to, give up or cancel an upload or a job.
+    /// Only its owner or an operator may add to, give up, cancel or delete an upload or a job.
     pub fn may_change(&self, id: JobId) -> Result<(), Problem> {
         match self.ledger.owner(id) {
             Some(owner) if owner != self.name && !self.is_operator => Err(Cause::Forbidden

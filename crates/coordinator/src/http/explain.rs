@@ -17,6 +17,9 @@ use crate::shared::Shared;
 pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
     let id = job.id;
     let (headline, waiting_for) = match &job.ending {
+        Some(Ending::Finalized { root, .. }) if job.is_deleted => {
+            (format!("Job {id} was finalized, with root {root}. Its result has since been deleted."), vec![])
+        }
         Some(Ending::Finalized { root, .. }) => (
             format!("Job {id} is finalized, with root {root}. Its receipt says how each stage was proven."),
             vec![],

@@ -24,13 +24,13 @@ use super::{
 use crate::shared::unix_time;
 
 const KEY_BYTES_MAX: usize = 256;
-/// A job's list of files stays in the ledger for good: this is room for 100,000 ordinary paths.
+/// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
 const INPUT_LIST_BYTES_MAX: usize = 8 << 20;
 
 /// Open an upload, or find the upload or job that has this key.
 #[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
 pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<NewUpload>) -> Reply<Upload> {
-    let NewUpload { key, fingerprint, mut draft } = request;
+    let NewUpload { key, fingerprint, mut draft, expected_bytes } = request;
     check_name("the key", &key, KEY_BYTES_MAX)?;
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.settle_assurance(&mut draft);
@@ -44,6 +44,7 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
         fingerprint,
         draft: draft.clone(),
         opened: unix_time(),
+        expected_bytes,
     };
     let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
     let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {

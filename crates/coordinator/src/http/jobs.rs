@@ -85,7 +85,7 @@ pub async fn explanation(
     Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared)))
 }
 
-/// Get a finalized job's signed receipt. It is the same from every coordinator, for ever.
+/// Get a finalized job's signed receipt. It is the same from every coordinator, until the job is deleted.
 #[utoipa::path(get, path = "/v1/jobs/{id}/receipt", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = SignedReceipt)))]
 pub async fn receipt(
@@ -120,7 +120,10 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     }
     let prefix = text.to_ascii_lowercase();
     let is_meant = |job: &&Job| job.name.as_deref() == Some(text) || job.id.to_string().starts_with(&prefix);
-    let mut meant = ledger.jobs().filter(is_meant);
+    // A name can be used again once its job is deleted.
+    let are_all_deleted = ledger.jobs().filter(is_meant).all(|job| job.is_deleted);
+    let is_superseded = |job: &Job| job.is_deleted && !are_all_deleted && job.name.as_deref() == Some(text);
+    let mut meant = ledger.jobs().filter(is_meant).filter(|job| !is_superseded(job));
     match (meant.next(), meant.next()) {
         (Some(only), None) => Ok(only),
         (Some(one), Some(other)) => Err(Cause::Invalid.because(format!(
@@ -138,6 +141,7 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
 fn result(job: &Job) -> Result<(Hash, PieceRef), Problem> {
     let id = job.id;
     let why = match &job.ending {
+        _ if job.is_deleted => format!("job {id} was deleted; to have its result again, submit it again"),
         Some(Ending::Finalized { root, listing, .. }) => return Ok((*root, *listing)),
         Some(Ending::Failed { reason, .. }) => format!("job {id} has no result, because it failed: {reason}"),
         None => format!("job {id} is not finalized yet; `assay job wait {id}` returns when it is"),

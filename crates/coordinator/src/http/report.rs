@@ -35,10 +35,11 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         phase: phase(job.phase),
         root,
         failure,
+        deleted: job.is_deleted,
         program: job.pipeline.program.name.clone(),
         params: numeric_params(&job.pipeline.program),
         input: JobInput {
-            files: job.inputs.len() as u64,
+            files: job.input_files,
             first_file: job.inputs.first().map(|file| file.name.clone()),
         },
         submitted_at: job.submitted,
@@ -73,7 +74,12 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
-        data_lost: shared.troubles.has_lost_data(job.id),
+        data_lost: !job.is_deleted && shared.troubles.has_lost_data(job.id),
+        stored_bytes: job.charged_bytes(),
+        expires_at: shared
+            .replica
+            .peek(|ledger| ledger.retention())
+            .and_then(|retention| retention.expiry(job)),
         notaries_absent: if job.ending.is_none() { absent_notaries(shared, view) } else { vec![] },
         missing_program: missing_program(job, view),
         workers_online: view.fleet.workers,
@@ -143,7 +149,6 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Rec
 
 pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {
     let (job, task) = (conviction.lie.body.job, conviction.lie.body.task);
-    let lied_in = ledger.job(job).expect("the ledger forgets no job");
     let caught_by = match conviction.caught_by {
         CaughtBy::Audit => "audit",
         CaughtBy::SpotCheck => "spot-check",
@@ -154,7 +159,7 @@ pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Convictio
         worker: conviction.worker(),
         account: ledger.members().account(conviction.account).name.clone(),
         job,
-        stage: lied_in.pipeline.stage(task.stage).name.clone(),
+        stage: conviction.stage.clone(),
         task: task.index,
         caught_by: caught_by.into(),
         at: conviction.at,

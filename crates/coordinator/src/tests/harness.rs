@@ -140,8 +140,16 @@ impl Grid {
         let pipeline = Pipeline { program, parts: tasks, stages: vec![stage], risk: Risk::default() };
         let (draft, fingerprint) = (Arc::new(pipeline.clone()), Hash::of(b""));
         self.commit(Command::Open(
-            Upload { job: JOB, key: "key".into(), fingerprint, draft, owner: String::new(), opened: 0 }
-                .into(),
+            Upload {
+                job: JOB,
+                key: "key".into(),
+                fingerprint,
+                draft,
+                owner: String::new(),
+                opened: 0,
+                expected_bytes: 0,
+            }
+            .into(),
         ))
         .await;
         let (parts, audits) = (vec![PieceRef::of(b""); tasks as usize], AuditPolicy::Fixed(0.0));

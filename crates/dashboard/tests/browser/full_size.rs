@@ -90,6 +90,7 @@ impl Grid {
     fn submit(&mut self) {
         let (key, fingerprint, draft) = ("key".into(), Hash::of(b""), pipeline().into());
         self.apply(Command::Open(Box::new(Upload {
+            expected_bytes: 0,
             job: JOB,
             key,
             fingerprint,

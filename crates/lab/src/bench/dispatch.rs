@@ -34,7 +34,12 @@ pub fn run(assay: &Assay, seed: u64, &Options { tasks, workers, slots }: &Option
     let (pipeline, client) = (empty::pipeline(tasks), cluster.client());
 
     let (began, cpu_before) = (Instant::now(), cpu());
-    let upload = NewUpload { key: "dispatch".into(), fingerprint: Hash::of(&[]), draft: pipeline.clone() };
+    let upload = NewUpload {
+        key: "dispatch".into(),
+        fingerprint: Hash::of(&[]),
+        draft: pipeline.clone(),
+        expected_bytes: 0,
+    };
     let id = block_on(client.open_upload(&upload))?.id;
     let (parts, attachments, inputs) = Default::default();
     block_on(client.submit_upload(&Submission { id, pipeline, parts, attachments, inputs, name: None }))?;

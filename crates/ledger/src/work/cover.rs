@@ -119,11 +119,18 @@ impl Work<'_> {
     }
 
     /// The listing must be of the outputs as they are now, which are then the ones that are proven.
-    pub fn finalize(&mut self, revision: u64, root: Hash, listing: PieceRef, at: UnixTime) -> Outcome {
+    pub fn finalize(
+        &mut self,
+        revision: u64,
+        root: Hash,
+        listing: PieceRef,
+        bytes: u64,
+        at: UnixTime,
+    ) -> Outcome {
         if revision != self.job.revision || !self.job.may_finalize() {
             return Outcome::Stale;
         }
-        self.job.phase = Phase::Finalized;
+        (self.job.phase, self.job.stored_bytes) = (Phase::Finalized, bytes);
         self.job.ending = Some(Ending::Finalized { root, listing, at });
         Outcome::Done
     }

@@ -51,6 +51,7 @@ impl Work<'_> {
                     truth: truth.clone(),
                     caught_by,
                     at: verdict.at,
+                    stage: self.job.pipeline.stage(id.stage).name.clone(),
                 });
             }
         }

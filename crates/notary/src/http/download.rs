@@ -97,6 +97,7 @@ async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Err
         Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Rotten(_))) => error,
         Err(error) => return Err(error.into()),
     };
+    notary.check_not_deleted(job).await?;
     match notary.listing(job).await {
         Ok(listing) if listing.files().iter().any(|file| file.piece == name) => Err(notary.lost_or(error)),
         Err(lost @ Error::Lost(_)) => Err(lost),

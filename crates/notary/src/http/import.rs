@@ -21,7 +21,7 @@ use assay_api::{
     notary::{Import, Imported, PART_BYTES_MAX},
 };
 use assay_commit::{Piece, Signed};
-use assay_dataflow::{JobId, PARTS_MAX, Pipeline};
+use assay_dataflow::PARTS_MAX;
 use assay_kernel::{CutError, Cutting, InputFile, InputSummary};
 use assay_protocol::Saved;
 use axum::{
@@ -42,6 +42,7 @@ pub use self::share::Turns;
 use super::{Api, Buckets, Uploading, invalid};
 use crate::{
     error::Error,
+    jobs::OpenUpload,
     notary::{Notary, blocking},
 };
 
@@ -75,7 +76,7 @@ pub async fn start(
     let turn = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
     let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
-    let importer = Importer { draft: api.notary.draft(job).await?, notary: api.notary.clone(), job };
+    let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
     let Some(share) = share else {
         return Ok(respond(stream::iter([Imported::Progress { read_bytes: 0, total_bytes }])));
     };
@@ -117,8 +118,7 @@ async fn tell_progress(news: &News, read_bytes: &AtomicU64, total_bytes: u64) {
 
 struct Importer {
     notary: Arc<Notary>,
-    job: JobId,
-    draft: Arc<Pipeline>,
+    upload: OpenUpload,
 }
 
 impl Importer {
@@ -128,7 +128,7 @@ impl Importer {
         cutting: Cutting,
         news: &News,
     ) -> Result<Vec<InputSummary>, Error> {
-        let program = self.notary.program(self.job, &self.draft).await?;
+        let program = self.notary.program(self.upload.job, &self.upload.draft).await?;
         let telling = |file: InputFile| {
             let news = news.clone();
             file.on_warning(move |warning| drop(news.blocking_send(Imported::Warning(warning))))
@@ -165,9 +165,12 @@ impl Importer {
         if at >= PARTS_MAX as usize || part.name().bytes > PART_BYTES_MAX {
             return Err(Error::Invalid(format!("the input does not fit {PARTS_MAX} parts of this size")));
         }
-        match self.notary.already_saved(self.job, part.name()).await {
+        match self.notary.already_saved(self.upload.job, part.name()).await {
             Some(slip) => Ok(slip),
-            None => self.notary.take_part(self.job, &self.draft, part).await,
+            None => {
+                self.notary.charge(&self.upload, part.name()).await?;
+                self.notary.take_part(self.upload.job, &self.upload.draft, part).await
+            }
         }
     }
 }

@@ -72,13 +72,16 @@ async fn receive(
     if name.bytes > PART_BYTES_MAX {
         return Err(invalid(format!("a part may have at most {PART_BYTES_MAX} bytes")));
     }
-    let (draft, received) = tokio::join!(api.notary.draft(job), api.hall.receive(&mut body, name.bytes));
-    let (draft, (bytes, _room)) = match (draft?, received) {
+    let (upload, received) =
+        tokio::join!(api.notary.open_upload(job), api.hall.receive(&mut body, name.bytes));
+    let (upload, (bytes, _room)) = match (upload?, received) {
         (_, Err(full)) if full.cause == Cause::Full => return Err(after_discarding(body, full).await),
-        (draft, received) => (draft, received?),
+        (upload, received) => (upload, received?),
     };
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
-    Ok(Arrival { job, draft, piece: blocking(verify).await?, _room })
+    let piece = blocking(verify).await?;
+    api.notary.charge(&upload, name).await?;
+    Ok(Arrival { job, draft: upload.draft, piece, _room })
 }
 
 /// Answering in mid-body resets the connection, and the client would never learn why it was refused.

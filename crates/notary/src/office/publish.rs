@@ -1,6 +1,6 @@
 //! Listing a result. Its files are in the store already; the listing says which they are.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commit::{Hash, Piece, PieceRef, PieceTable};
 use assay_dataflow::{Extra, JobId, Listing, Pipeline, ResultFile};
@@ -22,13 +22,15 @@ impl Notary {
         let Assignment { job, ref pipeline, .. } = *assignment;
         let (revision, outputs) = self.kept_outputs(job).await?;
         let (files, own_root) = self.result_files(job, pipeline, outputs).await?;
+        let distinct: BTreeSet<_> = files.iter().map(|file| file.piece).collect();
         let listing = blocking(move || Ok(Piece::from_bytes(Listing::new(files).encode()))).await?;
         self.store.save(job, Kind::Result, &listing).await?;
         let root = match own_root {
             Some(piece) => self.read_root(job, piece).await?,
             None => listing.name().hash,
         };
-        Ok(Finding::Published { revision, root, listing: listing.name() })
+        let bytes = distinct.iter().fold(listing.name().bytes, |sum, file| sum.saturating_add(file.bytes));
+        Ok(Finding::Published { revision, root, listing: listing.name(), bytes })
     }
 
     async fn kept_outputs(&self, job: JobId) -> Result<(u64, Vec<KeptOutput>), Error> {

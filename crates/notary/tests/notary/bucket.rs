@@ -148,6 +148,15 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         }
     };
     tokio::time::timeout(crate::grid::PATIENCE, collected).await.expect("the garbage stays");
+
+    grid.set_state(JobState::Discarded);
+    let deleted = async {
+        while keys(&*objects).await.iter().any(|key| key.starts_with(&grid.job.to_string())) {
+            grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(crate::grid::PATIENCE, deleted).await.expect("a deleted result stays");
     assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
     assert!(keys(&*objects).await.contains(&"reads/a".into()));
 }

@@ -120,7 +120,7 @@ impl Grid {
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
             dir,
         };
-        grid.set_state(JobState::Uploading { draft: grid.pipeline.clone() });
+        grid.set_state(JobState::Uploading { draft: grid.pipeline.clone(), is_metered: false });
         grid
     }
 

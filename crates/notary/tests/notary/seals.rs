@@ -60,7 +60,7 @@ pub async fn finish(grid: &mut Grid, worker: &Peer, notaries: &[usize]) -> (Hash
     });
     grid.coordinator.lock().unwrap().kept = kept.collect();
     match grid.finding(turns.next().unwrap(), Duty::Publish, last).await {
-        Finding::Published { revision: 1, root, listing } => (root, listing),
+        Finding::Published { revision: 1, root, listing, .. } => (root, listing),
         other => panic!("{other:?}"),
     }
 }

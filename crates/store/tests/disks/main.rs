@@ -248,6 +248,15 @@ async fn collect_and_repair_objects_of(bytes: usize) {
     cluster.node(0).repair(world).await.unwrap_err();
     assert_eq!(held(&cluster, garbage), [false; 2]);
     assert!(cluster.node(0).load(Kind::Table.key(JobId(8), shard.name().hash)).await.is_ok());
+
+    // The result is deleted long after it was found tidy. The other notaries still have it.
+    cluster.ledger_says(Some(Needed::Result { listing: listing.name() }));
+    cluster.node(0).collect(world).await.unwrap();
+    cluster.ledger_says(Some(Needed::Nothing));
+    cluster.node(0).collect(world).await.unwrap();
+    cluster.node(0).repair(world).await.unwrap();
+    assert!(!cluster.dir(0).join(JOB.to_string()).exists() && cluster.node(0).health().lost.is_empty());
+    assert!(cluster.node(0).load(Kind::Table.key(JobId(8), shard.name().hash)).await.is_ok());
 }
 
 #[tokio::test]

@@ -1,0 +1,126 @@
+//! `assay job delete`, `assay quota` and `assay retention`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use assay_api::{NewRetention, QuotaUsage};
+use assay_dataflow::JobId;
+use bytesize::ByteSize;
+use serde_json::json;
+
+use super::{output::Output, show};
+use crate::Client;
+
+/// Deletes a job, or gives up the unfinished upload that has this id.
+pub(super) async fn delete(client: &Client, job: &str, output: Output) -> anyhow::Result<()> {
+    let id = client.resolve(job).await?;
+    if JobId::parse_whole(job).is_some() && is_upload(client, id).await? {
+        client.abandon_upload(id).await?;
+        // It may have become a job meanwhile, which abandoning leaves alone.
+        if client.status(id).await.is_err() {
+            return output.print(&json!({ "id": id, "deleted": true }), format!("Upload {id} was given up."));
+        }
+    }
+    let status = client.delete_job(id).await?;
+    output.print(&status, show::headline(&status))
+}
+
+async fn is_upload(client: &Client, id: JobId) -> anyhow::Result<bool> {
+    Ok(client.quotas().await?.iter().any(|usage| usage.uploads.contains(&id)))
+}
+
+#[derive(clap::Subcommand)]
+pub enum Quota {
+    /// List each submitter's limits, what counts against them, and their unfinished uploads
+    List,
+    /// Limit all tokens that have one name. A limit that is not given stays as it is
+    #[command(group(clap::ArgGroup::new("limits").required(true).multiple(true)))]
+    Set {
+        /// The tokens' name, as in `assay token list`
+        name: String,
+        /// For one copy of their uploads, running jobs and results, as in 2TB or unlimited
+        #[arg(long, value_name = "SIZE", group = "limits", value_parser = parse_limit::<ByteSize>)]
+        bytes: Option<Limit<ByteSize>>,
+        /// For running jobs and unfinished uploads together, as in 3 or unlimited
+        #[arg(long, value_name = "N", group = "limits", value_parser = parse_limit::<u32>)]
+        jobs: Option<Limit<u32>>,
+    },
+}
+
+/// `None` is "unlimited".
+#[derive(Clone)]
+pub struct Limit<T>(Option<T>);
+
+fn parse_limit<T: std::str::FromStr>(text: &str) -> Result<Limit<T>, T::Err> {
+    (text != "unlimited").then(|| text.parse()).transpose().map(Limit)
+}
+
+impl Quota {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let all = client.quotas().await?;
+        let Self::Set { name, bytes, jobs } = self else { return output.print(&all, quota_table(&all)) };
+        let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
+        let mut usage = all.into_iter().rfind(|usage| usage.quota.owner == name).with_context(unknown)?;
+        let quota = &mut usage.quota;
+        quota.bytes_max = bytes.map_or(quota.bytes_max, |Limit(bytes)| bytes.map(|bytes| bytes.0));
+        quota.jobs_max = jobs.map_or(quota.jobs_max, |Limit(jobs)| jobs);
+        client.set_quota(quota).await?;
+        output.print(&usage, quota_table(std::slice::from_ref(&usage)))
+    }
+}
+
+fn quota_table(all: &[QuotaUsage]) -> String {
+    let size = |bytes| ByteSize(bytes).display().si().to_string();
+    let row = |QuotaUsage { quota, bytes, jobs, uploads }: &QuotaUsage| {
+        let bytes_max = quota.bytes_max.map_or("unlimited".into(), size);
+        let jobs_max = quota.jobs_max.map_or("unlimited".into(), |jobs| jobs.to_string());
+        let uploads: Vec<_> = uploads.iter().map(JobId::to_string).collect();
+        let uploads = if uploads.is_empty() { "-".into() } else { uploads.join(" ") };
+        format!("\n{}\t{}\t{bytes_max}\t{jobs}\t{jobs_max}\t{uploads}", quota.owner, size(*bytes))
+    };
+    all.iter()
+        .map(row)
+        .fold("OWNER\tSTORED\tQUOTA\tJOBS\tQUOTA\tUNFINISHED UPLOADS".into(), |text, row| text + &row)
+}
+
+#[derive(clap::Subcommand)]
+pub enum Retention {
+    /// Say how long results are kept
+    Show,
+    /// Delete every result this long after its job was finalized
+    Set {
+        /// As in 90d or 1year
+        #[arg(value_name = "TIME", value_parser = humantime::parse_duration)]
+        period: Duration,
+        /// Go ahead even if some results are older already, and delete them
+        #[arg(long)]
+        delete_older: bool,
+    },
+    /// Keep results until somebody deletes them. This is the default
+    Off,
+}
+
+impl Retention {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Show => {}
+            Self::Set { period, delete_older } => {
+                client.set_retention(NewRetention { seconds: Some(period.as_secs()), delete_older }).await?
+            }
+            Self::Off => client.set_retention(NewRetention { seconds: None, delete_older: false }).await?,
+        }
+        let retention = client.retention().await?;
+        let text = match retention.seconds {
+            None => "Results are kept until somebody deletes them.".into(),
+            Some(seconds) if seconds % DAY_S == 0 => expiry_rule(show::count(seconds / DAY_S, "day")),
+            Some(seconds) => expiry_rule(humantime::format_duration(Duration::from_secs(seconds))),
+        };
+        output.print(&retention, text)
+    }
+}
+
+const DAY_S: u64 = 24 * 3600;
+
+fn expiry_rule(period: impl std::fmt::Display) -> String {
+    format!("Results are deleted {period} after their jobs are finalized.")
+}

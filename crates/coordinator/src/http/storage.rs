@@ -1,0 +1,88 @@
+//! Deleting jobs, and the operator's limits on what is stored: quotas and the retention period.
+
+use std::collections::BTreeSet;
+
+use assay_api::{Cause, JobStatus, NewRetention, Quota, QuotaUsage, Retention};
+use assay_ledger::{self as ledger, Command, Scope};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+
+use super::{
+    Api, Reply,
+    auth::{self, Operator, Reader, Submitter},
+    jobs::find,
+    propose, report,
+};
+use crate::shared::unix_time;
+
+/// Delete the result and the receipt of a job of your own that has ended. Its status stays.
+#[utoipa::path(delete, path = "/v1/jobs/{id}", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = JobStatus)))]
+pub async fn delete(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+    let job = find(&submitter.ledger, &id)?.id;
+    submitter.may_change(job)?;
+    propose(&shared, Command::Delete(job)).await?;
+    Ok(Json(report::status(find(&auth::read(&shared).await?, &job.to_string())?, &shared)))
+}
+
+/// List each submitter's quota and usage, by name.
+#[utoipa::path(get, path = "/v1/quotas", tag = "jobs", responses((status = OK, body = Vec<QuotaUsage>)))]
+pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
+    let submitters = ledger.members().tokens().values().filter(|token| token.scope >= Scope::Submit);
+    // The root token's name is empty.
+    let names: BTreeSet<&str> = submitters.map(|token| &*token.name).chain([""]).collect();
+    let describe = |name: &str| {
+        let (ledger::Quota { bytes: bytes_max, jobs: jobs_max }, usage) =
+            (ledger.quota(name), ledger.usage(name));
+        QuotaUsage {
+            quota: Quota { owner: if name.is_empty() { "root" } else { name }.into(), bytes_max, jobs_max },
+            bytes: usage.bytes,
+            jobs: usage.jobs,
+            uploads: ledger
+                .uploads()
+                .filter(|upload| upload.owner == name)
+                .map(|upload| upload.job)
+                .collect(),
+        }
+    };
+    Json(names.into_iter().map(describe).collect())
+}
+
+/// Replace the limits of all tokens that have one name. Nothing that is stored already is deleted.
+#[utoipa::path(post, path = "/v1/quotas", tag = "admin", responses((status = OK)))]
+pub async fn set_quota(State(shared): Api, _: Operator, Json(new): Json<Quota>) -> Reply<()> {
+    let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max };
+    propose(&shared, Command::SetQuota { owner: new.owner, quota }).await?;
+    Ok(Json(()))
+}
+
+/// Show how long results are kept.
+#[utoipa::path(get, path = "/v1/retention", tag = "jobs", responses((status = OK, body = Retention)))]
+pub async fn retention(Reader(ledger): Reader) -> Json<Retention> {
+    Json(Retention { seconds: ledger.retention().map(|retention| retention.seconds) })
+}
+
+/// Set how long results are kept. It applies to those that exist, too.
+#[utoipa::path(post, path = "/v1/retention", tag = "admin", responses((status = OK)))]
+pub async fn set_retention(
+    State(shared): Api,
+    Operator(ledger): Operator,
+    Json(new): Json<NewRetention>,
+) -> Reply<()> {
+    if new.seconds == Some(0) {
+        return Err(
+            Cause::Invalid.because("a period of 0 would delete each result before anybody could fetch it")
+        );
+    }
+    let retention = new.seconds.map(|seconds| ledger::Retention { seconds, clock: unix_time() });
+    let older = retention.map_or(0, |retention| retention.expired(&ledger).count());
+    if older > 0 && !new.delete_older {
+        return Err(Cause::Conflict.because(format!(
+            "this would delete {older} of the grid's results, which are older already; to go ahead, add --delete-older"
+        )));
+    }
+    propose(&shared, Command::SetRetention(retention)).await?;
+    Ok(Json(()))
+}
