@@ -35,6 +35,7 @@ Entries record what was true when they were written. Start with the first.
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [replication](replication.md) | The log's speed, failover and space. |
 | [store](store.md) | Keeping what cannot be recomputed. |
+| [deletion](deletion.md) | Deleting results, expiring them by age, and quotas, with a ledger that stays bounded. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
