@@ -123,3 +123,17 @@ async fn read<T: DeserializeOwned>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_link_keeps_its_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Option<Up>>("up")
+            .with::<Option<Down>>("down")
+            .check("link", VersionedBy::Format);
+    }
+}

@@ -104,3 +104,18 @@ impl Deref for Replicated {
 pub(crate) fn unix_time() -> UnixTime {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ledger_keeps_its_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Replicated>("snapshot")
+            .with::<Command>("command")
+            .with::<Outcome>("outcome")
+            .check("ledger", VersionedBy::Format);
+    }
+}

@@ -144,3 +144,22 @@ async fn within<T>(
     let result = gone.run_until_cancelled(timeout_at(deadline, work)).await?.ok()?;
     result.inspect_err(|error| tracing::debug!(%error, "a call to a member failed")).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn raft_keeps_its_released_format() {
+        use crate::types::{Entry, LogId, SnapshotMeta, Vote};
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Envelope<Request>>("request")
+            .with::<Envelope<Reply>>("reply")
+            .with::<Entry>("entry")
+            .with::<Vote>("vote")
+            .with::<LogId>("purged")
+            .with::<SnapshotMeta>("snapshot-header")
+            .check("raft", VersionedBy::Format);
+    }
+}

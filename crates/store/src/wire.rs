@@ -141,3 +141,17 @@ impl Reply {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stores_requests_keep_their_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Request>("request")
+            .with::<Reply>("reply")
+            .check("store", VersionedBy::Format);
+    }
+}

@@ -110,4 +110,16 @@ mod tests {
             let _ = postcard::from_bytes::<assay_commit::PieceTable>(&rest);
         }
     }
+
+    #[test]
+    fn requests_between_peers_keep_their_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Signed<Ticket>>("ticket")
+            .with::<Query>("query")
+            .with::<Result<Vec<PieceRef>, String>>("column")
+            .with::<Result<assay_commit::PieceTable, String>>("table")
+            .with::<Result<Signed<assay_protocol::Deposit>, String>>("deposit")
+            .check("peer", VersionedBy::Protocol);
+    }
 }

@@ -154,4 +154,10 @@ mod tests {
             prop_assert!(!cut || records.len() == at / record_bytes);
         }
     }
+
+    #[test]
+    fn outputs_on_disk_keep_their_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default().with::<Label>("label").check("worker-disk", VersionedBy::Protocol);
+    }
 }

@@ -1,0 +1,59 @@
+//! Comparing two schemas as the encoding sees them: by position, and not by name.
+
+use std::collections::BTreeSet;
+
+use crate::schema::{Member, ROOTS, Schema};
+
+/// The variants that `new` has added at the ends of enums, or else the first change that is not of that kind.
+pub(crate) fn added_variants(old: &Schema, new: &Schema) -> Result<Vec<String>, String> {
+    let mut comparison = Comparison { old, new, seen: BTreeSet::new(), added: Vec::new() };
+    for root in &old.0[ROOTS].members {
+        let same = new.0[ROOTS].members.iter().find(|it| it.name == root.name);
+        comparison.members(ROOTS, root, same.ok_or_else(|| format!("The root {} is gone", root.name))?)?;
+    }
+    Ok(comparison.added)
+}
+
+struct Comparison<'a> {
+    old: &'a Schema,
+    new: &'a Schema,
+    /// The pairs of definitions that have been compared.
+    seen: BTreeSet<(&'a str, &'a str)>,
+    added: Vec<String>,
+}
+
+impl<'a> Comparison<'a> {
+    fn definitions(&mut self, old_name: &'a str, name: &'a str) -> Result<(), String> {
+        if !self.seen.insert((old_name, name)) {
+            return Ok(());
+        }
+        let (old, new) = (&self.old.0[old_name], &self.new.0[name]);
+        let (before, now) = (old.members.len(), new.members.len());
+        if old.is_enum != new.is_enum || now < before || now > before && !new.is_enum {
+            return Err(format!("{name} had {before} fields or variants, and has {now}"));
+        }
+        // Two fields of one type can change places without changing the shape. Only their names show it.
+        for (at, member) in old.members.iter().enumerate() {
+            if new.members.iter().position(|it| it.name == member.name).is_some_and(|now| now != at) {
+                return Err(format!("{name}::{} has moved", member.name));
+            }
+        }
+        self.added.extend(new.members[before..].iter().map(|variant| format!("{name}::{}", variant.name)));
+        old.members.iter().zip(&new.members).try_for_each(|(old, new)| self.members(name, old, new))
+    }
+
+    fn members(&mut self, owner: &str, old: &'a Member, new: &'a Member) -> Result<(), String> {
+        let changed = || format!("{owner}::{} was {}, and is now {}", new.name, old.shape, new.shape);
+        if old.shape.split(' ').count() != new.shape.split(' ').count() {
+            return Err(changed());
+        }
+        for (before, now) in old.shape.split(' ').zip(new.shape.split(' ')) {
+            if self.old.0.contains_key(before) && self.new.0.contains_key(now) {
+                self.definitions(before, now)?;
+            } else if before != now {
+                return Err(changed());
+            }
+        }
+        Ok(())
+    }
+}
