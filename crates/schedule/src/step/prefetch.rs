@@ -45,16 +45,18 @@ fn is_idle(state: &State, job: JobId) -> bool {
 }
 
 fn start_one(state: &mut State, upload: &Upload, workers: usize) -> bool {
-    prefetch::next_attachments(state, upload).is_some_and(|wanted| offer(state, upload.job, wanted))
-        || prefetch::next_part(state, upload, workers).is_some_and(|wanted| offer(state, upload.job, wanted))
+    prefetch::next_attachments(state, upload).is_some_and(|wanted| offer(state, upload, wanted))
+        || prefetch::next_part(state, upload, workers).is_some_and(|wanted| offer(state, upload, wanted))
 }
 
 /// Offers a prefetch to the accounts in turn, so that neither speed nor many workers get an account more than its share.
-fn offer(state: &mut State, job: JobId, wanted: Wanted) -> bool {
+fn offer(state: &mut State, upload: &Upload, wanted: Wanted) -> bool {
+    let job = upload.job;
     let (accounts, first) = (state.fleet.answering(), state.prefetches.inputs[&job].next_account);
     let turns = first..first + accounts.len().min(SCANNED_MAX);
     let taker = |turn: usize| {
         let workers = state.fleet.of_account(accounts[turn % accounts.len()]);
+        let workers = workers.filter(|worker| worker.build.runs(&upload.draft.program));
         let able = workers.filter(|worker| prefetch::may_take(state, job, &wanted, worker)).map(Runner::id);
         Some((turn, able.min_by_key(|&worker| state.prefetches.of_worker(worker).count())?))
     };
