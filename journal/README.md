@@ -33,6 +33,7 @@ Entries record what was true when they were written. Start with the first.
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
+| [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |
 | [replication](replication.md) | The log's speed, failover and space. |
 | [store](store.md) | Keeping what cannot be recomputed. |
 | [deletion](deletion.md) | Deleting results, expiring them by age, and quotas, with a ledger that stays bounded. |

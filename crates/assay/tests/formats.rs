@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_api::{Acknowledged, JobStatus, Receipt};
+use assay_api::{JobStatus, Receipt};
 use assay_commit::Signed;
 use assay_dataflow::Listing;
 use assay_lab::{Assay, Process, Run, waiting::until};
@@ -83,7 +83,8 @@ fn resume(archive: &Path) -> Result<()> {
         assert_has_every_field(&grid.json(query)?, &serde_json::from_str(then)?, query);
     }
     let first = grid.status("first")?;
-    assert_eq!(grid.json::<Acknowledged>(&format!("{SUBMIT} --key first reads.fq"))?.id, first.id);
+    let reused = grid.run(&format!("{SUBMIT} --k 21 --key first reads.fq")).unwrap_err();
+    assert!(reused.to_string().contains("this key was used"), "{reused}");
 
     // The old worker has only its folder to go by, and the new one only the old invitation.
     assert!(!grid.status("second")?.phase.is_final());

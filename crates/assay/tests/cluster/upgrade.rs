@@ -81,6 +81,8 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     let progress = grid.during_a_job(|_| ()).progress;
     assert!(progress.notary_runs < progress.tasks / 2, "the old workers did the job, and not the notaries");
 
+    grid.expect_every_message_was_understood();
+
     grid.expect_no_way_back("coordinator-1", "in a format that this release lacks");
     grid.expect_no_way_back("notary-1", "install the release that the others run");
     grid.during_a_job(|_| ());
@@ -211,6 +213,17 @@ impl Upgrade {
     fn packs_of_the_old_format(&self) -> usize {
         let files = self.cluster.nodes(Role::Notary).flat_map(|node| files_in(&node.dir.join("store")));
         files.filter(|file| file.ends_with("pack")).count()
+    }
+
+    /// A runner that is sent what it cannot decode joins again and carries on, so only its log shows it.
+    #[track_caller]
+    fn expect_every_message_was_understood(&self) {
+        let complaint = assay_net::decode::<u8>(&[]).unwrap_err().to_string();
+        let complaint = complaint.split(':').next().unwrap();
+        for node in &self.cluster.manifest().nodes {
+            let log = fs::read_to_string(self.cluster.log(&node.name)).unwrap();
+            assert_eq!(log.lines().find(|line| line.contains(complaint)), None, "{}", node.name);
+        }
     }
 
     /// The old release stops with a reason, on the migrated disk and on an empty one. The next one then takes over again.
