@@ -54,6 +54,7 @@ Entries record what was true when they were written. Start with the first.
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
+| [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |
 | [transport-cpu](transport-cpu.md) | What a connection costs. |
 | [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |

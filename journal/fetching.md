@@ -87,7 +87,7 @@ The timers that bound a caller's stay and its buffers ([buffers.md](buffers.md))
 ## Known gaps
 
 - A piece that is broken off halfway is fetched again from its start.
-- A worker keeps a task's input parts only until it needs their memory or disk, and serves no attachments.
+- A worker keeps a task's input parts only until it needs their memory or disk, unless it [prefetched](prefetch.md) them.
 - Sample audits and copies wait for as long as a holder has other readers.
 
 ## Requests behind the uplink's debt
