@@ -121,7 +121,7 @@ fn the_price_is_told_first_and_the_receipt_states_the_terms() {
     let verdict = assay().command(["result", "verify"]).arg(&out).output().unwrap();
     let words_of_it =
         String::from_utf8_lossy(&verdict.stdout).split_whitespace().collect::<Vec<_>>().join(" ");
-    assert!(verdict.status.success() && words_of_it.contains("program own pipeline (wasm "), "{verdict:?}");
+    assert!(verdict.status.success() && words_of_it.contains("program wasm "), "{verdict:?}");
     assert!(words_of_it.contains("risk of collusion 1.6e-2"), "{words_of_it}");
     let risk = block_on(cluster.client().receipt(job)).unwrap().receipt.risk;
     assert!((risk.collusion - 13.0 * 5.0 * 1e-4 * 2.0 / 0.81).abs() < 1e-12, "{risk:?}");
