@@ -148,6 +148,8 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         }
     };
     tokio::time::timeout(crate::grid::PATIENCE, collected).await.expect("the garbage stays");
+    assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
+    assert!(keys(&*objects).await.contains(&"reads/a".into()));
 
     grid.set_state(JobState::Discarded);
     let deleted = async {
@@ -157,8 +159,6 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         }
     };
     tokio::time::timeout(crate::grid::PATIENCE, deleted).await.expect("a deleted result stays");
-    assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
-    assert!(keys(&*objects).await.contains(&"reads/a".into()));
 }
 
 #[tokio::test]
