@@ -32,6 +32,11 @@ pub const ORDINARY_DOWNLINK: u64 = 2_500_000;
 /// it; any other would first have to fetch it from those.
 pub const NOTARY_QUEUES_MAX: usize = 2;
 
+/// An attempt has at most this many requests open with notaries, whatever their state, and the last is kept for a hedge.
+/// All of a job's mappers start at the same moment. If each asked every notary that has one of its parts, or went on to
+/// the next whenever one was slow to answer, the dials alone would overload them all.
+pub const NOTARY_REQUESTS_MAX: usize = 4;
+
 /// The pause before a holder that has failed is asked again. It doubles with each further failure, and a random
 /// share of up to half is taken off.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
@@ -54,6 +59,8 @@ pub const REPORT_INTERVAL_BEATS_MAX: u32 = 2;
 
 const _: () = {
     assert!(ACTIVE_REQUESTS_MAX < OPEN_REQUESTS_MAX);
+    // A piece can wait at both of its notaries while a dead one has yet to time out.
+    assert!(NOTARY_QUEUES_MAX < NOTARY_REQUESTS_MAX);
     // A live holder is heard from before its reader turns to another.
     assert!(ACKNOWLEDGEMENT_DELAY.as_millis() * 2 <= PATIENCE.as_millis());
     // A dead holder's pieces are asked of another long before its request fails.

@@ -25,7 +25,7 @@ use self::request::Request;
 use crate::{
     params::{
         ACTIVE_REQUESTS_MAX, BACKOFF_MAX, BACKOFF_MIN, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX,
-        OPEN_REQUESTS_MAX,
+        NOTARY_REQUESTS_MAX, OPEN_REQUESTS_MAX,
     },
     scramble,
 };
@@ -68,17 +68,38 @@ pub struct Plan<H> {
     missing: usize,
     /// The pieces to put in each holder's next request.
     backlog: BTreeSet<(H, u32)>,
-    /// Holders with a backlog, in the order in which to ask them: hedges and retries, then the rest. An entry may be
-    /// out of date, and is checked when its turn comes.
-    ready_again: BTreeSet<(u32, H)>,
-    ready: BTreeSet<(u32, H)>,
+    /// The holders that have a backlog. Notaries queue apart, since they have a limit of their own.
+    ready_workers: Ready<H>,
+    ready_notaries: Ready<H>,
+    /// Every notary that has been listed.
+    notaries: BTreeSet<H>,
     requests: BTreeMap<H, Request>,
     active_requests: usize,
+    notary_requests: usize,
     /// Holders whose latest request failed. Only a delivery clears this, and not being listed anew.
     failures: BTreeMap<H, Failure>,
     /// The reviews of requests, and the ends of back-offs.
     timers: BTreeSet<(Duration, H)>,
     closed: VecDeque<Action<H>>,
+}
+
+/// Holders in the order in which to ask them. An entry may be out of date, and is checked when its turn comes.
+#[derive(Debug)]
+struct Ready<H> {
+    /// Hedges and retries, which go first.
+    again: BTreeSet<(u32, H)>,
+    first_time: BTreeSet<(u32, H)>,
+}
+
+impl<H: Ord> Ready<H> {
+    fn new() -> Self {
+        Self { again: BTreeSet::new(), first_time: BTreeSet::new() }
+    }
+
+    fn pop(&mut self, allows_first_time: bool) -> Option<H> {
+        let first_time = || allows_first_time.then(|| self.first_time.pop_first())?;
+        self.again.pop_first().or_else(first_time).map(|(_, holder)| holder)
+    }
 }
 
 #[derive(Debug)]
@@ -125,10 +146,12 @@ impl<H: Copy + Ord + Hash> Plan<H> {
             pieces: (0..pieces).map(unknown).collect(),
             missing: pieces as usize,
             backlog: BTreeSet::new(),
-            ready_again: BTreeSet::new(),
-            ready: BTreeSet::new(),
+            ready_workers: Ready::new(),
+            ready_notaries: Ready::new(),
+            notaries: BTreeSet::new(),
             requests: BTreeMap::new(),
             active_requests: 0,
+            notary_requests: 0,
             failures: BTreeMap::new(),
             timers: BTreeSet::new(),
             closed: VecDeque::new(),
@@ -153,6 +176,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
             if listings.iter().all(|listing| listing.holder != id) {
                 let role = self.role(piece, id).unwrap_or(Role::Spare);
                 listings.push(Listing { holder: id, rank, is_notary, role });
+                self.notaries.extend(is_notary.then_some(id));
             }
         }
         for holder in self.asked(piece) {
@@ -358,14 +382,17 @@ impl<H: Copy + Ord + Hash> Plan<H> {
     fn make_ready(&mut self, holder: H, is_hedge: bool) {
         let entry = (self.position(holder), holder);
         let is_again = is_hedge || self.failures.contains_key(&holder);
-        if is_again { &mut self.ready_again } else { &mut self.ready }.insert(entry);
+        let ready =
+            if self.notaries.contains(&holder) { &mut self.ready_notaries } else { &mut self.ready_workers };
+        if is_again { &mut ready.again } else { &mut ready.first_time }.insert(entry);
     }
 
     fn next_request(&mut self, now: Duration) -> Option<Action<H>> {
         while self.active_requests < ACTIVE_REQUESTS_MAX {
-            let has_room = self.requests.len() < OPEN_REQUESTS_MAX;
-            let (_, holder) =
-                self.ready_again.pop_first().or_else(|| has_room.then(|| self.ready.pop_first())?)?;
+            let notary_slots = NOTARY_REQUESTS_MAX.saturating_sub(self.notary_requests);
+            let notary = (notary_slots > 0).then(|| self.ready_notaries.pop(notary_slots > 1)).flatten();
+            let holder =
+                notary.or_else(|| self.ready_workers.pop(self.requests.len() < OPEN_REQUESTS_MAX))?;
             let is_free = !self.requests.contains_key(&holder) && !self.is_backing_off(holder);
             if is_free && self.backlog_of(holder).next().is_some() {
                 return Some(self.open(now, holder));
@@ -389,6 +416,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         }
         self.requests.insert(holder, Request::new(now, SmallVec::from_slice(&pieces), bytes));
         self.active_requests += 1;
+        self.notary_requests += usize::from(self.notaries.contains(&holder));
         self.schedule_review(now, holder);
         Action::Request { holder, pieces }
     }
@@ -411,6 +439,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         let pieces: Vec<_> = self.wanted_of(holder).collect();
         let request = self.requests.remove(&holder)?;
         self.active_requests -= usize::from(request.is_active());
+        self.notary_requests = self.notary_requests.saturating_sub(self.notaries.contains(&holder).into());
         request.next_review.map(|due| self.timers.remove(&(due, holder)));
         pieces.iter().for_each(|&piece| self.set_role(piece, holder, Role::Spare));
         let holds_up = |piece| !self.asked(piece).is_empty();

@@ -13,7 +13,7 @@ use anyhow::{Context, bail};
 use assay_api::server::Server;
 use assay_kernel::Catalog;
 use assay_net::{Asker, Endpoint, KNOCK};
-use assay_runner::{Role, Runner, Setup};
+use assay_runner::{Limits, Role, Runner, Setup};
 use assay_store::Store;
 use tokio::task::JoinSet;
 
@@ -111,7 +111,7 @@ async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint
     let role = Role::Notary { roster: config.roster.clone(), office: notary.clone() };
     let mut setup =
         Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), notary.catalog.clone(), role);
-    setup.limits.cores = config.cores();
+    setup.limits = Limits::notary(config.cores());
     (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
     Runner::start(setup).await
 }

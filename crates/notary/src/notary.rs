@@ -19,6 +19,10 @@ use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics,
 /// How many saved parts may wait to be announced. Any beyond that are not prefetched.
 const UNANNOUNCED_MAX: usize = 1024;
 
+/// Opening an object reads all of it. Only so many are opened at once, so that under a rush of requests the first are
+/// served soon, and those whose readers have turned elsewhere meanwhile cost nothing.
+const OPENS_PER_CORE: usize = 2;
+
 pub(crate) struct Notary {
     pub key: SecretKey,
     pub store: Arc<Store>,
@@ -36,6 +40,9 @@ pub(crate) struct Notary {
     pub core_count: usize,
     /// Of the roster in its configuration.
     pub revision: u64,
+    /// Turns at checking a stored object before it is read, and at fetching one from another notary.
+    pub verifications: Semaphore,
+    pub fetches: Semaphore,
     tally_secrets: Vec<TallySecret>,
     cores: Arc<Semaphore>,
 }
@@ -54,6 +61,8 @@ impl Notary {
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,
             revision: config.roster.changes.revision,
+            verifications: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
+            fetches: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
             tally_secrets: config.tally_secrets(),
             cores: Arc::new(Semaphore::new(config.cores() as usize)),
         }

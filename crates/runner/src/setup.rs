@@ -36,7 +36,9 @@ impl Setup {
     ) -> Self {
         let limits = match role {
             Role::Worker(_) => Limits::worker(),
-            Role::Notary { .. } => Limits::notary(),
+            Role::Notary { .. } => {
+                Limits::notary(std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
+            }
         };
         Self {
             key,
@@ -118,13 +120,15 @@ impl Limits {
         }
     }
 
-    pub fn notary() -> Self {
+    /// The limits of a notary that uses this many cores.
+    pub fn notary(cores: u32) -> Self {
         Self {
-            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            cores,
             disk_bytes: u64::MAX,
             connections: 32_768,
-            // A quarter is lent for the asking, which is a part's buffer for each of 2,000 mappers.
-            buffer_bytes: 4 << 30,
+            // Half is for bytes in flight, which is what a core can send in a third of a second. With much more, a busy
+            // notary falls seconds behind with its readers' acknowledgements, and its heartbeats wait in the same queue.
+            buffer_bytes: u64::from(cores) * (64 << 20),
             ..Self::worker()
         }
     }

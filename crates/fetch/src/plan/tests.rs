@@ -216,6 +216,22 @@ fn a_piece_waits_at_two_notaries_at_most_and_dead_ones_do_not_count() {
     assert_eq!(world.asked(), notaries[..3]);
 }
 
+/// On 3 TB, 2,000 mappers each hedged their parts at all of 64 notaries, who then had no time to send anything.
+#[test]
+fn notaries_that_are_too_busy_to_answer_are_not_all_asked_at_once() {
+    let notaries: Vec<_> = (NOTARY..NOTARY + 64).collect();
+    let mut world = World::new(24, 8 * MB, notaries.iter().map(|&id| (id, Conduct::Silent)));
+    for piece in 0..24 {
+        let mut order = notaries.clone();
+        order.rotate_left(2 * piece as usize);
+        world.list(piece, &order);
+    }
+    assert!(!world.completes_within(9));
+    assert!(world.requests.len() <= 4, "{} requests", world.requests.len());
+    world.conduct.clear();
+    assert!(world.completes_within(200));
+}
+
 #[test]
 fn a_slow_notary_is_raced_at_another_only_once_it_has_stopped() {
     let mut world = World::new(1, MB, [(NOTARY, DRIPS)]);

@@ -103,7 +103,7 @@ impl Grid {
         });
         let role = Role::Notary { roster: roster.clone(), office: drawer.clone() };
         let mut grid = Self { key, roster, drawer, coordinators, attempts: AtomicU64::new(0), upload: None };
-        let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary()).await;
+        let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary(4)).await;
         (grid, notary)
     }
 
