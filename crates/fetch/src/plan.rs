@@ -39,6 +39,8 @@ pub struct Holder<H> {
     pub rank: u8,
     /// A notary that has queued a request is trusted to serve it.
     pub is_notary: bool,
+    /// It would first have to fetch the piece itself, which is dearer than waiting in a true holder's queue.
+    pub is_proxy: bool,
 }
 
 /// What a [`Plan`] wants done. There is at most one open request with each holder, so the holder names it.
@@ -114,6 +116,7 @@ struct Listing<H> {
     holder: H,
     rank: u8,
     is_notary: bool,
+    is_proxy: bool,
     role: Role,
 }
 
@@ -172,10 +175,10 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         }
         self.unchoose(piece);
         let mut listings = SmallVec::<[Listing<H>; 2]>::new();
-        for Holder { id, rank, is_notary } in holders {
+        for Holder { id, rank, is_notary, is_proxy } in holders {
             if listings.iter().all(|listing| listing.holder != id) {
                 let role = self.role(piece, id).unwrap_or(Role::Spare);
-                listings.push(Listing { holder: id, rank, is_notary, role });
+                listings.push(Listing { holder: id, rank, is_notary, is_proxy, role });
                 self.notaries.extend(is_notary.then_some(id));
             }
         }
@@ -333,7 +336,8 @@ impl<H: Copy + Ord + Hash> Plan<H> {
     fn demerit(&self, listing: &Listing<H>) -> impl Ord {
         let holder = listing.holder;
         let failures = self.failures.get(&holder).map_or(0, |failure| failure.count);
-        (self.is_backing_off(holder), failures, self.is_slow(holder), listing.rank, self.position(holder))
+        let preference = (listing.is_proxy, self.is_slow(holder), listing.rank, self.position(holder));
+        (self.is_backing_off(holder), failures, preference)
     }
 
     fn unchoose(&mut self, piece: u32) {

@@ -194,8 +194,12 @@ impl Sim {
     /// A source's holders, ranked as the real runner does. Workers come before notaries, unless the scheduler lists a
     /// notary first or the piece is smaller than a dial. The notaries that store an input part are the last resort.
     fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source, bytes: u64) -> Vec<Holder<u32>> {
-        let holder =
-            |at: NodeIndex, rank| Holder { id: at as u32, rank, is_notary: self.nodes[at].is_notary };
+        let holder = |at: NodeIndex, rank| Holder {
+            id: at as u32,
+            rank,
+            is_notary: self.nodes[at].is_notary,
+            is_proxy: false,
+        };
         let listed = source.holders.iter().map(|peer| index_of(peer.id)).filter(|&at| at != who);
         let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
         let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);

@@ -9,6 +9,8 @@ const STEP: Duration = Duration::from_millis(100);
 const MB: u64 = 1_000_000;
 /// Holders from this id on are notaries.
 const NOTARY: u32 = 10_000;
+/// Those from this id on have no copy of their own.
+const PROXY: u32 = 20_000;
 
 /// What a holder does with each request.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +65,8 @@ impl World {
 
     /// In order of preference.
     fn list(&mut self, piece: u32, holders: &[u32]) {
-        let holders = (0..).zip(holders).map(|(rank, &id)| Holder { id, rank, is_notary: id >= NOTARY });
+        let holder = |(rank, &id)| Holder { id, rank, is_notary: id >= NOTARY, is_proxy: id >= PROXY };
+        let holders = (0..).zip(holders).map(holder);
         self.plan.list(self.now, piece, self.piece_bytes, holders);
     }
 
@@ -230,6 +233,15 @@ fn notaries_that_are_too_busy_to_answer_are_not_all_asked_at_once() {
     assert!(world.requests.len() <= 4, "{} requests", world.requests.len());
     world.conduct.clear();
     assert!(world.completes_within(200));
+}
+
+#[test]
+fn a_notary_without_a_copy_is_not_asked_while_those_with_one_are_only_busy() {
+    let queues = Conduct::Serves { wait: 50, rate: 8 * MB };
+    let mut world = World::new(6, 8 * MB, [(NOTARY, queues), (NOTARY + 1, queues)]);
+    (0..6).for_each(|piece| world.list(piece, &[NOTARY, NOTARY + 1, PROXY]));
+    assert!(world.completes_within(60));
+    assert!(!world.asked().contains(&PROXY));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, pin::Pin, time::Duration};
 use assay_commit::{NodeId, Piece, PieceRef};
 use assay_fetch::{Action, Holder, Plan, params::PATIENCE};
 use assay_net::Connection;
-use assay_protocol::{DIAL_BYTES, Missing, Peer};
+use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, BoxFuture, abortable},
@@ -207,6 +207,10 @@ impl<'a> Download<'a> {
         let roster = node.roster();
         let prefers_notaries =
             want.name.bytes < DIAL_BYTES || holders.first().is_some_and(|first| roster.is_notary(first.id));
+        // An input is listed with every notary, those that store it first.
+        let workers = holders.iter().take_while(|holder| !roster.is_notary(holder.id)).count();
+        let first_proxy =
+            if matches!(want.place, Place::Input(_)) { workers + INPUT_COPIES } else { usize::MAX };
         let rank = |(place, &Peer { id, .. }): (usize, &Peer)| {
             let is_notary = roster.is_notary(id);
             let rank = match id {
@@ -216,9 +220,10 @@ impl<'a> Download<'a> {
                 _ if prefers_notaries => Rank::PreferredNotary,
                 _ => Rank::Notary,
             };
+            let is_proxy = place >= first_proxy;
             let is_ordered = is_notary || matches!(want.place, Place::Input(_));
             let place = if is_ordered { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
-            Holder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary }
+            Holder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary, is_proxy }
         };
         holders.iter().enumerate().map(rank).collect()
     }
