@@ -22,6 +22,7 @@ const CONNECTIONS_PER_INVITATION_MAX: usize = 20_000;
 pub(crate) struct Door {
     own_id: NodeId,
     roster: Roster,
+    former_coordinators: Vec<NodeId>,
     coordinators: Asker,
     questions: Semaphore,
     inside: Mutex<HashMap<ConnectionId, Papers>>,
@@ -40,12 +41,13 @@ enum Denial {
 }
 
 impl Door {
-    pub fn new(endpoint: Endpoint, roster: Roster) -> Self {
+    pub fn new(endpoint: Endpoint, roster: Roster, former_coordinators: Vec<NodeId>) -> Self {
         let own_id = endpoint.id();
         let coordinators = Asker::new(endpoint, roster.coordinators.iter().map(|member| member.peer.clone()));
         Self {
             own_id,
             roster,
+            former_coordinators,
             coordinators,
             questions: Semaphore::new(QUESTIONS_MAX),
             inside: Mutex::default(),
@@ -76,6 +78,11 @@ impl Door {
         let node = NodeId::from_bytes(*key.as_bytes());
         if node == self.own_id || self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
+        }
+        // Workers with an old invitation or roster dial these keys, believe whoever answers, and hand over their
+        // invitation. Through the relay, the key alone would be enough to answer.
+        if self.former_coordinators.contains(&node) {
+            return Err(Denial::Refused("this is the key of a former coordinator".into()));
         }
         let _turn =
             self.questions.try_acquire().map_err(|_| Denial::Undecided("the relay is busy".into()))?;

@@ -11,7 +11,7 @@ mod lobby;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use assay_commit::{SecretKey, Signed};
+use assay_commit::{NodeId, SecretKey, Signed};
 use assay_net::Endpoint;
 use assay_protocol::Roster;
 use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
@@ -38,6 +38,9 @@ pub struct Config {
     /// The same, signed with the grid key, for workers that know only coordinators which have since been retired. A grid
     /// that has never been changed needs none.
     pub signed_roster: Option<Signed<Roster>>,
+    /// The keys of coordinators that were replaced or retired. They are refused, whatever invitation they show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_coordinators: Vec<NodeId>,
 }
 
 /// A running relay. It stops when dropped.
@@ -50,14 +53,14 @@ pub struct Relay {
 
 impl Relay {
     pub async fn start(config: Config) -> anyhow::Result<Self> {
-        let Config { key, bind, roster, signed_roster } = config;
+        let Config { key, bind, roster, signed_roster, former_coordinators } = config;
         let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
         let expected = named.parse::<assay_net::Relay>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
 
         let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
         let endpoint = Endpoint::bind(&asking, &key).await?;
-        let (door, tls) = (Arc::new(Door::new(endpoint, roster)), tls(&key)?);
+        let (door, tls) = (Arc::new(Door::new(endpoint, roster, former_coordinators)), tls(&key)?);
         // The library insists on a TCP port of its own. Nobody uses it.
         let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
         relay.key_cache_capacity = Some(KEYS_CACHED_MAX);

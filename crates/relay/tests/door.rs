@@ -25,6 +25,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 const ECHO: &[u8] = b"test/echo";
 const INVITATION: Hash = Hash([7; 32]);
 const REVOCABLE: Hash = Hash([6; 32]);
+const FORMER_COORDINATOR: u8 = 99;
 
 fn key(seed: u8) -> SecretKey {
     SecretKey::from_bytes([seed; 32])
@@ -54,7 +55,9 @@ impl Grid {
             coordinators: vec![member],
             notaries: vec![],
         };
-        let relay = Relay::start(Config { key: key(2), bind, roster, signed_roster: None }).await.unwrap();
+        let former_coordinators = vec![key(FORMER_COORDINATOR).id()];
+        let config = Config { key: key(2), bind, roster, signed_roster: None, former_coordinators };
+        let relay = Relay::start(config).await.unwrap();
 
         let holder = relayed(3, &url, INVITATION).await;
         tokio::spawn(
@@ -101,6 +104,18 @@ async fn only_the_invited_get_through_and_only_to_the_relay_that_they_were_told_
         reaches(relayed(6, &another_relay, INVITATION).await, holder),
     );
     assert_eq!((invited, stranger, misled), (true, false, false));
+}
+
+#[tokio::test]
+async fn whoever_has_a_former_coordinators_key_and_an_invitation_cannot_be_reached() {
+    let Grid { url, holder, .. } = &Grid::start().await;
+    let thief = relayed(FORMER_COORDINATOR, url, INVITATION).await;
+    tokio::spawn(thief.listen(ECHO, 8).serve(|connection| serve_requests(connection, 16, async |n: u8| n)));
+    // The thief does not have the address that an old invitation gives.
+    let as_invited = Peer { id: thief.id(), addresses: Vec::new() };
+    let worker = relayed(4, url, INVITATION).await;
+    assert!(reaches(worker.clone(), holder).await);
+    assert!(!reaches(worker, &as_invited).await);
 }
 
 #[tokio::test]

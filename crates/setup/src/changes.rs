@@ -89,7 +89,10 @@ impl Grid {
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
         let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
         self.changes.former_notaries.extend(removed.iter().map(|node| node.key.id()));
-        removed.extend(self.coordinators.extract_if(.., is_drained));
+        for coordinator in self.coordinators.extract_if(.., is_drained) {
+            self.former_coordinators.push(coordinator.key.id());
+            removed.push(coordinator);
+        }
         self.changes.revision += 1;
         Ok(removed)
     }

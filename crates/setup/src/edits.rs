@@ -29,8 +29,9 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
          `assay rotate tally-secret`"
     );
     ensure!(
-        (&after.changes, after.seats_used) == (&before.changes, before.seats_used),
-        "[changes] or seats_used has been edited. They are the record of the operator's commands"
+        (&after.changes, after.seats_used, &after.former_coordinators)
+            == (&before.changes, before.seats_used, &before.former_coordinators),
+        "[changes], seats_used or former_coordinators has been edited. They are the record of the operator's commands"
     );
     ensure!(
         after.coordinators.len() == before.coordinators.len(),

@@ -76,6 +76,8 @@ impl Folder {
         let mut grid = self.read_grid(false)?;
         let is_old = |node: &&mut Node| folder_of(node) == old;
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
+        let replaced = grid.coordinators.iter().filter(|node| folder_of(node) == old);
+        grid.former_coordinators.extend(replaced.map(|node| node.key.id()));
         for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
             for place in nodes.iter_mut().filter(is_old) {
                 let successor =
@@ -317,6 +319,8 @@ mod tests {
             assert!(!after.is_coordinator(before.coordinators[1].peer.id));
             assert!(!after.is_notary(before.notaries[1].peer.id));
         }
+        let relay: assay_relay::Config = toml::from_str(&folder.read("a.test/relay.toml").unwrap()).unwrap();
+        assert_eq!(relay.former_coordinators, [before.coordinators[1].peer.id]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_api::server::Tls;
-use assay_commit::{Hash, SecretKey};
+use assay_commit::{Hash, NodeId, SecretKey};
 use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub struct Grid {
     pub new_tally_secrets: Vec<Hash>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub seats_used: Option<usize>,
+    /// The keys of coordinators that were replaced or retired. Old invitations still name them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_coordinators: Vec<NodeId>,
     pub coordinators: Vec<Node>,
     pub notaries: Vec<Node>,
     pub relay: Option<Node>,
@@ -65,6 +68,7 @@ impl Grid {
             next_grid_key: None,
             new_tally_secrets: Vec::new(),
             seats_used: None,
+            former_coordinators: Vec::new(),
             coordinators,
             notaries,
             relay,
@@ -120,7 +124,13 @@ impl Grid {
 
     pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
         let signed_roster = (self.changes.revision > 0).then(|| self.grid_key.sign(self.roster()));
-        assay_relay::Config { key: node.key.clone(), bind: node.bind(), roster: self.roster(), signed_roster }
+        assay_relay::Config {
+            key: node.key.clone(),
+            bind: node.bind(),
+            roster: self.roster(),
+            signed_roster,
+            former_coordinators: self.former_coordinators.clone(),
+        }
     }
 }
 

@@ -84,7 +84,10 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
     assert_refused(&mut cluster, Change::Remove, "does not run the newest settings");
     install(&mut cluster);
     reads.expect_result(&cluster, running);
+    let retired = cluster.roster().coordinators[0].peer.id;
     until("the drain to end", PATIENCE, || Ok(cluster.change(&Change::Remove).ok())).unwrap();
+    let relay_settings = fs::read_to_string(cluster.dir().join("config/relay-0.toml")).unwrap();
+    assert!(relay_settings.contains(&format!("former_coordinators = [\"{retired}\"")), "{relay_settings}");
     assert_every_notary_holds(&cluster, &[old_job, running]);
     install(&mut cluster);
     assert_refused(&mut cluster, Change::Drain { names: names("notary-2") }, "at least 3 must stay");
@@ -176,6 +179,24 @@ fn uploads_and_jobs_outlast_new_secrets_and_a_notary_that_never_learned_them() {
     }
     assert!(has_refused(), "it must not use an old secret for a new job");
     fetch(&cluster, new);
+}
+
+#[test]
+fn a_coordinator_with_old_settings_does_not_bring_back_an_old_tally_secret() {
+    let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("100K", 5));
+    let old_config = cluster.dir().join("config/coordinator-0.toml");
+    let old_settings = fs::read(&old_config).unwrap();
+    rotate(&mut cluster, Secret::TallySecret);
+    assert_eq!(reads.submit(&cluster, TASKS).tally_generation(), 1);
+
+    fs::write(&old_config, old_settings).unwrap();
+    cluster.restart("coordinator-0").unwrap();
+    cluster.await_trusted().unwrap();
+    let mut submit = cluster.command(["job", "submit", "--json"]);
+    submit.arg(&reads.file).env("ASSAY_API", &cluster.manifest().api[0]);
+    let job = submit.json::<Acknowledged>().unwrap().id;
+    assert_eq!(job.tally_generation(), 1);
+    reads.expect_result(&cluster, job);
 }
 
 #[test]

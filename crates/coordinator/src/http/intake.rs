@@ -9,7 +9,7 @@ use assay_api::{Acknowledged, Admission, Cause, NewUpload, Problem, Submission, 
 use assay_commit::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{Cover, JobId, Pipeline};
 use assay_kernel::Catalog;
-use assay_ledger::{Command, Outcome, Refusal};
+use assay_ledger::{Command, Ledger, Outcome, Refusal};
 use assay_protocol::{Access, Roster, Saved};
 use axum::{
     Json,
@@ -35,8 +35,8 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.settle_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
-    let (fresh, draft) =
-        (JobId::new(rand::random(), shared.config.roster.changes.tally_generation), Arc::new(draft));
+    let generation = tally_generation(&shared.config.roster, &submitter.ledger);
+    let (fresh, draft) = (JobId::new(rand::random(), generation), Arc::new(draft));
     let upload = assay_ledger::Upload {
         job: fresh,
         owner: submitter.name.clone(),
@@ -59,6 +59,13 @@ pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<
     };
     let admission = admission(&shared, id, Access::Upload, submitter.name);
     Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, admission }))
+}
+
+/// The number of the tally secret for a new job: the newest that this coordinator's settings or any earlier job name.
+/// Its settings alone may be from before a rotation, and name a secret that was stolen.
+fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
+    let ids = ledger.jobs().map(|job| job.id).chain(ledger.uploads().map(|upload| upload.job));
+    ids.map(JobId::tally_generation).fold(roster.changes.tally_generation, u8::max)
 }
 
 /// Get a fresh pass for an upload that has outlasted its first.
