@@ -102,6 +102,24 @@ fn deleting_frees_every_copy_even_on_an_old_disk_and_is_no_loss_and_spares_a_twi
 }
 
 #[test]
+fn a_deleted_jobs_name_does_not_pass_to_another_submitters_job_or_to_a_prefix() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 1));
+    let [ada, bob] = ["ada", "bob"].map(|name| token(&cluster, name));
+    let submit = |token: &str, name: &str| {
+        let mut submit = command(&cluster, &format!("job submit --json --name {name}"));
+        submit.arg(&reads.file).env("ASSAY_TOKEN", token).json::<Acknowledged>().unwrap().id
+    };
+    let bobs = submit(&bob, "cohort");
+    for name in ["cohort", &bobs.to_string()[..4]] {
+        let adas = submit(&ada, name);
+        for verb in ["cancel", "delete"] {
+            command(&cluster, &format!("job {verb} {adas}")).succeed().unwrap();
+        }
+        assert_refused(&mut command(&cluster, &format!("job status {name}")), "fits 2 jobs");
+    }
+}
+
+#[test]
 fn deleting_a_lost_result_ends_the_alarm() {
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 2));
     let job = reads.expect_result(&cluster, reads.submit(&cluster, "")).id;

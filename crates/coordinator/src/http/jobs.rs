@@ -1,6 +1,6 @@
 //! Watching jobs, stopping them, and getting at their results.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
 use assay_commit::{Hash, PieceRef};
@@ -120,9 +120,13 @@ pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
     }
     let prefix = text.to_ascii_lowercase();
     let is_meant = |job: &&Job| job.name.as_deref() == Some(text) || job.id.to_string().starts_with(&prefix);
-    // A name can be used again once its job is deleted.
-    let are_all_deleted = ledger.jobs().filter(is_meant).all(|job| job.is_deleted);
-    let is_superseded = |job: &Job| job.is_deleted && !are_all_deleted && job.name.as_deref() == Some(text);
+    // Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get
+    // somebody else's result from the day on which its own expires.
+    let is_named = |job: &Job| job.name.as_deref() == Some(text);
+    let owner = |job: &Job| ledger.owner(job.id);
+    let in_use_by: BTreeSet<_> =
+        ledger.jobs().filter(|job| is_named(job) && !job.is_deleted).map(owner).collect();
+    let is_superseded = |job: &Job| job.is_deleted && is_named(job) && in_use_by.contains(&owner(job));
     let mut meant = ledger.jobs().filter(is_meant).filter(|job| !is_superseded(job));
     match (meant.next(), meant.next()) {
         (Some(only), None) => Ok(only),
