@@ -53,6 +53,9 @@ enum Error {
     DoesNotStart(Version),
     #[error("the last attempt to update to {0} failed, and it is too soon for another")]
     TriedRecently(Version),
+    #[cfg(unix)]
+    #[error("{} belongs to another user, so nothing there will be run. Give this command as that user", .0.display())]
+    OtherOwner(PathBuf),
     #[error("cannot save the update")]
     Disk(#[from] io::Error),
 }
@@ -66,6 +69,7 @@ async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Err
         return Err(Error::NotNewer { offered: version.clone(), known: running });
     }
     store.begin_attempt(version, SystemTime::now())?;
+    store.check_owner(version)?;
     let mut download = store.begin_download(&running)?;
     publisher.download(&release, &format!("assay-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
     let program = store.keep(download, version)?;
@@ -82,6 +86,7 @@ async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Err
 pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
     let store = Store::in_folder(worker_dir);
     let Some(newer) = store.current().filter(|current| *current > running_version()) else { return Ok(()) };
+    store.check_owner(&newer)?;
     let program = store.program(&newer);
     let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
     anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())

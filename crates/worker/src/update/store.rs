@@ -54,6 +54,26 @@ impl Store {
         self.program(&version).exists().then_some(version)
     }
 
+    /// Fails unless the folder, and this version's program if it is there, belong to this user or to root.
+    ///
+    /// A signature is checked only during the download. So without this, an administrator who looked at another user's
+    /// worker with `sudo` would run whatever that user had put here.
+    #[cfg(unix)]
+    pub fn check_owner(&self, version: &Version) -> Result<(), Error> {
+        use std::os::unix::fs::MetadataExt;
+        let trusted = [0, nix::unistd::geteuid().as_raw()];
+        let is_foreign =
+            |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|it| !trusted.contains(&it.uid()));
+        let foreign = [self.0.clone(), self.program(version)].into_iter().find(is_foreign);
+        foreign.map_or(Ok(()), |path| Err(Error::OtherOwner(path)))
+    }
+
+    /// Owners are not checked on Windows.
+    #[cfg(not(unix))]
+    pub fn check_owner(&self, _: &Version) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Records that `version` works, and deletes the programs that it supersedes.
     pub fn confirm(&self, version: &Version) -> io::Result<()> {
         if self.program(version).exists() && self.current().is_none_or(|current| current < *version) {

@@ -299,3 +299,22 @@ fn the_release_key_can_be_changed_and_the_old_one_then_counts_for_nothing() {
     pc.restart();
     assert_eq!((pc.outcome(), pc.downloads()), (Ok(()), vec!["assay-9.0.0".to_owned()]));
 }
+
+#[test]
+fn a_program_that_another_user_put_in_the_folder_is_not_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (updates, program) = (dir.path().join("updates"), dir.path().join("updates/assay-9.0.0"));
+    fs::create_dir(&updates).unwrap();
+    fs::write(updates.join("current"), NEEDED).unwrap();
+    Command::new("install").arg("/bin/echo").arg(&program).succeed().unwrap();
+    let status = || assay().command(["worker", "status", "--dir"]).arg(dir.path()).succeed();
+    assert!(status().unwrap().starts_with("worker status"), "one's own update takes over");
+
+    for path in [&updates, &program] {
+        if std::os::unix::fs::chown(path, Some(54321), None).is_err() {
+            return eprintln!("skipped: only root can give a file to another user");
+        }
+        assert!(status().unwrap_err().to_string().contains("belongs to another user"));
+        std::os::unix::fs::chown(path, Some(0), None).unwrap();
+    }
+}
