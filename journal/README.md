@@ -15,6 +15,7 @@ Entries record what was true when they were written. Start with the first.
 | | |
 |---|---|
 | [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
+| [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
 | [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
