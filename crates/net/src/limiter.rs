@@ -98,7 +98,8 @@ impl Limiter {
     fn paced(bytes_per_second: Option<u64>, meter: Option<Meter>) -> Self {
         let paid = Mutex::new(Paid { bytes: 0, until: Instant::now() });
         let pace = Pace { bytes_per_second: 1.into(), meter, paid, paid_bytes: 0.into() };
-        let limiter = Self(Arc::new(Inner { pace, is_limited: false.into(), bytes: 0.into() }));
+        let is_limited = bytes_per_second.is_some().into();
+        let limiter = Self(Arc::new(Inner { pace, is_limited, bytes: 0.into() }));
         limiter.set_bytes_per_second(bytes_per_second);
         limiter
     }
