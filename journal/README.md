@@ -69,7 +69,7 @@ Entries record what was true when they were written. Start with the first.
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
-| [terabyte](terabyte.md) | 480 Gbases on 76 machines, before and after the storm was ended. |
+| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, and how three overloaded the notaries. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**

@@ -66,8 +66,8 @@ since the real uploads were short of CPU. The overhead of 8% was measured long b
 | `saturated`, seeds 1 to 3 | 442, 445, 452 | 435, 431, 432 | -2, -3, -4% | 7, 6, 15 | 13, 25, 13 |
 
 The simulator is always on the fast side. The real `pilot` ran on cores that were three quarters busy, and on a scheduler
-a few commits older, so its 56 regenerations against 11 are not explained. `miniature` and the terabyte have not been
-compared since the cure.
+a few commits older, so its 56 regenerations against 11 are not explained. [The terabyte](terabytes.md#the-simulator-against-it) is
+compared in its own entry.
 
 ## The upload, and what a run costs
 

@@ -1,0 +1,95 @@
+# Terabytes on separate machines
+
+- **Problem.** The first run of a terabyte was right, but took 2,997 s, made 6,109 outputs again and filled the volunteers' disks. Nothing smaller had shown that.
+- **Decision.** Run the same grid again after [the rule for slowness](slowness.md), [parallel intake](intake.md) and [two copies](copies.md), with [a harness that is kept](many-hosts.md).
+- **Result.** 1,296 s with 166 outputs made again, and on uneven lines 1,184 s with 49. The volunteers' uplinks are full from the end of the upload to the last 40 s.
+  **Three terabytes failed:** the notaries collapsed under the mappers' first requests. That is mended in part, and the run has not been repeated.
+- **Status.** Current. Every figure is from one run. All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
+
+## One terabyte
+
+480 Gbases of `natural` reads, which would be a terabyte as FASTQ, are streamed through eight pipes. There are 160 workers with 100/20 Mbit/s and 5.5 GB of disk, four to a machine,
+80 ms from each other and 50 ms from 32 notaries of two cores each. Four workers are set to lie, and 5% are replaced every 1,400 s.
+[measuring.md](../docs/measuring.md) has the commands.
+
+| | 658607a | e516188 | aa80d72, other reads, uneven lines |
+|---|---|---|---|
+| Whole time, s | 2,997 | **1,296** | **1,184** |
+| Its floor | 833 | 694 | 624 |
+| Upload | 909 | 235 | 216 |
+| Outputs regenerated | 6,109 | 166 | 49 |
+| Tasks run by notaries; 20 of the later runs' are their own | 524 | 25 | 25 |
+| Times that the input was sent to workers | 3.2 | 1.40 | 1.34 |
+| Bytes between notaries, GB | about 790 | 260 | 254 |
+| Notaries' CPU, s, with the emulated network's share | 19,150 | 10,400 | 10,400 |
+| Client's and coordinators' CPU, s | | 606 and 848 | 560 and 814 |
+| Shuffle, tables and result, GB | 312, 69, 21 | 261, 41, 17 | 251, 41, 17 |
+| Fullest worker's disk, GB | 5.5, full | 2.4 | 4.7 |
+| Largest notary and worker, GB of memory | 1.95, 1.35 | 0.80, 1.44 | 0.86, 1.48 |
+
+The last column's lines are log-normal with a spread of 0.5, which gives a little more bandwidth in all. Its four liars all lied, and were all convicted.
+Its result passed an independent count: the exact total of 383,841,274,314 k-mers, 224,822 sampled ones equal and 549,484 rightly absent.
+The middle column's result passed an independent count: the exact total of 383,841,360,869 k-mers, 226,041 sampled k-mers with equal counts and 549,440 rightly absent,
+from 19,137 of its 19,200 shards. The first column's reads came from another generator of the same kind, so its bytes are not quite comparable.
+
+![Cores, bytes and tasks over the run](terabyte.svg)
+
+### Where the time goes now
+The picture and these notes are of the middle column.
+- **The upload, 235 s.** The client's machine is 90% busy, about half of it making the reads. The workers do nothing meanwhile, since a job starts only once it is acknowledged.
+- **The uplinks, 1,000 s.** They carry 360 MB/s of a possible 400. Of their 370 GB the floor counts 278. The rest is tables on their way to be sealed, audits, repairs and packet headers.
+- So the next gain is in starting mappers during the upload, and after that only in fewer bytes.
+
+### What surprised us
+- Only three of the four liars were convicted, because the fourth never signed a lie. It was to forge a reducer's table. It reached its 1.5 GB of memory during its first reducers,
+  restarted, and forged nothing afterwards. One other liar did the same, and no honest worker. So **this run does not test a forged table**.
+- The liar that forges every mapper signed 13 before it was caught. Each lie was in one piece of 1,920, so spot checks missed them, and it took the first broken seal.
+
+### The simulator against it
+After the upload, three simulated seeds take 1,070 to 1,077 s, where the run on equal lines took 1,061. That flatters the model, whose reads make a tenth more bytes: over the floor it is 8% too fast.
+It regenerates 54 to 62 outputs, against 166. Its upload takes 60 s and not 235, since it gives the client 16 cores and no reads to make. The whole time is 13% too short.
+
+## Three terabytes: a collapse
+1,440 Gbases on 177 machines, with commit 2f36686. There were 400 workers on uneven lines, a fifth of them behind the relay, 8 liars, 10% churn an hour, and 0.3% packet loss.
+To save machines, each of the 64 notaries had **one** core, and we did not rehearse that. A second job of 20 Gbases, with four mappers and four reducers, ran on eight more workers with default limits.
+
+The upload went well: 365 GB in 769 s, bound by the client. The second job's tasks of 5 Gbases had all been committed by the time that we looked. But **no mapper of the large job finished in the next 30 minutes,** and we stopped the run.
+The job neither failed nor gave a wrong answer. It said that it was waiting for an outage to end, and the outage was of its own making:
+
+| Seconds after the acknowledgement | At each notary |
+|---|---|
+| 0 | 800 mappers start, each with about 25 parts on as many notaries. All 400 workers dial it, by two paths each. Its core is full, and it sends no part for about 15 s. |
+| 1 | No request has been acknowledged, so each is hedged at another notary, and a second later at a third. Only acknowledged requests counted towards the limit of two. |
+| 10 | Requests time out. Their connections are dropped, with all that they carried, and dialled again. |
+| 20 | It begins to serve everybody at once. Most requests are now for parts that it must first fetch from another notary. It has a gigabyte in flight, its socket overflows, and its heartbeats wait behind seconds of acknowledgements. |
+| From then on | Other notaries and the coordinators take it for dead. The mappers run late and get rivals, until there are 2,005 attempts. In half an hour it read 128 GB from its disk, for an input of which its share was 6 GB. |
+
+This is a metastable failure: the retries cost more than the first tries, so the overload outlives its cause. Restarting the notaries with a limit of 100 Mbit/s did not end it.
+We had built the rule that redoing must not feed itself into the scheduler, and not into the fetcher. The simulator could not show it, because packets and dials cost it no CPU, and it never asks a notary that lacks the part.
+
+| Mend | Why |
+|---|---|
+| An attempt has at most four requests open with notaries, answered or not. | Silent requests used to take no slot, so that hostile workers could not use them up. Notaries are not hostile, and their silence means overload. |
+| A notary opens two objects at a time for each core, and fetches as many. | The first requests are served soon, and those that are cancelled while they wait cost nothing. |
+| A notary's buffers are 64 MB for each core, and not 4 GB. | When the CPU is the bottleneck no data packet is lost, so congestion control never backs off, and only this bounds the queue. |
+| A notary that lacks a part is asked only after those that have it. | A holder with one queued request counted as slow, so its other parts went to the rest. |
+
+We then did the rehearsal that should have come first: the same 400 workers, 16 notaries of one core, and 60 Gbases. It is harsher, since such a machine can handle only about 8,000 packets, or 5 MB, a second.
+
+| | 2f36686 | With the first three mends, and prefetching |
+|---|---|---|
+| Mappers committed 70 s after the acknowledgement | 0 | 154 |
+| After 155 s | not watched | 285 of 1,200 |
+| Notaries reported as not ready, after about a minute | 15 of 16 | 8 of 16 |
+| A notary's memory | 1.8 GB, on 3 TB | 0.16 GB |
+
+So an overloaded notary now makes progress, but still drops out and comes back. We stopped this run too, to keep the machines' time for a real one. The fourth mend came from it:
+a third of its requests still went to notaries without the part. That one has a unit test, and has not run on separate machines.
+
+## What stands between us and 20 TB
+1. **Three terabytes have to finish,** with two cores for each notary, the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen.
+2. **A busy notary looks dead.** Its heartbeats share a socket with its bulk traffic. The coordinators had the same fault until Raft got a port of its own.
+3. **Every worker dials every notary,** because a mapper's parts are scattered by hash. With 25,000 workers and ten notaries, that is 25,000 connections each.
+4. **One client uploads 500 MB/s here,** so the upload alone is as long as the floor. An import from a bucket is shared among the notaries, but has not been run at this size.
+5. **There is one relay.** It takes about 5 ns of CPU a byte, and at full size, simulated, it carries 2 TB. The scheduler does not prefer workers that need none.
+6. **An idle fleet's uplinks are unknown,** so some of the largest tasks go to the slowest lines. Simulated, the last 1% of the tables takes up to 1,400 s.
