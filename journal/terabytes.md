@@ -54,14 +54,15 @@ It regenerates 54 to 62 outputs, against 166. Its upload takes 60 s and not 235,
 To save machines, each of the 64 notaries had **one** core, and we did not rehearse that. A second job of 20 Gbases, with four mappers and four reducers, ran on eight more workers with default limits.
 
 The upload went well: 365 GB in 769 s, bound by the client. The second job's tasks of 5 Gbases had all been committed by the time that we looked. But **no mapper of the large job finished in the next 30 minutes,** and we stopped the run.
-The job neither failed nor gave a wrong answer. It said that it was waiting for an outage to end, and the outage was of its own making:
+The job neither failed nor gave a wrong answer. It said that it was waiting for an outage to end, and the outage was of its own making.
+The figures below are one notary's. The steps at 1 and 10 s are what the code does under such a delay, and were not traced.
 
 | Seconds after the acknowledgement | At each notary |
 |---|---|
 | 0 | 800 mappers start, each with about 25 parts on as many notaries. All 400 workers dial it, by two paths each. Its core is full, and it sends no part for about 15 s. |
 | 1 | No request has been acknowledged, so each is hedged at another notary, and a second later at a third. Only acknowledged requests counted towards the limit of two. |
 | 10 | Requests time out. Their connections are dropped, with all that they carried, and dialled again. |
-| 20 | It begins to serve everybody at once. Most requests are now for parts that it must first fetch from another notary. It has a gigabyte in flight, its socket overflows, and its heartbeats wait behind seconds of acknowledgements. |
+| 20 | It begins to serve everybody at once. Many requests are now for parts that it must first fetch from another notary. It has a gigabyte in flight, its socket overflows, and its heartbeats wait behind seconds of acknowledgements. |
 | From then on | Other notaries and the coordinators take it for dead. The mappers run late and get rivals, until there are 2,005 attempts. In half an hour it read 128 GB from its disk, for an input of which its share was 6 GB. |
 
 This is a metastable failure: the retries cost more than the first tries, so the overload outlives its cause. Restarting the notaries with a limit of 100 Mbit/s did not end it.
@@ -84,7 +85,7 @@ We then did the rehearsal that should have come first: the same 400 workers, 16 
 | A notary's memory | 1.8 GB, on 3 TB | 0.16 GB |
 
 So an overloaded notary now makes progress, but still drops out and comes back. We stopped this run too, to keep the machines' time for a real one. The fourth mend came from it:
-a third of its requests still went to notaries without the part. That one has a unit test, and has not run on separate machines.
+by the bytes copied, about a third of its requests still went to notaries without the part. That one has a unit test, and has not run on separate machines.
 
 ## What stands between us and 20 TB
 1. **Three terabytes have to finish,** with two cores for each notary, the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen.
