@@ -1,7 +1,8 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
-Entries record what was true when they were written. Start with the first.
+Each opens with a summary, whose **Status** says whether the decision still holds. The rest records what was true when it was written.
+[The glossary](../docs/glossary.md) explains our words. Start with the first entry.
 
 | | |
 |---|---|
@@ -14,7 +15,7 @@ Entries record what was true when they were written. Start with the first.
 
 | | |
 |---|---|
-| [attack](attack.md) | An independent attack: what worked, what did not, how each hole was closed, and what is still open. |
+| [attack](attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
 | [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
 | [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |

@@ -1,5 +1,16 @@
 # The end result against the baseline
 
+- **Problem.** We needed to know whether the first round of work had met its targets, and whether it had improved on the first working version.
+- **Decision.** Run both versions alternately on an idle machine, on the same three seeds, and publish every run.
+- **Result.** With liars and churn a job took 1.30 times as long as with no checks, where running every task twice took 2.33 times. The whole grid used 0.81 of
+  the CPU of the k-mer counter KMC, down from 1.40. The trusted nodes' CPU (0.32 of KMC's, against 0.25) and the sandbox's time (1.68 times native code's,
+  against 1.5) missed their targets.
+- **Status.** Historical: "final" here means commit b384953. These jobs last under a minute, which hid a fault that [longer jobs](long-jobs.md) showed.
+  [slowness.md](slowness.md#figures), [kernel-cpu.md](kernel-cpu.md) and [sandbox.md](sandbox.md) have later figures.
+
+`T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
+runs that a benchmark compares. [measuring.md](../docs/measuring.md) describes the benchmarks.
+
 The baseline is 6bafacd, tagged `baseline`. The final version is b384953. Both ran in turn, as release builds, on a
 32-core AMD EPYC virtual machine that ran nothing else, on seeds 71, 72 and 73. Nothing here is simulated, no run was
 repeated, and every one that finished gave the reference's root.

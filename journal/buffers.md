@@ -1,5 +1,14 @@
 # One bound on what peers can make a runner buffer
 
+- **Problem.** Memory limits applied to each connection or request, and so they multiplied. Six workers that asked for pieces and never read them grew a holder
+  by 885 MB.
+- **Decision.** Give each connection a small buffer of its own, and lend anything more from one bounded pool. When the pool runs short, disconnect the peers
+  that have held the most of it for over 5 s.
+- **Result.** Peers can make a worker buffer 452 MB at most, apart from the gaps listed at the end. Forty hostile keys grew a holder by 153 MB.
+- **Status.** Current. The measured silences date from before [the new fetcher](fetching.md), whose readers no longer give up on a busy holder.
+
+A *leg* is one of the runs that a benchmark compares.
+
 Every limit was by connection or by request, and they multiplied: 5 connections a key, 128 requests each, a buffer of 128 KiB and a
 disk window of 64 for every one, and QUIC's windows besides. Six keys with tickets, which asked and never read, grew a holder by
 **885 MB**. A holder that we dialled could also send 8 MiB that nobody had asked for.

@@ -1,5 +1,13 @@
 # How a client finds a node that works
 
+- **Problem.** A frozen server accepts a connection and then never answers. A client must get past such servers, and yet report within 10 s that the
+  coordinators have no majority.
+- **Decision.** Hedge requests to coordinators after 500 ms, and make every request idempotent. Do not hedge uploads to notaries, but probe the notary's health
+  while a transfer runs.
+- **Result.** A submission took 1.7 s just after the leader was frozen, and was refused after 7.0 s with two of three coordinators frozen. One frozen notary
+  made an upload of 0.56 s take 8.3 s.
+- **Status.** Current. A client now [chooses a part's notaries by its hash](copies.md), and a notary that cannot work [refuses requests](withdrawal.md).
+
 A client must get past nodes that are dead, frozen or catching up, yet give a clear refusal within 10 s when no
 majority is left. Dead nodes and those catching up answer at once. The hard case is a frozen one: the kernel
 accepts the connection, and then nothing happens.

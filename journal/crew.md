@@ -1,5 +1,14 @@
 # Who takes part in a shuffle
 
+- **Problem.** In a shuffle every worker connects to every other. When pieces are small, opening those connections costs more than moving the data.
+- **Decision.** Give a task to a worker that is already in the job's shuffle, if it would finish before a newcomer had connected to all the others.
+- **Result.** The benchmark of 25,000 workers opened about 300,000 connections instead of four million. The price is that a lost worker takes more tasks with
+  it.
+- **Status.** Current, in [`schedule/policy/shuffle`](../crates/schedule/src/policy/shuffle.rs), where the *crew* of this page is called the *shuffle group*.
+  The rules for crowded uplinks are [replaced](fetching.md). Finishing early reducers first failed here, but is [now part of the design](slowness.md).
+
+`T` is a job's time with no checks, liars or churn. A *dial* is the opening of a connection. [measuring.md](../docs/measuring.md) describes the benchmarks.
+
 ## The problem
 A connection costs each end 10 kB of uplink and 1.5 ms of CPU, and a shuffle connects everybody to everybody. At full size
 that is a hundredth of a piece. In `home` the dials weigh over half as much as the data. In the swarm a piece is a

@@ -1,5 +1,11 @@
 # A dashboard that does not grow with the job
 
+- **Problem.** One page must show 400,000 tasks and 25,000 volunteers live, without loading the coordinator or hiding the one task that is in dispute.
+- **Decision.** The coordinator summarizes each stage in at most 96 cells, and one doubtful task colours its whole cell. The page polls less often when replies
+  are slow, and never treats a stranger's text as markup.
+- **Result.** At full size a poll is 6.6 kB, and a job's view takes 57 ms to make in a development build.
+- **Status.** Current. [eta.md](eta.md) explains the headline, and [public-page.md](public-page.md) the page that needs no token.
+
 **The problem.** The page must show 400,000 tasks and 25,000 volunteers, live, from a coordinator that has better
 things to do. A row for each task was out of the question, and counts alone would hide the one task in dispute.
 

@@ -1,5 +1,16 @@
 # The door: who gets a handshake
 
+- **Problem.** When a coordinator died, its workers all reconnected at once and overloaded the others, which then lost their own workers too. Also, one host
+  could keep everybody out by starting handshakes and never finishing them.
+- **Decision.** A coordinator admits 128 QUIC handshakes at a time, shared fairly among source addresses. While it has to turn handshakes away, it lengthens the
+  workers' heartbeat interval by up to four times.
+- **Result.** With the coordinators short of CPU, 95% of 6,000 workers were back in 33 and 68 s in two runs, where before they never were. The price is that a
+  dead worker is noticed later for a while.
+- **Status.** Current.
+
+The *door* is this admission control, a *beat* is a heartbeat, and a *dial* is the opening of a connection. A *leg* is one of the runs that a benchmark
+compares.
+
 With three cores for all coordinators, a leader's death [cost 25,000 workers four minutes](swarm.md). And one host could take all
 2,048 places for handshakes, by never finishing any.
 

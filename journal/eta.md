@@ -8,6 +8,8 @@
   **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 30% of the job.
 - **Status.** Current. The code is [`schedule/forecast`](../crates/schedule/src/forecast.rs).
 
+[The glossary](../docs/glossary.md#measuring) defines *leg*.
+
 ## How an ETA is judged
 
 "Within a quarter of the truth" has two readings, and the benchmarks report both. All figures count from a third of the way between the acknowledgement and the end.

@@ -7,6 +7,8 @@
 - **Result.** 8 timers and 9 special cases, where there were 15 and 19. [slowness.md](slowness.md) has the times of whole jobs.
 - **Status.** Current. The first design is kept [below](#history-the-first-design).
 
+[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
+
 ## The reader
 
 There is one rule: **when every request for a piece is slow, ask another listed holder too.** A request is slow if it has brought nothing for a

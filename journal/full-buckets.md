@@ -1,16 +1,13 @@
 # Buckets as full as at 20 TB
 
-**Problem.** Every benchmark had buckets of a few thousand k-mers. At 20 TB a busy one has ten million. There the reducer took six times
-as long for each base, and a weak k-mer three times the bytes, all of which cross the notaries' link.
-
-**Decision.** Sort *halves of segments* and not k-mers, and cut a large bucket into slices that hold both classes, so that errors can
-still be written as variants. A reducer merges its pieces a few buckets at a time. A mapper sends the gaps between sorted windows,
-and near repeats as variants.
-
-**Result.** At full size the reducer is 3.7 times as fast and the graph task 2.9. Tables are 21% smaller, and the shuffle 17%.
-The shuffle of 6 Gbases of `natural` reads is 14% to 17% smaller.
-
-**Status.** Current.
+- **Problem.** Every benchmark had buckets of a few thousand k-mers. At 20 TB a busy one has ten million. There the reducer took six times
+  as long for each base, and a weak k-mer three times the bytes, all of which cross the notaries' link.
+- **Decision.** Sort *halves of segments* and not k-mers, and cut a large bucket into slices that hold both classes, so that errors can
+  still be written as variants. A reducer merges its pieces a few buckets at a time. A mapper sends the gaps between sorted windows,
+  and near repeats as variants.
+- **Result.** At full size the reducer is 3.7 times as fast and the graph task 2.9. Tables are 21% smaller, and the shuffle 17%.
+  The shuffle of 6 Gbases of `natural` reads is 14% to 17% smaller.
+- **Status.** Current.
 
 ## Measuring a job that we cannot run
 

@@ -1,5 +1,15 @@
 # 20 TB on 25,000 PCs, simulated
 
+- **Problem.** We cannot run 20 TB on 25,000 PCs, but needed to know how long that job would take, and what the checks would add.
+- **Decision.** Run the real ledger and scheduler in virtual time, against a model of the workers and their links.
+- **Result.** Simulated, the job took 1.56 to 1.67 hours without its upload, or 1.06 to 1.12 times as long as with no checks. That ratio flatters the design,
+  since the unchecked job was itself slow.
+- **Status.** Replaced. [The scheduler](slowness.md) and [the model of the network](simulated-network.md) have both been rewritten, and
+  [prefetch.md](prefetch.md) has later figures.
+
+`T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
+runs that a benchmark compares.
+
 This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](slowness.md#figures) has the present figure, 2.55 hours in all.
 
 **Every figure here is simulated,** except real time and the ledger's stall. The ledger and the scheduler are the real

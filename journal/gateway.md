@@ -1,5 +1,15 @@
 # Sessions, gateways and the leader's loop
 
+- **Problem.** 25,000 runners each need a connection, and each answer needs a signature check. The scheduler is one thread, and any message may be lost when a
+  coordinator fails.
+- **Decision.** Every coordinator acts as a *gateway*: it holds runners' sessions and checks their signatures, so the leader only decides. After any broken
+  link, each runner reports again what it holds and runs (its *inventory*).
+- **Result.** A change of leader costs handshakes only for the dead coordinator's own runners. Keeping a silent worker's connection for 15 s kept 1,386 to 1,998
+  of 2,000 starved workers online, where closing it at once kept 9 to 152.
+- **Status.** Current. Handshakes have since been [shared fairly by address](door.md).
+
+A *beat* is a heartbeat.
+
 ## The problem
 25,000 runners need a connection each, every answer needs a signature check, and any message may be lost with a
 gateway or a leader. The scheduler is one thread, and believes what it is told.

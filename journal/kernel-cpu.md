@@ -1,15 +1,12 @@
 # A second round on the kernels' and the seals' CPU
 
-**Problem.** The trusted machines spent three quarters of the CPU of computing the answer themselves, most of it on the three seals. At 2x
-coverage the whole grid used 1.34 times KMC's. And `assay reference` read on one thread and stopped at eight.
-
-**Decision.** Find anchors in lanes of 16 bits, skip the segments that meet no other, and run the reference as a stream on all cores. No
-seal's items, cipher or rules were relaxed.
-
-**Result.** Notaries use 14% less CPU, and the reference 20% less. So **the trusted share rose, from 0.74 to 0.83, and its target of 0.5 is
-missed.** At 2x coverage the grid went from 1.34 to 1.12 times KMC, **and misses 1.0.**
-
-**Status.** Current.
+- **Problem.** The trusted machines spent three quarters of the CPU of computing the answer themselves, most of it on the three seals. At 2x
+  coverage the whole grid used 1.34 times KMC's. And `assay reference` read on one thread and stopped at eight.
+- **Decision.** Find anchors in lanes of 16 bits, skip the segments that meet no other, and run the reference as a stream on all cores. No
+  seal's items, cipher or rules were relaxed.
+- **Result.** Notaries use 14% less CPU, and the reference 20% less. So **the trusted share rose, from 0.74 to 0.83, and its target of 0.5 is
+  missed.** At 2x coverage the grid went from 1.34 to 1.12 times KMC, **and misses 1.0.**
+- **Status.** Current.
 
 ## Whole jobs
 

@@ -1,5 +1,14 @@
 # How k-mers are written down
 
+- **Problem.** Every byte of the shuffle crosses a volunteer's uplink, and every table crosses the notaries' link. Those links limit the job, so its formats
+  must be small.
+- **Decision.** Make each bucket one minimizer of 11 bases, which then need never be sent. Choose the order of minimizers that gives the fewest super-k-mers,
+  and write a sequencing error as a variant of a nearby true path.
+- **Result.** A table took 0.7 bytes for each distinct k-mer, where a sorted list would take about five. The shuffle took 0.55 to 0.67 bytes a base.
+- **Status.** The design is current, but the sizes are not: [full-buckets.md](full-buckets.md) made the formats smaller.
+
+A *segment* is a super-k-mer: consecutive k-mers of a read that share a minimizer. An *anchor* is that minimizer's occurrence.
+
 Links are the scarce thing: a volunteer's uplink carries the shuffle, and the notaries' link carries every table.
 All figures are from `cargo run --release -p assay-tidewater --example stages`, with k = 31, on 150-base reads at
 30x with 0.5% errors: a genome of 450 Mbases (24 mappers) and a skewed metagenome of 1 Gbase (600 x 600).

@@ -1,5 +1,12 @@
 # What the k-mer seals check
 
+- **Problem.** A tally shows that an output holds the right k-mers, but not that it is the one right string of bytes. Checking that by writing the output again
+  cost as much as running the graph task.
+- **Decision.** The seal checks directly that each step of the writer would give the bytes that it sees. Writing the output again remains in the tests, as the
+  reference for that check.
+- **Result.** Sealing takes 57% less CPU for tables and 46% less for shards. The two checks agreed on a million random outputs and over 100,000 damaged ones.
+- **Status.** Current. Read [why-seals.md](why-seals.md) first. [output-limits.md](output-limits.md) adds limits on an output's length.
+
 ## One encoding
 
 A table of paths, variants and Rice codes has many ways to be not quite canonical: a k-mer twice, a path cut short, a

@@ -1,5 +1,13 @@
 # Where the k-mer kernels' time went
 
+- **Problem.** The first k-mer kernels and seals were slow, and seals were half of the CPU of the notaries, which the operator pays for.
+- **Decision.** Remove whole steps, and write plain loops that the compiler vectorizes. There are no hand-written intrinsics, since any difference between two
+  processors would convict an honest worker.
+- **Result.** The three seals took about half the CPU that they had. The trusted nodes went from 0.51 to 0.38 of the CPU of the k-mer counter KMC, and still
+  missed their target of 0.25.
+- **Status.** The approach is current, but the figures are not. [kernel-cpu.md](kernel-cpu.md) and [full-buckets.md](full-buckets.md) have since reworked the
+  scan and the reducer.
+
 The machine was shared and heavily loaded, and the same binary varied by half from one minute to the next. So
 small changes were compared by running both versions *at once on one core*, which repeats to about 2%. Seconds
 below are for 450 Mbases on one thread, from different minutes: read them as a trend.

@@ -1,5 +1,15 @@
 # The lab: real clusters on one machine
 
+- **Problem.** Tests and benchmarks need real clusters with real liars on one machine. They must not collide with each other, or leave processes behind.
+- **Decision.** Each cluster claims a block of ports, and has a guard process that cleans up even after a killed test. A liar is the ordinary worker with hooks,
+  and logs each lie that it tells.
+- **Result.** In each of three campaigns of over 300 jobs with lies, every root was right and no honest worker was convicted. The tests also found that a
+  restarted worker could not be reached.
+- **Status.** Current. [long-jobs.md](long-jobs.md) adds longer benchmarks, and [many-hosts.md](many-hosts.md) clusters on several machines.
+
+`t_vs_floor` is an unchecked job's time over its *floor*, the time that its bytes need on the grid's links. A *leg* is one of the runs that a benchmark
+compares.
+
 Unless marked, figures here come from a development build on a 32-core machine whose load average was between 40 and 270.
 They show that things work, and not how fast.
 

@@ -1,5 +1,11 @@
 # What is ours, though a crate does something like it
 
+- **Problem.** Code that a mature library already provides is more to review and to maintain, and some had been written by hand.
+- **Decision.** Replace it where a crate fits. Keep our own only for a stated reason, such as bounded memory or a canonical encoding.
+- **Result.** Three pieces were replaced, and ten stay. rayon was tried for the reference's threads and taken out again, as it could not be shown to cost
+  nothing.
+- **Status.** Current for the code that it lists. Code that was written later is not covered.
+
 Whatever is not our own idea should come from a library. We read the code for exceptions, and replaced three: picking the
 dashboard's least few (itertools), walking a node's folder (walkdir), and replacing a file of keys (tempfile). These stay.
 

@@ -1,5 +1,12 @@
 # Lineage without pieces in the ledger
 
+- **Problem.** A lie that spoils 3 pieces should cost only the 3 reducers that read them. But the ledger is too small to record a shuffle's 4 million pieces.
+- **Decision.** A commitment names the current roots of the task's inputs, and the ledger keeps no history. When an output is replaced, a notary signs the list
+  of pieces that changed, and only their readers are redone.
+- **Result.** One invariant holds: everybody who is listed on a task signed for the pieces that its inputs hold now. The price is that a lie told on false
+  inputs goes unpunished.
+- **Status.** Current, in [`ledger/work/replace`](../crates/ledger/src/work/replace.rs) and [`ledger/work/lineage`](../crates/ledger/src/work/lineage.rs).
+
 ## The problem
 A lie in 3 pieces must cost 3 reducers, yet the ledger may not know the 4 million pieces. And a dispute must be settled
 from exactly the inputs that the accused signed, although those inputs can be replaced while the dispute is open.

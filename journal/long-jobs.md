@@ -8,6 +8,8 @@
   2 workers of 100 hold a job of 0.7 s for over a minute.
 - **Status.** Current. The figures below are few and were taken on four shared cores; [slowness](slowness.md) tells what was done about them.
 
+[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
+
 ## 658607a, and the first build with the new scheduler
 
 Real processes, and every root was the reference's. **The cores were short in all of these runs**: 75% to 100% busy on average, as builds and other runs shared them. That

@@ -1,5 +1,14 @@
 # NAT, the relay, and peers that restart
 
+- **Problem.** Volunteers are behind NAT, yet must reach each other with no open port and no third party's service. And requests to a peer that had restarted
+  hung on its old connection.
+- **Decision.** The grid runs its own relay, which nodes recognise by a pinned key, and which asks a coordinator whom to admit. A suspect connection is probed,
+  and closed after 2 s of silence.
+- **Result.** Jobs gave the right root behind real NAT routers, directly where hole punching works and through the relay where it does not. The runbook's
+  upgrade step fell from 34 s to 10 s.
+- **Status.** Current, except that the relay [now checks its members again](attack.md#getting-in-the-sandbox-and-the-client), so a suspended worker keeps its
+  connection only for some minutes.
+
 ## Trusting the relay
 Hole punching needs each node to learn its public address, and iroh's relay tells it only over TLS. A public
 certificate needs a domain and a third party; the grid's own authority would add several hundred bytes to every

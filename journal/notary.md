@@ -1,5 +1,13 @@
 # The notary
 
+- **Problem.** Tallies must outlive the notary that made them, yet a few leaked ones are enough to forge a table. And if a notary shares its link evenly, all
+  mappers get their input at the same late moment.
+- **Decision.** Keep tallies encrypted in the store, and make them again from the input whenever they are not found. Send the most urgent part first.
+- **Result.** Two jobs each lost a notary with its disk, and gave the right root. The trusted nodes then used 0.47 of the CPU of the k-mer counter KMC, against
+  a target of 0.25.
+- **Status.** Partly replaced. The encrypted tallies are current. [fetching.md](fetching.md) replaces the queue for parts, and notaries [no longer keep
+  witnesses](copies.md). Saved tallies proved [unsafe below an audited stage](attack.md#the-k-mer-formats-and-users-seals), and are not used there.
+
 ## Tallies at rest
 
 A few leaked tallies are enough to forge a table, and they must outlive the notary that made them, so they go in

@@ -1,16 +1,13 @@
 # No room to pad an output, or to spell it in another way
 
-**Problem.** Two workers of 100 could stretch a job of 0.26 s to 3,158 s, by padding a table with 66 MB and sending it slowly.
-A mapper could also write its true k-mers in another way. That broke no seal, so it was never convicted unless it chose to be,
-and by confessing as the reducers finished it had up to 60 of 100 redone.
-
-**Decision.** Each tally carries two more sums: the bits that its segments take, and a fingerprint of how the k-mers were grouped into
-segments. Notaries hold every claimed length to the first before they fetch a byte, and spot checks compare the second.
-
-**Result.** A mapper's piece has a proven limit, 1.3 to 1.5 times its true length where reads do not repeat. A table's limit is
-about twice the pieces that it read. A piece that is spot-checked must be the honest bytes.
-
-**Status.** Current.
+- **Problem.** Two workers of 100 could stretch a job of 0.26 s to 3,158 s, by padding a table with 66 MB and sending it slowly.
+  A mapper could also write its true k-mers in another way. That broke no seal, so it was never convicted unless it chose to be,
+  and by confessing as the reducers finished it had up to 60 of 100 redone.
+- **Decision.** Each tally carries two more sums: the bits that its segments take, and a fingerprint of how the k-mers were grouped into
+  segments. Notaries hold every claimed length to the first before they fetch a byte, and spot checks compare the second.
+- **Result.** A mapper's piece has a proven limit, 1.3 to 1.5 times its true length where reads do not repeat. A table's limit is
+  about twice the pieces that it read. A piece that is spot-checked must be the honest bytes.
+- **Status.** Current.
 
 ## How we knew
 

@@ -1,5 +1,12 @@
 # Pieces that need not fit in memory
 
+- **Problem.** A kernel may see only verified bytes, whether they come from the network or from the worker's own disk. Neither one piece nor a reducer's 2,000
+  can be assumed to fit in memory.
+- **Decision.** Name each piece by its BLAKE3 hash, keep its Merkle tree in memory, and check each chunk of 16 KiB on every read. Hash an output before it is
+  written, so that a bad disk cannot make its owner sign a wrong root.
+- **Result.** The tree takes 0.6% of a piece's size, and hashing was 1.7% of the nodes' CPU.
+- **Status.** Current. [fetching.md](fetching.md) says whom a reader asks for a piece.
+
 A kernel may see only verified bytes, from the network or from our own disk, and neither one piece nor a reducer's
 2,000 may be assumed to fit in memory.
 

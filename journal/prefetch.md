@@ -8,6 +8,8 @@
   Where the upload takes seconds, as in `pilot` and `miniature`, no time is gained, and a few more bytes are sent.
 - **Status.** Current. The rules are in [`schedule/policy/prefetch`](../crates/schedule/src/policy/prefetch.rs).
 
+[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
+
 ## How we knew
 In a simulated tenth of the full-size job, the notaries' outbound link was 93% full for 3,100 s after the acknowledgement, and the workers' uplinks 5% at most.
 For the 1,905 s before it, both did nothing.

@@ -1,5 +1,11 @@
 # Receipts that no byte can slip past
 
+- **Problem.** `assay result verify` must reject any changed, missing or added byte, in a result or in its receipt, without asking the grid.
+- **Decision.** The grid signs a binary encoding of the receipt, which includes the hash of the result's listing. The verifier demands the one canonical JSON
+  form of it, checks every file, and computes the root again.
+- **Result.** The tests change, remove and add a byte at every position of a receipt, and each is refused. A receipt costs about 170 bytes a file.
+- **Status.** Current. [rotation.md](rotation.md) explains how receipts stay valid when the signing key changes.
+
 `result verify` has to reject any changed, missing or added byte, in the receipt as much as in the data.
 
 **The signature is over postcard, and the file has one spelling.** Signing JSON text would make the receipt a string

@@ -1,5 +1,12 @@
 # The replicated log: speed, failover and space
 
+- **Problem.** The ledger needs about 50,000 small commands a second, a failover well inside 5 s, and no elections merely because a machine is busy.
+- **Decision.** Use Raft, from the openraft library. Batch many commands into each entry, write the log in the background, and let readers use a copy of the
+  state.
+- **Result.** Three members on a busy machine committed 41,000 to 63,000 commands a second from 1,000 callers at the leader. After the leader was killed, writes
+  succeeded again in 1.1 to 1.7 s.
+- **Status.** Current, except that the members are no longer fixed: see [membership.md](membership.md).
+
 The ledger needs about 50,000 small commands a second, a failover well inside 5 s, and no elections just because a machine is
 busy. For lost disks, see [rejoin.md](rejoin.md).
 

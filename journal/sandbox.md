@@ -1,5 +1,13 @@
 # A sandbox whose outcome is the same everywhere
 
+- **Problem.** A worker whose answer differs is convicted. So a user's program must be unable both to harm a volunteer's PC and to tell one honest PC from
+  another.
+- **Decision.** Run it as WebAssembly in wasmtime, with metered instructions (*fuel*), a counted call depth and no floating-point arithmetic. Refuse modules
+  that would be expensive to compile, and never sign a fault of the machine.
+- **Result.** In 100 jobs with colluding liars, every root was right and no honest worker was convicted. A word count takes 1.37 times as long as native code,
+  against an aim of 1.5. An older processor took 1.68, and was not measured again.
+- **Status.** Current, as amended by the last section. [user-seals.md](user-seals.md) runs users' seals in the same sandbox.
+
 **The problem.** A differing answer convicts. So it is not enough that a user's module cannot hurt a volunteer's PC:
 it must be unable to tell one honest PC from another, or its author could frame whoever runs it. wasmtime with floats
 off and fuel on gets most of the way. We went through what is left, one leak at a time.

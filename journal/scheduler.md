@@ -1,5 +1,13 @@
 # A level-triggered scheduler
 
+- **Problem.** Commitments, audits, convictions, losses and failovers all change what should run, in any order. With a handler for each event, every pair of
+  events is a possible race.
+- **Decision.** Make the scheduler level-triggered. Events only record facts and mark tasks as dirty, and one function derives what each dirty task needs. A new
+  leader simply marks every task.
+- **Result.** The simulator found two stalls, in 3,000 and 40,000 seeds, both in the timeouts. The tests caught each of 13 planted bugs.
+- **Status.** The structure is current, in [`schedule/policy/needs`](../crates/schedule/src/policy/needs.rs). The timeouts, called *patience* here, are replaced
+  by [one rule for slowness](slowness.md).
+
 ## The problem
 Commitments, audits, convictions, losses, hedges and failovers all change what should run, in any order and all at
 once. With a handler for each event, each pair of events is a race to get right, and a new leader needs a second

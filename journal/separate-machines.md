@@ -1,5 +1,13 @@
 # Scaling over separate machines
 
+- **Problem.** Every benchmark had run on one machine, with no delay or packet loss. We did not know whether more workers or more notaries make a job faster.
+- **Decision.** Measure on up to 100 workers, each on a machine of its own, with delay and loss. Keep Cubic as the congestion control, but have it ignore a rare
+  loss when the round trip shows no queue.
+- **Result.** Four times the workers finished a job 2.1 times as fast, and twice the notaries served twice the bytes. With liars and churn, jobs took 1.24 to
+  1.62 times as long as with no checks.
+- **Status.** The congestion control is current. The figures date from before [the present scheduler](slowness.md), and [terabyte.md](terabyte.md) has later
+  ones. Workers now [ask the notaries that store a part](copies.md).
+
 Four times the workers finish the same job 2.1 times as fast, and 20 Gbases take about 130 s on 100 of them. Links are the limit:
 the workers' uplinks in a small fleet, and the notaries' as well in a large one. All the jobs on this page gave the root of
 `assay reference`, every liar was convicted, and no honest worker was.

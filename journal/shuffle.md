@@ -1,5 +1,16 @@
 # Three questions about the shuffle
 
+- **Problem.** The shuffle moves most of a job's bytes, over home uplinks, while workers leave. We had to choose how to survive lost outputs, who starts a
+  transfer, and how many mappers to use.
+- **Decision.** Regenerate a lost output instead of keeping replicas. Let reducers pull pieces as soon as they exist. Keep 2,000 mappers at full size, and audit
+  every one.
+- **Result.** On real processes a job took 36 to 38 s with regeneration, and 40 to 45 s with replicas. Simulated at full size, pulling took 3.6 hours and
+  pushing 4.3.
+- **Status.** Partly replaced. Regenerating and pulling are current. [Spot checks](spot-checks.md) replace the audit of every mapper, and
+  [slowness.md](slowness.md) changes when reducers start and how many tasks the planner makes.
+
+`T` is a job's time with no checks, liars or churn. [measuring.md](../docs/measuring.md) describes the benchmarks.
+
 Figures marked *simulated* come from the real ledger and scheduler with modelled links. They were taken with the
 sizes first assumed (0.9 bytes a base across the shuffle, 0.22 in tables), one seed each at full size; the formats have
 since become smaller. Real figures are from `assay lab bench home` on 32 quiet cores, three seeds, sealed, with liars

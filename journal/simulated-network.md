@@ -1,13 +1,15 @@
 # A simulator that runs the real reader
 
-**Problem.** The simulator ran the real ledger and scheduler, but a hand-written imitation of the reader, over links
-that served requests first come, first served. It reported a calm grid where real processes regenerated 627 outputs in
-a job of 356 tasks.
-**Decision.** The code that decides what to ask of whom is a crate without I/O, `assay-fetch`, and the simulator runs it
-over a network that is modelled chunk by chunk.
-**Result.** With the old rules, the simulator shows the same storm as real processes. With the new ones, it is 2 to 13%
-faster than six real runs.
-**Status.** Current.
+- **Problem.** The simulator ran the real ledger and scheduler, but a hand-written imitation of the reader, over links
+  that served requests first come, first served. It reported a calm grid where real processes regenerated 627 outputs in
+  a job of 356 tasks.
+- **Decision.** The code that decides what to ask of whom is a crate without I/O, `assay-fetch`, and the simulator runs it
+  over a network that is modelled chunk by chunk.
+- **Result.** With the old rules, the simulator shows the same storm as real processes. With the new ones, it is 2 to 13%
+  faster than six real runs.
+- **Status.** Current.
+
+[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
 
 ## Why the old model could not see the storm
 

@@ -1,5 +1,13 @@
 # Spot checks, instead of auditing every mapper twice
 
+- **Problem.** One mapper that spoils every piece makes all 2,000 reducers wrong. Auditing every mapper sent the input over the notaries' link up to three
+  times, and still caught such liars too late.
+- **Decision.** Before reducers may read a mapper's output, a notary tallies a secret random sample of its pieces.
+- **Result.** At full size a check reads 51 MB, where an audit reads 1,190 MB. The most harmful lie that is left passes one time in three, and costs 3% of the
+  reducers a second merge. The seals still catch it.
+- **Status.** Current. [output-limits.md](output-limits.md) makes the check exact, and closes the wasteful encoding that is left open below. Every mapper is now
+  audited only if uplinks have capacity to spare.
+
 ## The problem
 One mapper that spoils every piece breaks all 2,000 seals. The first design (last in commit 75fdf9e) audited every mapper,
 and twice once five had been convicted. At full size that sends the input over the notaries' link three times, and since

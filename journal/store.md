@@ -1,5 +1,13 @@
 # The store
 
+- **Problem.** A job's input and its result cannot be recomputed, so they must survive the loss of any one notary and its disk.
+- **Decision.** Store immutable objects by their hash, on notaries chosen by rendezvous hashing, and confirm a save once two have synced it. Each notary pulls
+  what it lacks. Small objects share one append-only file, a *pack*.
+- **Result.** One repair covers an empty disk, an old disk, a corrupt file and a missed write. Packs took the saving of small objects from about 1,500 a second
+  to 20,000.
+- **Status.** Current, with two changes: the input has [two copies](copies.md) and not three, and a notary finds what it lacks [from the
+  ledger](catching-up.md).
+
 Inputs and results cannot be recomputed, so they must outlast any one notary and its disk. All figures here are
 from one 32-core machine that other builds kept at a load of 70 to 130. They show proportions, not best times.
 

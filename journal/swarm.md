@@ -1,5 +1,15 @@
 # The swarm: 25,000 real workers on one machine
 
+- **Problem.** The simulator cannot show whether real coordinators carry 25,000 real workers and 400,000 tasks.
+- **Decision.** Run that many workers on one machine, with tiny inputs. As a result, Raft got a UDP port of its own, tiny pieces are fetched in batches, and a
+  new leader hands out work gradually.
+- **Result.** Jobs finalized with the right root in 166 to 216 s. The largest coordinator took 2.6 GB, and work resumed 3.2 to 3.3 s after the leader was
+  killed. Pieces were about 64 bytes, so no link was tested.
+- **Status.** Those changes are current. The figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md), with which the
+  swarm has been run only with 750 workers.
+
+A *leg* is one of the runs that a benchmark compares. A *dial* is the opening of a connection, a *beat* is a heartbeat, and the *crew* is the shuffle group.
+
 `assay lab bench swarm` finalizes at full size with the reference root, in all three of its legs: 25,000 workers, 400,388
 tasks and 2,000 by 2,000 pieces. [The final code's runs](#on-the-final-code) are at the end. It was first run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
 had six cores between them, notaries six, and workers twenty. Only the second run has the quicker takeover described below.

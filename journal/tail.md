@@ -1,5 +1,15 @@
 # The tail of a sealed shuffle
 
+- **Problem.** With liars and churn, the `home` benchmark took 48 to 50 s against 33 with no checks. For its last ten seconds the uplinks were half idle,
+  because some mapper's output was nearly always lost.
+- **Decision.** Near the end of a shuffle, regenerate a spare copy of any mapper's output that is down to one holder. Also hedge small transfers sooner, and
+  serve notaries first.
+- **Result.** The median time fell from 48.5 to 44.6 s, for 12% more bytes at the notaries. Only the spare copies gained clearly more than the noise.
+- **Status.** Replaced. [slowness.md](slowness.md) removed the spare copies, and [fetching.md](fetching.md) the hedge's timers and the rules for crowded
+  uplinks. Holders still serve notaries first.
+
+`T` is a job's time with no checks, liars or churn. A *dial* is the opening of a connection. [measuring.md](../docs/measuring.md) describes the benchmarks.
+
 ## The problem
 Sealed, `home` took 48 to 50 s against 33 unchecked, and its worst run was over the aim of 1.5. We had [put that down to dials](crew.md).
 A capture of every packet says that this was half of the story.

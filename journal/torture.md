@@ -1,5 +1,12 @@
 # Holding the grid to its promises from outside
 
+- **Problem.** The simulator and the unit tests share their authors' assumptions, so they can miss the same faults as the code does.
+- **Decision.** Run real processes under random faults and liars, and record all that clients send and receive. A separate checker, written from the promises
+  alone, then judges the record.
+- **Result.** It found that a retried submission could be refused for ever, and that refilling a notary was slow. It caught all nine planted bugs. Two runs on
+  30 machines failed through faults of the test's own script.
+- **Status.** Current. The sections are in the order of the runs, and each names its commit, so "final" and "last" mean at that time.
+
 ## The problem
 
 The simulator and the unit tests share their authors' picture of the system. We wanted one check that does not: real

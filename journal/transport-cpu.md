@@ -1,5 +1,15 @@
 # The CPU spent outside the kernels
 
+- **Problem.** In the `home` benchmark the kernels were only a twentieth of the CPU. Most of the rest went on opening connections and sending packets.
+- **Decision.** Use one connection for both directions, probe the path's MTU only once, send several packets at a time, and remember tickets that have been
+  checked.
+- **Result.** The workers used 26% less CPU. The trusted nodes' CPU did not move beyond the noise.
+- **Status.** Partly replaced. Shared connections are current. The mimalloc allocator was [taken out](swarm.md), rate limits now [count every
+  byte](volunteer.md#rates), [fetching.md](fetching.md) sets the turns on a slow link, and a part has [two copies](copies.md) after all.
+
+`T` is a job's time with no checks, liars or churn. `t_vs_floor` is that over the job's *floor*, the time that its bytes need on the grid's links. A *leg* is
+one of the runs that a benchmark compares. A *dial* is the opening of a connection.
+
 In `lab bench home` the kernels are about a twentieth of the CPU. In `lab bench local` the trusted nodes use half as much
 CPU as KMC, and the aim is a quarter. In the first, the workers now use 26% less. The second did not move.
 

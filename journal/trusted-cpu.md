@@ -1,5 +1,12 @@
 # The trusted nodes' CPU, outside the seals
 
+- **Problem.** The coordinators and notaries used 0.44 to 0.50 of the CPU that the k-mer counter KMC needs for the whole job. The target was a quarter.
+- **Decision.** Copy large objects between notaries over TLS on TCP instead of QUIC. Start small Raft batches 25 ms apart, so that each holds more commands.
+- **Result.** These two took the share from 0.41 to 0.34. With spot checks it was 0.23 to 0.24 on one machine and 0.32 on another, so the target counts as
+  missed.
+- **Status.** Both changes are current. [copies.md](copies.md) and [kernel-cpu.md](kernel-cpu.md) have later figures, and [memory.md](memory.md) limits the
+  allocator's arenas.
+
 In `lab bench local` the coordinators and notaries should together use a quarter of KMC's CPU. They used 0.44 to 0.50.
 [Cheaper seals](kmer-seals.md) and no longer auditing every mapper did part of the work. This page is about the rest.
 **The sum is 0.23 to 0.24 on one machine, and [0.32 on another](baseline.md), so we count the target as missed.**

@@ -1,5 +1,14 @@
 # The daemon on a volunteer's PC
 
+- **Problem.** A worker must keep to its owner's limits on cores, disk, memory and bandwidth, without root and on any system. A faulty build must not get its
+  owner convicted.
+- **Decision.** A thread watches the resident memory, and restarts the worker at its ceiling. Rate limits count every byte on the wire. A self-test at each
+  start compares roots with known ones.
+- **Result.** Under a ceiling of 564 MB the process peaked at 565.4. The limiter counts 98% of downloaded bytes and 101 to 102% of uploaded ones. Download
+  limits under 1 Mbit/s could not be kept, and are refused.
+- **Status.** Current in the main. [worker-settings.md](worker-settings.md) changes how pauses and limits work, [worker-page.md](worker-page.md) adds a local
+  page, and [fetching.md](fetching.md) replaces the rules for crowded uplinks.
+
 **Commands reach it through its folder.** A local port would be open to every user of the PC, and sockets and named pipes
 differ between systems. `pause`, `leave` and `status` leave an empty file, and the daemon looks four times a second. A
 pause therefore outlasts a restart. Credit is asked for only when somebody wants the status, so an idle fleet asks nothing.
