@@ -38,7 +38,10 @@ async fn parts_are_spread_over_the_notaries_and_submitted_in_order() {
     let grid = Grid::with(&[Good, Good, Good]).await;
     assert_eq!(submit(&grid, "abcdefghijklmnopqrstu").await.unwrap(), JOB);
     assert_submitted_once(&grid, "abcdefghijklmnopqrstu");
-    assert_eq!(grid.record.lock().unwrap().puts.values().collect::<Vec<_>>(), [&7; 3]);
+    // Each part may go to only two of the three, and ties are broken at random, so the shares can be one off.
+    let puts: Vec<_> = grid.record.lock().unwrap().puts.values().copied().collect();
+    assert!(puts.iter().all(|puts| (6..=8).contains(puts)), "{puts:?}");
+    assert_eq!(puts.iter().sum::<usize>(), 21, "a part was sent twice");
 }
 
 #[tokio::test]
