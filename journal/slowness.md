@@ -5,7 +5,7 @@
 - **Decision.** Readers only report what they lack. The scheduler redoes work when waiting for it is expected to take twice as long
   as a fresh attempt, and deals work as uplinks drain.
 - **Result.** The 40 honest workers now regenerate 13 outputs where they did 566, and a terabyte 166 where it did 6,109. `pilot` takes about half the time, but
-  misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, graph shards are still copied by the ten thousand.
+  misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 5% of the outputs are still made twice.
 - **Status.** Current. It replaces the timers of [scheduler.md](scheduler.md) and the spare copies of [tail.md](tail.md).
   [fetching.md](fetching.md) has the readers' and holders' side.
 
@@ -153,6 +153,7 @@ Real processes, as the median and the worst. Every root was the reference's. **T
   The swarm has been run again only with 750 workers. Its time was about the same, but its shuffle of tiny pieces took 3.9 s where it took 2.1.
 - **The simulator** is 5 to 13% faster than real runs of `pilot`, and 2 to 4% on `saturated`. It regenerates too little on calm lines: 17 where real processes did 36 to 61. See [simulated-network.md](simulated-network.md).
 - **Full size, simulated,** one seed of 49b9169: 2.55 hours, of which the upload is 0.53. The input is sent 1.49 times, and 66,614 of 400,388 outputs are regenerated.
+  With [prefetching](prefetch.md) and the order of reads above, three seeds of 68995b7 take 2.00, 1.71 and 1.64 hours, send the input 1.18 times, and regenerate 20,328, 8,993 and 14,849.
 
 ## What is left
 - **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
