@@ -5,7 +5,7 @@
 - **Decision.** Measure a job in what it needs of three resources: the workers' uplinks, the notaries' links and the workers' cores. The time left is what the most needed one
   would take at full capacity, divided by the recent utilization of the busiest.
 - **Result.** In 8 real legs of `pilot`, the predicted end was never off by more than 24% of the job's time. Measured against the time that was *left*, the aim is
-  **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 30% of the job.
+  **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 38% of the job.
 - **Status.** Current. The code is [`schedule/forecast`](../crates/schedule/src/forecast.rs).
 
 [The glossary](../docs/glossary.md#measuring) defines *leg*.
@@ -86,7 +86,7 @@ These are **simulated**, on seeds that development never saw. Each cell is the w
 | `terabyte` | 2 | 2% | 3% | 96% |
 | `tenth` (of the full-size job) | 1 | 30% | 59% | 24% |
 
-`tenth` was run again after workers began to fetch input during the upload, and gave 28%, 87% and 39%.
+`tenth` was run again after workers began to fetch input during the upload, and gave 28%, 87% and 39%. Three seeds of the full-size job were off by up to 38%, 33% and 24% of the whole time, and by nearly all of the time left.
 
 ## What it cannot see
 
