@@ -5,7 +5,7 @@
   loss when the round trip shows no queue.
 - **Result.** Four times the workers finished a job 2.1 times as fast, and twice the notaries served twice the bytes. With liars and churn, jobs took 1.24 to
   1.62 times as long as with no checks.
-- **Status.** The congestion control is current. The figures date from before [the present scheduler](slowness.md), and [terabyte.md](terabyte.md) has later
+- **Status.** The congestion control is current. The figures date from before [the present scheduler](slowness.md), and [terabyte.md](terabytes.md) has later
   ones. Workers now [ask the notaries that store a part](copies.md).
 
 Four times the workers finish the same job 2.1 times as fast, and 20 Gbases take about 130 s on 100 of them. Links are the limit:
