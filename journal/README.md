@@ -80,6 +80,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [releases](releases.md) | Static programs for three platforms, and what their allocator costs. |
 | [self-update](self-update.md) | Updating workers without trusting the grid or the download site. |
 | [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
+| [new-users](new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [eta](eta.md) | Estimating a job's time left from its bytes, and how far off that has been. |
 | [worker-settings](worker-settings.md), [worker-page](worker-page.md) | Pauses, limits and a data cap that cost the grid little; a local page that only its owner can use, and starting at login. |
 | [dashboard](dashboard.md) | A page that does not grow with the job. |

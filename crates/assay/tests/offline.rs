@@ -128,3 +128,41 @@ fn reconfigure_refuses_another_grid_key_and_writes_nothing() {
     assert_eq!(read("grid/192.0.2.1/coordinator.toml"), installed);
     assert_eq!(read("grid/grid.applied.toml"), settings);
 }
+
+/// The setting `grid_key` is the private key in one file and the public key in the other.
+#[test]
+fn the_operators_files_say_which_grid_key_is_for_users() {
+    let shell = Shell::new();
+    assert_eq!(shell.run("init 192.0.2.1").0, 0);
+    assert_eq!(shell.run("reconfigure").0, 0);
+    let read = |path| fs::read_to_string(shell.path().join(path)).unwrap();
+    assert!(read("grid/grid.toml").starts_with("# Everything here is SECRET."));
+    assert!(read("grid/client.toml").contains("this `grid_key`, which is public"));
+}
+
+#[test]
+fn a_retention_period_that_could_be_months_or_minutes_is_refused() {
+    let (code, _, why) = Shell::new().run("retention set GRID 3m");
+    assert!(code == 2 && why.contains("months or minutes"), "exit {code}: {why}");
+}
+
+#[test]
+fn a_query_of_part_of_a_result_says_what_to_fetch() {
+    let shell = Shell::new();
+    assert_eq!(shell.run("reference --k 11 --out result reads.fa").0, 0);
+    fs::remove_dir_all(shell.path().join("result/graph")).unwrap();
+    for line in ["result query result ACGTACGTTGC", "result export kmers result"] {
+        let (code, _, why) = shell.run(line);
+        assert!(code == 1 && why.contains("without --only"), "{line}: exit {code}: {why}");
+    }
+}
+
+#[test]
+fn a_workers_status_may_be_piped_to_a_reader_that_stops_early() {
+    let (shell, (reader, writer)) = (Shell::new(), std::io::pipe().unwrap());
+    drop(reader);
+    let mut status = Command::new(env!("CARGO_BIN_EXE_assay"));
+    let output =
+        status.args(["worker", "status", "--dir"]).arg(shell.path()).stdout(writer).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

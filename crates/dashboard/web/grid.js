@@ -11,16 +11,18 @@ export const CAUGHT_BY = {
 
 export const CAUSE_UNKNOWN = "The grid cannot tell cheating from faulty hardware, such as bad memory.";
 
+const counted = (number, one, many) => figure(count(number), number === 1 ? one : many);
+
 export const fleet = (fleet) => [
-  figure(count(fleet.workers), "workers online"),
-  figure(count(fleet.cores), "cores"),
-  figure(count(fleet.accounts), "accounts"),
-  figure(count(fleet.notaries), "notaries"),
+  counted(fleet.workers, "worker online", "workers online"),
+  counted(fleet.cores, "core", "cores"),
+  counted(fleet.accounts, "account", "accounts"),
+  counted(fleet.notaries, "notary", "notaries"),
 ];
 
 export const programName = (job) => ({ tidewater: "k-mer count", wasm: "own pipeline" })[job.program] ?? job.program;
 
-export const phase = (job) => html(`span.state.${job.phase}`, job.phase);
+export const phase = (job) => (job.deleted ? html("span.state", "deleted") : html(`span.state.${job.phase}`, job.phase));
 
 export function jobs({ jobs, jobs_total }, selected) {
   const row = (job) =>

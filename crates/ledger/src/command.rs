@@ -156,8 +156,8 @@ pub enum Refusal {
     )]
     OverJobQuota { limit: u32 },
     #[error(
-        "your quota is {} and you use {}, which leaves no room for {} more; free some with `assay job delete`, or ask the \
-         grid's operator", ByteSize(*.limit).display().si(), ByteSize(*.used).display().si(), ByteSize(*.wanted).display().si()
+        "your quota is {} and you use {}, counting what you have uploaded so far. That leaves no room for {} more; free \
+         some with `assay job delete`, or ask the grid's operator", ByteSize(*.limit).display().si(), ByteSize(*.used).display().si(), ByteSize(*.wanted).display().si()
     )]
     OverByteQuota { used: u64, wanted: u64, limit: u64 },
 }

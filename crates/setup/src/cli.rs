@@ -147,6 +147,14 @@ fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
         println!(
             "The grid pauses from the first of these steps until the last, so have the new hosts ready."
         );
+        println!(
+            "Do not wait between the steps, and do not force recovery: no node is ready until the last."
+        );
+    } else {
+        println!(
+            "After each, wait only for its coordinator. Running jobs may wait until the last step, since"
+        );
+        println!("a restarted notary is not ready until the new ones answer. So have the new hosts ready.");
     }
     println!("It has grown once `assay cluster status` shows every node ready, and all copies.");
     if !notary_only && grid.coordinators.len() % 2 == 0 {
@@ -161,11 +169,15 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
     let (grid, hosts) = dir.folder().remove_drained().await?;
     println!("The drain has ended.");
     for host in &hosts {
-        println!(
-            "On {host}: systemctl disable --now assay-coordinator assay-notary; rm -r /etc/assay /var/lib/assay"
-        );
+        // A host may lack the coordinator's unit, and the failure to disable it must not leave the notary running.
+        println!("On {host}:");
+        println!("     systemctl disable --now assay-coordinator     # if it has one");
+        println!("     systemctl disable --now assay-notary && rm -r /etc/assay /var/lib/assay");
     }
     dir.say_how_to_install(&grid);
+    println!(
+        "After each, wait only for its coordinator: copies are confirmed once the last host is installed."
+    );
     if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
         println!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
         println!("     assay replace-host {relay} {relay}=NEW-IP");
@@ -191,6 +203,7 @@ impl Init {
         println!("3. export ASSAY_CONFIG={dir}/client.toml");
         println!("   assay cluster status");
         println!("   assay invitation create NAME-OF-A-VOLUNTEER");
+        println!("4. Volunteers can ask for an account at {}", grid.coordinators[0].url());
         if self.hosts.len() == 1 {
             println!(
                 "\nOne host survives a crash or a power cut, but not the loss of its disk: jobs, results and"

@@ -26,6 +26,15 @@ use crate::{Grid, Node, Status, authority::Authority, edits, host::Host};
 const CONFIG_DIR: &str = "/etc/assay";
 const APPLIED: &str = "grid.applied.toml";
 const DATA_DIR: &str = "/var/lib/assay";
+/// Opens `grid.toml`. Users ask their operator for "the grid key", and the setting of that name is its private half.
+const SECRETS_WARNING: &str = "\
+# Everything here is SECRET. Whoever has this `grid_key`, which is the private key, can forge receipts.
+# The grid key that users need is the public one: it is `grid_key` in client.toml.
+";
+const ROOT_TOKEN_WARNING: &str = "\
+# This `token` is the root token: keep it to yourself, and give each user one from `assay token create`.
+# Users may have the rest: the addresses, the file ca.crt, and this `grid_key`, which is public.
+";
 
 pub struct Folder(pub PathBuf);
 
@@ -209,12 +218,12 @@ impl Folder {
 
     fn write_grid(&self, grid: &Grid) -> Result<()> {
         grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
-        let settings = toml::to_string(grid)?;
+        let settings = format!("{SECRETS_WARNING}{}", toml::to_string(grid)?);
         ["grid.toml", APPLIED].into_iter().try_for_each(|name| self.write(name, &settings))?;
         let api = grid.coordinators.iter().map(Node::url).collect();
         let client =
             ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.roster().first_key() };
-        self.write("client.toml", &toml::to_string(&client)?)?;
+        self.write("client.toml", &format!("{ROOT_TOKEN_WARNING}{}", toml::to_string(&client)?))?;
         for node in &grid.coordinators {
             self.write_role("coordinator", node, &grid.coordinator_config(node))?;
         }

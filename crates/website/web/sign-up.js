@@ -70,7 +70,7 @@ function instructions(invitation) {
   return [
     paragraph("Open the file that you downloaded. A page opens in your browser: paste this code into it, and press Join."),
     copyable("invitation", invitation, "Copy code"),
-    note("Use the same code on each of your PCs. On Linux, first allow the file to run as a program."),
+    note("Use the same code on each of your PCs. On Linux, first allow the file to run as a program. If it is a .deb file, install it, and open assay from your menu."),
     note("In a terminal: ", element("code", {}, "assay worker install --invitation CODE")),
   ];
 }

@@ -1,6 +1,12 @@
 //! `assay worker ...`
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io::{self, Write},
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use assay_kernel::Catalog;
@@ -151,11 +157,9 @@ pub async fn run(
         }
         Command::Status { folder, json } => {
             let report = control::report(&folder.home()?).await?;
-            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+            print(&if json { serde_json::to_string(&report)? } else { report.to_string() })?;
         }
-        Command::Set { folder, changes } => {
-            println!("{}", folder.home()?.change_settings(changes)?.describe())
-        }
+        Command::Set { folder, changes } => print(&folder.home()?.change_settings(changes)?.describe())?,
         Command::Pause { folder, now } => {
             folder.running()?.pause(now)?;
             eprintln!("Paused. `assay worker resume` goes on.");
@@ -304,8 +308,12 @@ async fn open(home: &Home) -> anyhow::Result<()> {
         }
         Err(_) => eprintln!("Its page is at this link. Show it to nobody:"),
     }
-    println!("{link}");
-    Ok(())
+    Ok(print(&link)?)
+}
+
+/// Unlike `println!`, this does not panic on a closed pipe, as in `assay worker status | head -1`.
+fn print(text: &str) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
 }
 
 async fn install(home: &Home, invitation: Option<Invitation>, changes: Changes) -> anyhow::Result<()> {
@@ -319,6 +327,9 @@ async fn install(home: &Home, invitation: Option<Invitation>, changes: Changes) 
     control::retire_older_release(home).await?;
     let report = control::start(home).await?;
     eprintln!("It will use {}. `assay worker` opens its page.", report.settings.describe());
+    if home.has(Note::Paused) {
+        eprintln!("It is still paused, as you left it. `assay worker resume` goes on.");
+    }
     Ok(())
 }
 

@@ -115,7 +115,10 @@ fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) 
             format!("Offline until {}: this month's data is used up", month.resets_on)
         }
         (State::NeedsInvitation, _) => "Waiting for an invitation code".into(),
-        (State::Blocked, why) => format!("Cannot work: {}", why.unwrap_or_default()),
+        (State::Blocked, why) => format!(
+            "Cannot work: {}. It tries again every hour, and at once if you stop it and start it",
+            why.unwrap_or_default()
+        ),
         (State::Leaving, _) => return "Passing its results on to other PCs, before it disconnects".into(),
         (State::Stopped, _) => "Stopped".into(),
         (State::Updating, _) => "Restarting as a newer release".into(),

@@ -22,3 +22,14 @@ fn every_coordinator_shows_the_lie_the_spectrum_and_the_receipt() {
         }
     }
 }
+
+#[test]
+fn a_deleted_job_is_shown_as_deleted() {
+    let (cluster, reads) = (cluster("--workers 2"), Reads::new("1M", 1));
+    let job = cluster.wait(cluster.submit(reads.args("--mappers 2")).unwrap()).unwrap().id.to_string();
+    cluster.command(["job", "delete", &job]).succeed().unwrap();
+    let mut browse = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/browse"));
+    let manifest = cluster.manifest();
+    let page = browse.arg(format!("{}/#token={}", manifest.api[0], manifest.token)).succeed().unwrap();
+    assert!(page.contains(">deleted<") && page.contains("The result was deleted."), "{page}");
+}

@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufWriter, Write},
     num::NonZero,
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
 };
 
@@ -104,8 +104,18 @@ fn check(dir: PathBuf, only: &Selection, pin: &Pin, output: Output) -> anyhow::R
     output.print(&verdict, show::receipt(&verified))
 }
 
-fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result<()> {
+fn ensure_has_graph(dir: &Path) -> anyhow::Result<()> {
     ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
+    ensure!(
+        dir.join("summary.json").exists() && dir.join("graph").exists(),
+        "{} lacks summary.json or graph/. This needs a whole k-mer result: fetch one without --only, into a new folder",
+        dir.display()
+    );
+    Ok(())
+}
+
+fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result<()> {
+    ensure_has_graph(&dir)?;
     if kmers == ["-"] {
         kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
     }
@@ -121,7 +131,7 @@ fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result
 }
 
 fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
-    ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
+    ensure_has_graph(&dir)?;
     let what = match format {
         Format::Graph => Export::Graph,
         Format::Kmers => Export::Kmers,

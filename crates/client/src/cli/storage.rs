@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use assay_api::{NewRetention, QuotaUsage};
 use assay_dataflow::JobId;
 use bytesize::ByteSize;
@@ -89,8 +89,8 @@ pub enum Retention {
     Show,
     /// Delete every result this long after its job was finalized
     Set {
-        /// As in 90d or 1year
-        #[arg(value_name = "TIME", value_parser = humantime::parse_duration)]
+        /// As in 90d, 6months or 1year
+        #[arg(value_name = "TIME", value_parser = parse_period)]
         period: Duration,
         /// Go ahead even if some results are older already, and delete them
         #[arg(long)]
@@ -117,6 +117,13 @@ impl Retention {
         };
         output.print(&retention, text)
     }
+}
+
+/// A bare `m` means minutes, and somebody who meant months would lose every result. So it is refused.
+fn parse_period(text: &str) -> anyhow::Result<Duration> {
+    let mut units = text.split(|letter: char| !letter.is_alphabetic());
+    ensure!(!units.any(|unit| unit == "m"), "m could mean months or minutes: write one of those in full");
+    Ok(humantime::parse_duration(text)?)
 }
 
 const DAY_S: u64 = 24 * 3600;
