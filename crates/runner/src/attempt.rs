@@ -193,7 +193,9 @@ impl Attempt {
         &self,
         work: impl FnOnce(&Room) -> R + Send + 'static,
     ) -> io::Result<R> {
-        let core = self.node.cores.enter(self.turn).await;
+        // A worker keeps to one order for all jobs, since being overtaken could make it look late.
+        let job = self.node.office().map(|_| self.assignment.job);
+        let core = self.node.cores.enter_for(job, self.turn).await;
         let node = self.node.clone();
         let scratch = Scratch::limited(self.node.shelf.scratch(), move |bytes| node.shelf.lease_disk(bytes));
         let room = Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };

@@ -2,13 +2,17 @@
 //!
 //! A runner has more attempts than cores. Sharing evenly would make all of them late, and every
 //! reducer waits for the mappers, so the most urgent attempt takes all that it can use.
+//!
+//! On a notary that order holds within each job, and jobs take turns. A notary accepts a hundred or more attempts at once,
+//! and a user's seal can be slow, so a job that had to wait behind all of another's could wait for hours.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
+use assay_dataflow::JobId;
 use assay_protocol::Duty;
 use tokio::sync::oneshot;
 
@@ -34,7 +38,35 @@ struct Queue {
     /// More than `permits` for a while, after those are reduced.
     taken: usize,
     arrivals: u64,
-    waiting: BTreeMap<(Turn, u64), oneshot::Sender<Permit>>,
+    /// The first is served next. None is empty.
+    waiting: VecDeque<Group>,
+}
+
+/// Waiters that pass in order of urgency.
+struct Group {
+    job: Option<JobId>,
+    waiters: BTreeMap<(Turn, u64), oneshot::Sender<Permit>>,
+}
+
+impl Queue {
+    fn push(&mut self, job: Option<JobId>, turn: Turn, waiter: oneshot::Sender<Permit>) {
+        let at = self.waiting.iter().position(|group| group.job == job).unwrap_or_else(|| {
+            self.waiting.push_back(Group { job, waiters: BTreeMap::new() });
+            self.waiting.len() - 1
+        });
+        self.arrivals += 1;
+        self.waiting[at].waiters.insert((turn, self.arrivals), waiter);
+    }
+
+    /// Takes the most urgent waiter of the first group, and sends the rest of that group to the back.
+    fn pop(&mut self) -> Option<oneshot::Sender<Permit>> {
+        let mut group = self.waiting.pop_front()?;
+        let (_, waiter) = group.waiters.pop_first()?;
+        if !group.waiters.is_empty() {
+            self.waiting.push_back(group);
+        }
+        Some(waiter)
+    }
 }
 
 pub struct Permit(Option<Gate>);
@@ -45,21 +77,22 @@ impl Gate {
             permits: permits.max(1),
             taken: 0,
             arrivals: 0,
-            waiting: BTreeMap::new(),
+            waiting: VecDeque::new(),
         })))
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
     pub fn enter(&self, turn: Turn) -> impl Future<Output = Permit> + Unpin + use<> {
+        self.enter_for(None, turn)
+    }
+
+    /// Like [`enter`](Self::enter), but waiters that name different jobs take turns, however urgent they are.
+    pub fn enter_for(&self, job: Option<JobId>, turn: Turn) -> impl Future<Output = Permit> + Unpin + use<> {
         let (grant, granted) = oneshot::channel();
         let mut queue = self.0.lock().unwrap();
         match self.take_free(&mut queue) {
             Some(permit) => drop(grant.send(permit)),
-            None => {
-                queue.arrivals += 1;
-                let place = (turn, queue.arrivals);
-                queue.waiting.insert(place, grant);
-            }
+            None => queue.push(job, turn, grant),
         }
         futures::FutureExt::map(granted, |permit| permit.expect("a gate with waiters has permits out"))
     }
@@ -86,7 +119,7 @@ impl Gate {
     fn admit_waiters(&self) {
         let mut queue = self.0.lock().unwrap();
         while queue.taken < queue.permits
-            && let Some((_, waiter)) = queue.waiting.pop_first()
+            && let Some(waiter) = queue.pop()
         {
             queue.taken += 1;
             // Not under the lock, since a waiter that gives up at this moment drops its permit inside `send`.
@@ -132,6 +165,21 @@ mod tests {
         assert!(gate.enter(Turn(start)).now_or_never().is_none());
         drop(running);
         assert!(gate.enter(Turn(start)).now_or_never().is_some());
+    }
+
+    #[test]
+    fn jobs_take_turns_however_many_older_attempts_one_of_them_has() {
+        let (gate, start) = (Gate::new(1), Instant::now());
+        let enter = |job, second| gate.enter_for(Some(JobId(job)), Turn(start + Duration::from_secs(second)));
+        let mut running = enter(1, 0).now_or_never().unwrap();
+        let [large_3, large_2, large_1] = [3, 2, 1].map(|second| enter(1, second));
+        let [small_1, small_2] = [60, 61].map(|second| enter(2, second));
+
+        for mut next in [large_1, small_1, large_2, small_2, large_3] {
+            assert!((&mut next).now_or_never().is_none());
+            drop(running);
+            running = next.now_or_never().unwrap();
+        }
     }
 
     #[test]
