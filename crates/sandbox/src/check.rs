@@ -6,16 +6,19 @@
 
 mod mutation;
 
-use std::time::{Duration, Instant};
+use std::{
+    io::BufReader,
+    time::{Duration, Instant},
+};
 
 use assay_commit::Piece;
 use assay_dataflow::{Cover, TaskId};
-use assay_kernel::{Catalog, Fault, InputFile, Seal, Tally, TallyKey, in_parallel};
+use assay_kernel::{Fault, InputFile, Seal, Tally, TallyKey, in_parallel};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
 use self::mutation::mutate;
-use crate::{ReferenceError, UserPipeline, reference::Run};
+use crate::{ReferenceError, Sandbox, UserPipeline, cut::first_record, params::Params, reference::Run};
 
 /// What came of trying one stage's seal.
 #[derive(Debug, Serialize)]
@@ -32,6 +35,9 @@ pub struct StageReport {
     pub mutations_refused: u32,
     /// The first sign that the seal is unsound.
     pub flaw: Option<Flaw>,
+    /// Why the seal refuses an input part of one record, if it does. Any input may end in so short a part, and a short
+    /// part earns little fuel. This is no [`Flaw`], since an author may know that their inputs never do.
+    pub short_part_refusal: Option<String>,
 }
 
 /// Evidence that a seal is unsound.
@@ -54,14 +60,16 @@ pub enum Flaw {
 /// Runs a pipeline on `files`, which should be small, and tries each seal on every honest output and on `mutations`
 /// false ones. The same `seed` gives the same key and mutations.
 pub fn check(
-    catalog: &dyn Catalog,
+    sandbox: &Sandbox,
     user: &UserPipeline,
     files: &[InputFile],
     (mutations, seed): (u32, u64),
     threads: usize,
 ) -> Result<Vec<StageReport>, ReferenceError> {
     let folder = tempfile::tempdir()?;
-    let run = Run::start(catalog, user, files, folder.path())?;
+    let run = Run::start(sandbox, user, files, folder.path())?;
+    // Otherwise the first kernel's time would include this, and on a small sample any seal would look light.
+    sandbox.compile_all(user)?;
     let mut reports = Vec::new();
     for (at, stage) in (0..).zip(&run.pipeline.stages) {
         let times = run.each_task(at, threads, |task| timed(|| run.execute(task)).map(|(_, took)| took))?;
@@ -72,6 +80,7 @@ pub fn check(
             seal_seconds: 0.0,
             mutations_refused: 0,
             flaw: None,
+            short_part_refusal: None,
         });
     }
     let Some(seal) = run.program.seal() else { return Ok(reports) };
@@ -136,8 +145,27 @@ impl Trial<'_> {
             accepted.into_iter().map(|(task, implied, _)| (task, implied)).unzip();
         let refused = in_parallel(mutations, self.threads, |number| self.refuse_a_lie(&honest, number))?;
         report.mutations_refused = refused.into_iter().map(u32::from).sum();
+        report.short_part_refusal = self.refusal_of_short_part(&honest)?;
         self.implied = implied;
         Ok(())
+    }
+
+    /// If notaries tally this stage's input during the upload, shows the seal the first record as a part of its own.
+    fn refusal_of_short_part(&self, tasks: &[Honest]) -> Result<Option<String>, Fault> {
+        let pipeline = &self.run.pipeline;
+        let is_tallied_in_upload = |honest: &&Honest| {
+            honest.task.stage == pipeline.input_stage() && !self.seal.reads_inputs(honest.task.stage)
+        };
+        let Some(part) = tasks.iter().filter(is_tallied_in_upload).find_map(|honest| honest.inputs.first())
+        else {
+            return Ok(None);
+        };
+        let split = Params::of(pipeline).map_err(Fault::Rejected)?.input.split;
+        let record = first_record(split, BufReader::new(part.reader()))?;
+        match self.seal.tally_part(&self.key, &Piece::from_bytes(record)) {
+            Err(Fault::Rejected(cause)) => Ok(Some(cause)),
+            tallied => tallied.map(|_| None),
+        }
     }
 
     /// The seal must accept an honest task. Also returns what that implies for its consumers, and the notary's time.

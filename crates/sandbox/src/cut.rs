@@ -36,6 +36,21 @@ pub fn cut(
     Ok(summaries)
 }
 
+/// The first record of a part that [`cut`] made.
+pub fn first_record(split: Split, mut part: impl BufRead) -> io::Result<Vec<u8>> {
+    let mut record = Vec::new();
+    let lines = match split {
+        Split::RecordBytes(bytes) => return part.take(bytes.into()).read_to_end(&mut record).map(|_| record),
+        Split::Lines => 1,
+        Split::Fasta => 2,
+        Split::Fastq => 4,
+    };
+    for _ in 0..lines {
+        part.read_until(b'\n', &mut record)?;
+    }
+    Ok(record)
+}
+
 fn skip_header(file: &InputFile, contents: &mut Contents, header: &[u8]) -> Result<(), CutError> {
     let mut found = Vec::new();
     let read = contents.reader().take(header.len() as u64).read_to_end(&mut found);

@@ -13,6 +13,7 @@ use assay_kernel::{
 };
 
 use crate::{
+    UserPipeline,
     abi::{Host, Role},
     admit, cut,
     engine::{Compiled, Compiler},
@@ -38,6 +39,13 @@ impl Sandbox {
     /// refuses something. **A notary must never use it**, since a seal could then tell its secrets.
     pub fn for_author(show: impl Fn(&str) + Send + Sync + 'static) -> Self {
         Self { author: Some(Arc::new(show)), ..Self::default() }
+    }
+
+    /// Compiles each of a pipeline's modules now, instead of in the first task that needs it.
+    pub(crate) fn compile_all(&self, user: &UserPipeline) -> Result<(), Fault> {
+        let kernels = params_of(&user.draft)?.kernels;
+        let mut entries = kernels.iter().flat_map(Kernel::entries);
+        entries.try_for_each(|entry| self.compiler.compile(&user.attachments[entry.module]).map(drop))
     }
 }
 

@@ -45,13 +45,29 @@ impl Command {
         let stages = assay_sandbox::check(&authors_sandbox(), &user, &files, (mutations, seed), threads)?;
         let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));
         output.print(&json!({ "flawed": flaw.is_some(), "stages": stages }), table(&stages))?;
+        stages.iter().for_each(warn_of_short_parts);
         match flaw {
-            Some((stage, flaw)) => bail!("stage \"{stage}\": {flaw}"),
+            Some((stage, flaw)) => {
+                bail!(
+                    "stage \"{stage}\": {flaw}\ndocs/pipelines.md lists what a seal must do, and what fuel it gets."
+                )
+            }
             None => {
                 eprintln!("No flaw was found. That is no proof: docs/pipelines.md lists what a seal must do.")
             }
         }
         Ok(())
+    }
+}
+
+fn warn_of_short_parts(report: &StageReport) {
+    if let Some(cause) = &report.short_part_refusal {
+        eprintln!(
+            "warning: stage \"{}\": the seal refuses a part of one record: {cause}\n\
+             An input's last part can be that short, and the grid would then refuse the upload at its end. A short part \
+             earns little fuel, and side inputs earn none.",
+            report.stage
+        );
     }
 }
 

@@ -154,7 +154,7 @@ fn the_cost(job: &Job, stages: &[StageTaint], confirmed: u32) -> String {
     let spared: u32 = stages.iter().map(|cost| cost.spared).sum();
     let cost = match shares.as_slice() {
         [] => "It tainted no task of this job.".into(),
-        _ => format!("It tainted {}, and spared the other {spared}.", shares.join(", ")),
+        _ => format!("It tainted {}, and spared {spared} of the job's tasks.", shares.join(", ")),
     };
     match confirmed {
         0 => cost,

@@ -1,7 +1,10 @@
 //! Seals that try to leak what they see, to wear a notary out, or to vouch for what they have not read.
 
+use std::io::Cursor;
+
 use assay_dataflow::Cover;
-use assay_kernel::{Cancellation, Tally, TallyKey};
+use assay_kernel::{Cancellation, InputFile, Tally, TallyKey};
+use assay_sandbox::check;
 
 use super::*;
 
@@ -218,4 +221,25 @@ fn no_seal_below_an_audited_stage_relies_on_saved_tallies() {
     };
     assert_eq!(reads_inputs(""), [true, true]);
     assert_eq!(reads_inputs("seal = 'tally'"), [false, false]);
+}
+
+/// A seal that works through a large side input passes on a sample of full parts, and fails at the end of a real upload.
+#[test]
+fn check_tells_of_a_seal_that_has_too_little_fuel_for_a_short_last_part() {
+    let short_part_refusal = |turns: u32| {
+        let read = "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 1000000)))";
+        let count_down = "(loop $again (br_if $again (local.tee $n (i32.sub (local.get $n) (i32.const 1)))))";
+        let seal = format!(
+            r#"(func (export "run_implies") (param i32 i32 i32 i32) (local $n i32)
+                {read} (local.set $n (i32.const {turns})) {count_down})
+            (func (export "run_tally") (param i32 i32 i32 i32) {read})"#
+        );
+        let user = super::read(&format!("{ONE_STAGE}seal = 'tally'"), &module("", &seal)).unwrap();
+        let lines = InputFile::new("lines", || Ok(Box::new(Cursor::new("a\n".repeat(400_000)))));
+        let report = check(&Sandbox::for_author(|_| {}), &user, &[lines], (0, 0), 1).unwrap().remove(0);
+        assert!(report.flaw.is_none(), "{report:?}");
+        report.short_part_refusal
+    };
+    assert_eq!(short_part_refusal(1000), None);
+    assert!(short_part_refusal(100_000_000).unwrap().contains("units of its fuel"));
 }
