@@ -26,6 +26,7 @@ mod pipelines;
 mod prefetch;
 mod public;
 mod scientist;
+mod screen;
 mod self_update;
 mod snakemake;
 mod storage;

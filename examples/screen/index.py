@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""Cuts a reference into seeds that do not overlap, and sorts them.
+
+usage: index.py REFERENCE.fa[.gz]    writes the side inputs reference.names and reference.seeds
+"""
+import gzip
+import re
+import struct
+import sys
+
+SEED_BASES = 31
+FORWARD, COMPLEMENT = str.maketrans("ACGT", "0123"), str.maketrans("ACGT", "3210")
+
+
+def seeds(bases):
+    for seed in re.findall(f"[ACGT]{{{SEED_BASES}}}", bases.upper()):
+        yield int(min(seed.translate(FORWARD), seed[::-1].translate(COMPLEMENT)), 4)
+
+
+def main(path):
+    with (gzip.open if path.endswith(".gz") else open)(path, "rt") as file:
+        records = [record.partition("\n") for record in re.split("^>", file.read(), flags=re.MULTILINE)[1:]]
+    if not records:
+        sys.exit(f"{path} is not FASTA")
+    entries = set()
+    for number, (_, _, lines) in enumerate(records):
+        entries.update((seed, number) for seed in seeds("".join(lines.split())))
+    with open("reference.names", "w") as file:
+        file.writelines(header.split()[0] + "\n" for header, _, _ in records)
+    with open("reference.seeds", "wb") as file:
+        file.writelines(struct.pack(">QI", *entry) for entry in sorted(entries))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    main(sys.argv[1])
