@@ -238,3 +238,30 @@ or dead made a job of under a second take up to 6.3 s. The two slow ends were no
 On a917b0b the scripts had found three faults that the torture does not look for, all mended in acb76df and checked again: `job explain` took 166 s to name
 an outage that kept mappers from their input; a *running* job whose input was lost waited without a word; and a killed upload from a
 pipe sent its small parts again. Also on a917b0b, and not repeated, jobs outlasted 14 minutes without two notaries, and 11 without any trusted node.
+
+## After deletion, quotas, growth and upgrades
+
+An independent check of 3b9aa8f, with one unused method removed. The three runs were made once, side by side on one machine.
+
+| | Jobs | Faults | Lies | Convictions | Slowest end after a calm | Violations |
+|---|---|---|---|---|---|---|
+| `lab torture --seconds 400 --seed 8301` | 441 | 585 | 423 | 74 | 27 s | 0 |
+| `lab torture --changes --seconds 420 --seed 8302` | 387 | 424 | 347 | 27 | 19 s | 0 |
+| A second checker, for 600 s | 284 | 558 | 290 | 43 | 15 s | 0 |
+
+The second checker is a script that was written from the documents, and is not in the repository. It took a grid from one host to three, five and
+three, rotated both secrets, and upgraded to the pretend next release. Meanwhile it killed or paused trusted nodes 191 times, and emptied or rolled back
+their disks 55 times. Its clients used names and retried keys, deleted 145 jobs, and were refused 701 times by a quota. At the end, a retention period deleted 120 results.
+Every root was the reference's, no deletion was undone, no notary kept a deleted job's folder, and no quota was passed. All 13 submissions
+without a majority were refused, within 7.0 s. It noticed each of 22 edits to its record.
+
+A build from before ba93031 had passed both tortures (637 jobs, 620 faults) and three runs of the script (643 jobs, 1,307 faults). On that build,
+giving up an unfinished upload freed the prefetched parts and the notaries' copies within 8 s. The script's first trial raised 82 false alarms. It compared
+shards byte for byte, as the guides then suggested, but shards follow the plan. It now compares the root, the summary, the spectrum and the exported k-mers.
+
+**The fault tests that changed were reviewed,** and are as strict as before: the torture's rules for receipts and for a notary's missing copies, the model of
+rejoining, the restart of five, the runbook and the simulator's limits. The simulator's profiles now prefetch during the upload, so those limits guard that workload. The prefetching
+tests also pass at their first rate, 130 kB/s. One test that has no faults was loosened: the shares of an upload may be one part off.
+
+**Not checked:** separate machines, power cuts, buckets, the relay, wrong clocks, and jobs of more than 12 Mbases. Deletion, retention, quotas and upgrades met no partition or hung
+disk. Nothing checked how *late* a result may expire. From reading the code, each new leader starts that timer afresh, so frequent elections can delay it beyond ten minutes.
