@@ -109,16 +109,6 @@ impl Runner {
         self.wait_for(|contact| contact.refusal.clone()).await
     }
 
-    /// Waits until the grid says that this release is too old to join, and returns the oldest that it supports. The
-    /// runner goes on trying meanwhile.
-    pub async fn too_old(&self) -> String {
-        self.wait_for(|contact| match &contact.incompatible {
-            Some(Incompatible::TooOld { oldest_release, .. }) => Some(oldest_release.clone()),
-            _ => None,
-        })
-        .await
-    }
-
     /// While paused it runs no kernel, and gives up those that were under way. It still serves its shelf.
     pub fn set_paused(&self, paused: bool) {
         self.node.agenda.set_cores(if paused { 0 } else { self.node.limits().cores });
