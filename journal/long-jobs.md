@@ -61,6 +61,13 @@ long job ran on full cores, where a short job that no liar touched took up to 17
 | `silent` | 19 | 10.3, 11.8, 10.7 | 892 |
 | `sink` | 19 | 10.5, no chance, 10.6 | 833 |
 
+The long job was run on two more seeds with 68995b7, all ten fleets at once. Every root was right. With seed 1, the worst attack takes 1.16 times the calm time at the median, and 1.35 at worst.
+
+| Seed | Calm | The target | `confess` | `slow:2000` | `silent` | `sink` |
+|---|---|---|---|---|---|---|
+| 2 | 724 | 1,115 | 723 | 837 | 718 | 728 |
+| 3 | 628 | 973 | 612 | 722 | 723 | 615 |
+
 Two liars of 100 get a task in few short jobs, so each figure rests on one to three of them. Since spot checks take only a mapper's exact bytes, `confess` is caught before
 any reducer reads it, and `three` is the nearest attack that is left. Two fleets always differ by who gets which task, so small differences here mean nothing.
 

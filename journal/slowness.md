@@ -122,7 +122,8 @@ We had taken the copies for the disease. They were a symptom: a holder that was 
 | Named constants | 50, in 13 files | 71, in `params.rs`. Some had been bare numbers, and dealing by bandwidth and disk is new. |
 | Structure | One type with 102 methods, in a cycle of 12 files | State, policies that change nothing, and steps that apply them |
 
-So there are somewhat fewer rules, but more numbers, and the crate is longer than it was.
+Backup tasks have since added a special case, and with prefetching there are now 79 constants.
+So there are hardly fewer rules, and more numbers, and the crate is longer than it was.
 
 ## Figures
 Real processes, as the median and the worst. Every root was the reference's. **The two sides were not run alternately:** 658607a had two seeds of `pilot` and one of `saturated`, on a busy machine.
@@ -146,7 +147,7 @@ Real processes, as the median and the worst. Every root was the reference's. **T
 - **Disks of twice the need** on `saturated`: no attempt was given up, and no task went to a notary.
 - **Failing lines,** one run of aa80d72: 352 s, which is 1.76 times the floor, with 70 regenerated. Before a reducer's clock started on being overtaken, one ran alone for the last 80 s.
 - **Our own liars** ([long-jobs.md](long-jobs.md)), before the independent attack. On a job of a second, the worst of ten attacks took 10.5, 17.4 and 10.7 s on three seeds, against a bound of about 31.
-  On a job of 660 s, six attacks took 700 to 892 s against a bound of 1,020, on one seed.
+  On a job of 660 s, six attacks took 700 to 892 s against a bound of 1,020. On two more seeds, the worst of four took 1.15 and 1.16 times the calm time.
 - **`dispatch`,** alternately with 658607a: 24,500 tasks a second (worst 24,400), against 25,100 (21,100).
   **`home` has become slower where cores are short.** Its 350,000 pieces are of 2 kB. On 8 busy cores, in one run each, the sealed leg took 97 s against 64, and the unchecked
   one 89 against 45. The workers used 517 CPU-seconds where they had used 385. We have not found why.
