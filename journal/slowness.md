@@ -112,6 +112,10 @@ and their own link was 13% used. Now holders take turns, by start-time fair queu
 | In the order of the tasks | 7,269; 7,346; 7,407; 7,393; 7,118 | 3,778; 1,445; 1,609; 906; 3,388 |
 | Holders in turn | 6,855; 6,905; 6,632; 7,395; 6,677 | 1,930; 1,011; 2,426; 644; 2,487 |
 
+**That gain had a price which the simulator did not show.** The swarm's 396,000 shards are a few hundred bytes each, and with holders interleaved, seals fell to 1,260 a second, probably because each needed a dial.
+The full swarm ran out of its 712 s. A turn is now a whole second of a holder's uplink, so tiny shards keep the order of their tasks. With 5,000 real workers and 79,200 shards, in one run each, the job took 30 s where it had taken 76.
+The full swarm has not been run since, and the simulated figures in this entry are from before this change.
+
 We had taken the copies for the disease. They were a symptom: a holder that was asked for 200 shards at once owed more than a minute, and so looked slow.
 
 ## Fewer mechanisms?
@@ -149,9 +153,9 @@ Real processes, as the median and the worst. Every root was the reference's. **T
 - **Our own liars** ([long-jobs.md](long-jobs.md)), before the independent attack. On a job of a second, the worst of ten attacks took 10.5, 17.4 and 10.7 s on three seeds, against a bound of about 31.
   On a job of 660 s, six attacks took 700 to 892 s against a bound of 1,020. On two more seeds, the worst of four took 1.15 and 1.16 times the calm time.
 - **`dispatch`,** alternately with 658607a: 24,500 tasks a second (worst 24,400), against 25,100 (21,100).
-  **`home` has become slower where cores are short.** Its 350,000 pieces are of 2 kB. On 8 busy cores, in one run each, the sealed leg took 97 s against 64, and the unchecked
-  one 89 against 45. The workers used 517 CPU-seconds where they had used 385. We have not found why.
-  The swarm has been run again only with 750 workers. Its time was about the same, but its shuffle of tiny pieces took 3.9 s where it took 2.1.
+- **`home`,** alternately with 658607a on 32 cores, three seeds of 68995b7: the sealed leg takes 40.3 s (worst 41.1) against 44.2 (44.4), and the unchecked one 27.3 against 33.3.
+  So both are faster, but **the price of trust is worse,** 1.45 (1.50) against 1.33 (1.37). Where cores are short it is slower: on 8 busy cores, in one run each, the sealed leg took 97 s against 64. We have not found why.
+- **The swarm** with 750 workers took about the same time, but its shuffle of tiny pieces took 3.9 s where it took 2.1.
 - **The simulator** is 5 to 13% faster than real runs of `pilot`, and 2 to 4% on `saturated`. It regenerates too little on calm lines: 17 where real processes did 36 to 61. See [simulated-network.md](simulated-network.md).
 - **Full size, simulated,** one seed of 49b9169: 2.55 hours, of which the upload is 0.53. The input is sent 1.49 times, and 66,614 of 400,388 outputs are regenerated.
   With [prefetching](prefetch.md) and the order of reads above, three seeds of 68995b7 take 2.00, 1.71 and 1.64 hours, send the input 1.18 times, and regenerate 20,328, 8,993 and 14,849.

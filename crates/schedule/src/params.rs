@@ -76,6 +76,8 @@ pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
+/// When notaries read outputs, holders take turns of this much of their uplinks. That is many times what a dial costs.
+pub const READ_TURN: Duration = seconds(1);
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
 /// An account may have this many times as many workers at work as the median account has here, and one more for each so many
