@@ -101,7 +101,7 @@ We staged the attack on the real ledger, with `f` = 0.1 and two auditors, over 4
 | What the receipt used to say | 0.001 |
 | Measured, under the old rules | 0.170 |
 | Measured, now that every second retry takes one more auditor | 0.065 |
-| What the receipt says now ([`risk.rs`](../crates/dataflow/src/risk.rs)) | 0.074 |
+| What the receipt says now ([`risk.rs`](../crates/core/dataflow/src/risk.rs)) | 0.074 |
 
 The price is one more run a task at the default terms (7 for 1,000 tasks), and three more for 13 tasks at `f` = 0.2.
 
@@ -118,7 +118,7 @@ These use up a server's memory, disk, connections or time.
 | Commit a huge table. | It could pour 256 times the whole job's packed input onto a notary. | Beyond 64 times its task's share, two auditors must agree first. | `a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in` |
 | Ask a holder for pieces, and never read them. | Six keys took 885 MB of a real process. | [One bound on all buffers](buffers.md). | `readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it` |
 | Announce long piece tables to a notary, and send nothing. | Every reducer's question waited behind them all: 250 s behind 100, in a test of the budget alone. | Only one long frame waits for the pool at a time, which makes it 5 s. [Long tables still wait](#still-open). | `a_short_frame_does_not_wait_for_all_who_have_announced_long_ones` |
-| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/notary/src/http/hall.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `uploads_that_come_by_the_drop_shut_nobody_out` |
+| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/nodes/notary/src/http/hall.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `uploads_that_come_by_the_drop_shut_nobody_out` |
 | Start two imports, and never read their progress. | They held both turns, and another submitter was refused. | Each submitter gets one turn. An import waits a minute for its client, and 0.1 s more for each part. | `one_submitter_cannot_take_every_turn_to_import` |
 | Submit a module that is slow to compile. | One lock was held for every compilation. A task whose module was ready waited behind 20 s for each other core, on a core that a k-mer task could have had. | A lock for each module. | `a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once` |
 | Submit a module that never ends. | It ran on for up to ten minutes after its attempt. | wasmtime's epochs stopped it, and [now its fuel does](sandbox.md). | `a_silent_module_stops_when_its_attempt_ends_and_no_other_notices` |
@@ -138,9 +138,9 @@ port itself and accepts every handshake: its `accept_conn_limit` is not implemen
 | Fill a module's segments and globals, which wasmtime compiles into one more function, or repeat `memory.grow`. | Admission counted none of these: see below. | Limits on each, and no arithmetic in constants. That made version 2 of the sandbox. | `what_sets_a_module_up_is_bounded_like_its_code` |
 | Open a WebSocket to the relay, and never show a key. | Its library waits for ever. 3,000 strangers took 3.3 GB in the process that held both ends, and were all still there 40 s later. | We accept its connections ourselves, under the HTTP servers' limits. The same crowd took 1.2 GB, and was hung up on. A member from another address still got in. | `a_stranger_that_never_shows_a_key_is_hung_up_on` |
 | Stay connected to the relay after a revocation. | It asked about a member only on connecting, so a revoked one went on using it. | It asks again, with five minutes between rounds. | `a_member_that_never_hangs_up_is_put_out_once_its_invitation_is_revoked` |
-| Subvert the relay. | It ran as the coordinator's user, and could read every key and the ledger. | It has a user of its own, with one file. This was tried with the stand-in for systemd, and not the real one. | [`runbook.sh`](../crates/assay/tests/hosts/runbook.sh) |
+| Subvert the relay. | It ran as the coordinator's user, and could read every key and the ledger. | It has a user of its own, with one file. This was tried with the stand-in for systemd, and not the real one. | [`runbook.sh`](../crates/nodes/assay/tests/hosts/runbook.sh) |
 | Write a pipeline whose files look like the k-mer job's, or whose stages' names steer a terminal. | `result verify` named neither the program nor the risk. The verdicts were shown, but no such module was written. | It names both. Names are printable, and so is the verdict. | `a_stages_name_is_printable`, `the_price_is_told_first_and_the_receipt_states_the_terms` |
-| Name result files that clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. | They were valid. A fetch would write one over the other, or always fail. | [`paths.rs`](../crates/dataflow/src/paths.rs) refuses them. | `no_file_of_a_result_can_take_anothers_place` |
+| Name result files that clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. | They were valid. A fetch would write one over the other, or always fail. | [`paths.rs`](../crates/core/dataflow/src/paths.rs) refuses them. | `no_file_of_a_result_can_take_anothers_place` |
 | No attacker: fetch twice into one folder. | The second fetch was let in. It deleted what the first had gathered, and the first could go on to report success. | A lock. | `two_fetches_cannot_share_a_folder` |
 
 These are the costs of compiling, on a busy machine with dependencies at `opt-level = 2`. Every notary that judged such a task would have paid too.
@@ -260,7 +260,7 @@ Every figure in this section is **simulated**, and is of the scheduler and reade
 |---|---|
 | Three workers misuse their sessions, up to ten times a second each: they rejoin, replay tickets, claim and drop outputs, and complain of everybody (`no_misuse_of_sessions_keeps_a_job_from_finalizing`). | All 3,000 seeds finalized rightly, and 200 ran with the tests. With the limit on claims taken out, seed 123 was the first to stall. |
 | Up to 13 colluders each keep a random set of *steady* habits, since random misuse had never kept anything up for long enough. | The scheduler stalled on 321 seeds before we stopped the search. With the mends all 40,000 finalized, the slowest in 5.7 hours. Drippers were left out, as 14 of 3,000 seeds stalled with them in. |
-| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`habits.rs`](../crates/sim/tests/habits.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
+| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`habits.rs`](../crates/testing/sim/tests/habits.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
 | The real reader's plan, with up to four holders that each have their own rate and their own moment to hang up. | In 20,000 cases the piece came, or a complaint went, within three tries a holder. Under 128 B/s a transfer failed, under 20 kB/s it was complained of after two minutes, and above that it ended. |
 
 Honest runs got no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before the mends for drippers, and 1.59, 1.69 and 1.66 after. The reader changed between the two as well.

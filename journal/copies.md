@@ -14,7 +14,7 @@ A client sent each part to any notary, which wrote it to three. A worker then as
 it first, and did so again for each later reader. And a write that took over a second was hedged with a fourth copy, just when
 the links were full.
 
-Now [placement](../crates/protocol/src/placement.rs) is public. The client sends a part to whichever of its two holders it has given
+Now [placement](../crates/core/protocol/src/placement.rs) is public. The client sends a part to whichever of its two holders it has given
 less, and that one sends it to the other. Workers ask the holders first. Any notary still takes or serves any part, so a
 wrong guess costs only bytes. A large write waits for its holder until pings show that it is gone.
 

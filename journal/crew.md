@@ -4,7 +4,7 @@
 - **Decision.** Give a task to a worker that is already in the job's shuffle, if it would finish before a newcomer had connected to all the others.
 - **Result.** The benchmark of 25,000 workers opened about 300,000 connections instead of four million. The price is that a lost worker takes more tasks with
   it.
-- **Status.** Current, in [`schedule/policy/shuffle`](../crates/schedule/src/policy/shuffle.rs), where the *crew* of this page is called the *shuffle group*.
+- **Status.** Current, in [`schedule/policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs), where the *crew* of this page is called the *shuffle group*.
   The rules for crowded uplinks are [replaced](fetching.md). Finishing early reducers first failed here, but is [now part of the design](slowness.md).
 
 `T` is a job's time with no checks, liars or churn. A *dial* is the opening of a connection. [measuring.md](../docs/measuring.md) describes the benchmarks.

@@ -6,7 +6,7 @@
   would take at full capacity, divided by the recent utilization of the busiest.
 - **Result.** In 8 real legs of `pilot`, the predicted end was never off by more than 24% of the job's time. Measured against the time that was *left*, the aim is
   **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 38% of the job.
-- **Status.** Current. The code is [`schedule/forecast`](../crates/schedule/src/forecast.rs).
+- **Status.** Current. The code is [`schedule/forecast`](../crates/core/scheduler/src/forecast.rs).
 
 [The glossary](../docs/glossary.md#measuring) defines *leg*.
 

@@ -3,7 +3,7 @@
 - **Problem.** A reader judged its holders by fixed rates and waits. An honest uplink shared by 2,000 readers is under any such rate,
   and an attacker stays just over it. Every piece also arrived at the same late moment, since an uplink was shared evenly.
 - **Decision.** A reader has no deadline and makes no complaint. It asks a second listed holder when the first is slow, and reports what
-  it lacks. A holder sends whole pieces, oldest attempt first. Both policies are one pure crate, [`fetch`](../crates/fetch/src/lib.rs), which the simulator runs too.
+  it lacks. A holder sends whole pieces, oldest attempt first. Both policies are one pure crate, [`fetch`](../crates/core/fetch/src/lib.rs), which the simulator runs too.
 - **Result.** 8 timers and 9 special cases, where there were 15 and 19. [slowness.md](slowness.md) has the times of whole jobs.
 - **Status.** Current. The first design is kept [below](#history-the-first-design).
 

@@ -11,7 +11,7 @@
 
 ## Measuring a job that we cannot run
 
-A segment depends only on the 20 bases on each side of its anchor. So [`lab/loci`](../crates/tidewater/src/lab/loci.rs) makes just the
+A segment depends only on the 20 bases on each side of its anchor. So [`lab/loci`](../crates/programs/tidewater/src/lab/loci.rs) makes just the
 stretches of reads around 64 neighbouring anchors, with as many loci as a genome of 317 Gbases gives them, and with the errors that make or
 spoil an anchor. They go through 2,000 real mappers, one reducer, its graph task and both seals:
 

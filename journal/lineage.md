@@ -5,7 +5,7 @@
   of pieces that changed, and only their readers are redone.
 - **Result.** One invariant holds: everybody who is listed on a task signed for the pieces that its inputs hold now. The price is that a lie told on false
   inputs goes unpunished.
-- **Status.** Current, in [`ledger/work/replace`](../crates/ledger/src/work/replace.rs) and [`ledger/work/lineage`](../crates/ledger/src/work/lineage.rs).
+- **Status.** Current, in [`ledger/work/replace`](../crates/core/ledger/src/work/replace.rs) and [`ledger/work/lineage`](../crates/core/ledger/src/work/lineage.rs).
 
 ## The problem
 A lie in 3 pieces must cost 3 reducers, yet the ledger may not know the 4 million pieces. And a dispute must be settled

@@ -20,7 +20,7 @@ that can use only the relay sees a bad invitation as a timeout. With the door fo
 removed, the relay's test fails.
 
 ## Real NATs
-`crates/assay/tests/hosts/nat.sh` puts each worker behind its own nftables router, all with the same private address.
+`crates/nodes/assay/tests/hosts/nat.sh` puts each worker behind its own nftables router, all with the same private address.
 On a job of 1 Mbase, in one run:
 
 | Routers | Bytes straight from home to home | Root |

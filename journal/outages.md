@@ -20,7 +20,7 @@ cost. After 13 failures the scheduler took the output for one that no notary can
 of a few minutes would have left every waiting table to the notaries.
 
 ## The rule
-[`FailureKind`](../crates/protocol/src/failure.rs) sorts failures by what would mend them, and [`retry`](../crates/schedule/src/policy/retry.rs) acts on it.
+[`FailureKind`](../crates/core/protocol/src/failure.rs) sorts failures by what would mend them, and [`retry`](../crates/core/scheduler/src/policy/retry.rs) acts on it.
 
 - **Transient** (store or notary unavailable, disk full, out of memory, any error of the operating system): back off to 30 s, try another
   runner, and say so in `job explain`.

@@ -17,7 +17,7 @@ and reads back an empty machine.
 
 ## What we built
 
-Every boot starts closed (`crates/replica/src/gate.rs`). In a live cluster the leader commits an empty entry without
+Every boot starts closed (`crates/infra/raft/src/gate.rs`). In a live cluster the leader commits an empty entry without
 the closed member, which follows from then on and opens when it has applied that entry. When too few are open for that,
 the rest close as well, and the newest log on a *roll* of closed members stands for election. A roll takes so many
 members that no majority could consist of those that are absent and those that may have forgotten.
@@ -53,7 +53,7 @@ carry on and that any two may roll back. So the most that can be had is a restar
 | Notaries as outside witnesses | Any four recover | They share the hosts, and the backups. Consensus would depend on them | No |
 | Demote a long-silent member in the log | The other four recover without it, even with two old disks | See below | **Chosen** |
 
-**Demotion** (`crates/replica/src/voters.rs`) is an ordinary Raft membership change, from five voters to four and a learner. A quorum
+**Demotion** (`crates/infra/raft/src/voters.rs`) is an ordinary Raft membership change, from five voters to four and a learner. A quorum
 stays at three, so every write is on three of those four, and one of the three still has it. The same count shows that the four would
 know of a promotion, since joint consensus commits that among them first. Both steps of joint consensus matter. The joint entry proves
 nothing, as it may never have been committed, while the final entry proves that the joint one was.
@@ -79,7 +79,7 @@ All of the first three leave some member free to listen to the absentee. Hence t
 
 ## What the model found
 
-`crates/replica/tests/model.rs` runs the real gate under stateright, around a sketch of Raft with five members. Forgotten
+`crates/infra/raft/tests/model.rs` runs the real gate under stateright, around a sketch of Raft with five members. Forgotten
 promises stay with whoever received them. Without the gate it finds the loss in seven steps.
 
 It also found a real bug in our first gate, which the random fault tests had passed. We had thought of voiding a late

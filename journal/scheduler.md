@@ -5,7 +5,7 @@
 - **Decision.** Make the scheduler level-triggered. Events only record facts and mark tasks as dirty, and one function derives what each dirty task needs. A new
   leader simply marks every task.
 - **Result.** The simulator found two stalls, in 3,000 and 40,000 seeds, both in the timeouts. The tests caught each of 13 planted bugs.
-- **Status.** The structure is current, in [`schedule/policy/needs`](../crates/schedule/src/policy/needs.rs). The timeouts, called *patience* here, are replaced
+- **Status.** The structure is current, in [`schedule/policy/needs`](../crates/core/scheduler/src/policy/needs.rs). The timeouts, called *patience* here, are replaced
   by [one rule for slowness](slowness.md).
 
 ## The problem

@@ -85,7 +85,7 @@ Tried, and dropped:
 
 ## An independent attack
 It was made on the simulator, with two hostile accounts in a hundred, after our own twenty mixes of attackers had all stayed within the bound. Seven attacks worked.
-They are `two_accounts` in `crates/sim/tests/attacks.rs`. All figures are **simulated**, and the calm job takes about 530 s unless it says otherwise.
+They are `two_accounts` in `crates/testing/sim/tests/attacks.rs`. All figures are **simulated**, and the calm job takes about 530 s unless it says otherwise.
 
 | Attack | What it cost | What we had got wrong | Now |
 |---|---|---|---|

@@ -10,7 +10,7 @@
 ## The problem
 
 The simulator and the unit tests share their authors' picture of the system. We wanted one check that does not: real
-processes, judged only by what a client can see. So `crates/torture` was written from the requirements, the help texts
+processes, judged only by what a client can see. So `crates/testing/torture` was written from the requirements, the help texts
 and the OpenAPI document, before its author had read the code under test. [docs/promises.md](../docs/promises.md) is
 the list that it works from.
 
@@ -162,14 +162,14 @@ Pipelines have not yet been tortured on separate machines.
 
 ## The documents
 
-[`documents.rs`](../crates/assay/tests/documents.rs) fails when a guard, command, flag or link that the documents name is gone.
+[`documents.rs`](../crates/nodes/assay/tests/documents.rs) fails when a guard, command, flag or link that the documents name is gone.
 Reading every named guard against its promise found one that did not guard it: only the *parsing* of `--hours` was tested.
 Ctrl-C, the 10,000 keys of an invitation, the metrics' names and the guide's own kernel had no test at all. All of them held.
 Each of the ten new tests failed when we broke what it guards.
 
 ## Planted bugs
 
-`crates/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
+`crates/testing/torture/planted/run` applies each patch to a scratch copy, and tortures it for 120 s.
 
 | Patch | Violations |
 |---|---|

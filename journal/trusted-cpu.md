@@ -30,7 +30,7 @@ We had aimed at 2.8 for all but the first row, and got 3.4. No item in it is abo
 ## What we kept
 
 **Large objects go between notaries over TCP.** Their copies were over half of all the bytes that notaries handled.
-A [tunnel](../crates/net/src/tunnel.rs) is TLS with the nodes' own keys, to the HTTP port that is open anyway, told from HTTP
+A [tunnel](../crates/infra/net/src/tunnel.rs) is TLS with the nodes' own keys, to the HTTP port that is open anyway, told from HTTP
 by its first byte. Plain HTTP with signed requests would have saved the cipher too. But it would show the input to the
 network, or else need the clients' certificate authority. Where no tunnel can be made, as behind a proxy, QUIC is used.
 

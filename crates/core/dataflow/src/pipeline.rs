@@ -1,0 +1,145 @@
+//! What a client submits.
+
+use assay_commitment::{Hash, PieceRef};
+use serde::{Deserialize, Serialize};
+
+use crate::{Risk, TaskId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pipeline {
+    pub program: ProgramRef,
+    /// How many parts the input was cut into. The first stage reads them.
+    pub parts: u32,
+    pub stages: Vec<Stage>,
+    pub risk: Risk,
+}
+
+/// Which code runs, exactly. The engine passes it on and never looks inside.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramRef {
+    pub name: String,
+    /// Changes whenever any output byte could.
+    pub version: u32,
+    /// JSON, so that a receipt can show it.
+    pub params: String,
+    /// Code that is not built in, and side inputs. They are stored and delivered like the input.
+    pub attachments: Vec<PieceRef>,
+    /// The attachments that hold the submitter's own seals. A built-in program has none. Nobody has vouched for such
+    /// a seal, so the ledger watches for evidence that it is unsound, and the receipt names it.
+    pub seals: Vec<Hash>,
+}
+
+impl ProgramRef {
+    pub fn digest(&self) -> Hash {
+        Hash::of_value("assay program", self)
+    }
+}
+
+/// A task's pieces are first those that the next stage reads, then the stage's `extras`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub name: String,
+    pub tasks: u32,
+    /// How this stage reads the one before it.
+    pub edge: Edge,
+    pub extras: Vec<Extra>,
+    /// The most that one task may write. A run that would write more is a rejection, everywhere.
+    pub output_bytes_max: u64,
+    pub cover: Cover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Edge {
+    /// Every task reads one piece from every producer.
+    AllToAll,
+    /// Every producer writes one piece for each of its own share of the tasks.
+    FanOut,
+    /// Every task reads the one piece of each of its share of the producers. With equal widths, one to one.
+    FanIn,
+}
+
+/// A piece that no later stage reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Extra {
+    /// Only the stage's seal reads it, and a seal need not admit only one.
+    Witness,
+    /// A file of the result. `{}` in the path stands for the task's index.
+    File(String),
+    /// The result's root, 32 bytes, for programs that keep it independent of the plan.
+    Root,
+}
+
+/// How a stage's output comes to be proven.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cover {
+    /// Not by itself: the next stage is sealed directly against the job's input.
+    NextSeal,
+    /// A notary checks its form, and either that it conserves a secret tally or that it fits its proven inputs.
+    Seal,
+    /// A notary runs it again from proven inputs.
+    NotaryRun,
+    /// This many drawn accounts run it again from proven inputs, and all agree. Retries take more: see [`Risk`].
+    FullAudit(u8),
+}
+
+impl Pipeline {
+    pub fn stage(&self, stage: u8) -> &Stage {
+        &self.stages[usize::from(stage)]
+    }
+
+    pub fn contains(&self, task: TaskId) -> bool {
+        self.stages.get(usize::from(task.stage)).is_some_and(|stage| task.index < stage.tasks)
+    }
+
+    pub fn task_count(&self) -> u64 {
+        self.stages.iter().map(|stage| u64::from(stage.tasks)).sum()
+    }
+
+    /// Whether the seals are the submitter's own code.
+    pub fn has_user_seals(&self) -> bool {
+        !self.program.seals.is_empty()
+    }
+
+    /// Whether notaries must copy `stage`'s outputs to the store: for the result, or for [the next stage's
+    /// seal](Self::feeds_seal_unsealed).
+    pub fn must_store(&self, stage: u8) -> bool {
+        self.stage(stage).is_kept() || self.feeds_seal_unsealed(stage)
+    }
+
+    /// Whether `stage` is proven by running it again, and read by a sealed stage. No notary has tallied its outputs,
+    /// so that stage's seal has to read them.
+    pub fn feeds_seal_unsealed(&self, stage: u8) -> bool {
+        matches!(self.stage(stage).cover, Cover::NotaryRun | Cover::FullAudit(_))
+            && self.consumer_stage(stage).is_some_and(|consumer| self.stage(consumer).cover == Cover::Seal)
+    }
+
+    /// Whether the proof of anything that `stage` descends from rests on workers' word, and so could be overturned.
+    pub fn descends_from_audits(&self, stage: u8) -> bool {
+        std::iter::successors(self.producer_stage(stage), |&stage| self.producer_stage(stage))
+            .any(|stage| matches!(self.stage(stage).cover, Cover::FullAudit(_)))
+    }
+
+    /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
+    pub fn collusion_risk(&self) -> f64 {
+        let of_stage = |stage: &Stage| match stage.cover {
+            Cover::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
+            _ => 0.0,
+        };
+        self.stages.iter().map(of_stage).sum::<f64>().min(1.0)
+    }
+
+    /// Every task, producers before their consumers.
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> + '_ {
+        (0..).zip(&self.stages).flat_map(|(at, stage)| (0..stage.tasks).map(move |i| TaskId::new(at, i)))
+    }
+}
+
+impl Stage {
+    /// Whether the stage writes part of the result, which must reach the store.
+    pub fn is_kept(&self) -> bool {
+        self.extras.iter().any(|extra| *extra != Extra::Witness)
+    }
+}

@@ -1,0 +1,168 @@
+//! From an upload to an acknowledged job.
+//!
+//! An upload has an id, so that notaries can store and tally its parts, but it is not a job: nobody lists it,
+//! and abandoning it leaves only a note that its bytes may be deleted.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{Cover, JobId, Pipeline};
+use assay_program::InputSummary;
+use assay_protocol::JobState;
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    pub job: JobId,
+    /// The name of the token that opened it. A token that replaces another under its name inherits its jobs.
+    pub owner: String,
+    /// The client's idempotency key.
+    pub key: String,
+    /// Stands for the request, so that a retry can be told from a reuse of the key.
+    pub fingerprint: Hash,
+    pub draft: Arc<Pipeline>,
+    pub opened: UnixTime,
+    /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at once.
+    pub expected_bytes: u64,
+}
+
+/// The proposer has checked that every part and attachment is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub job: JobId,
+    pub pipeline: Pipeline,
+    pub parts: Vec<PieceRef>,
+    pub inputs: Vec<InputSummary>,
+    pub audits: AuditPolicy,
+    pub at: UnixTime,
+    /// What the submitter calls the job. Names need not be unique.
+    pub name: Option<String>,
+}
+
+impl Ledger {
+    pub fn upload(&self, id: JobId) -> Option<&Upload> {
+        self.uploads.get(&id)
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = &Upload> {
+        self.uploads.values()
+    }
+
+    /// Whose upload or job this is.
+    pub fn owner(&self, id: JobId) -> Option<&str> {
+        self.job(id).map(|job| &*job.owner).or_else(|| self.upload(id).map(|upload| &*upload.owner))
+    }
+
+    /// What the store should hold for `id`.
+    pub fn job_state(&self, id: JobId) -> JobState {
+        match (self.job(id), self.upload(id)) {
+            (Some(job), _) if job.is_deleted => JobState::Discarded,
+            (Some(job), _) => match &job.ending {
+                None => JobState::Running {
+                    pipeline: job.pipeline.clone(),
+                    draft: job.draft.clone(),
+                    parts: job.parts.clone(),
+                },
+                Some(Ending::Finalized { listing, .. }) => JobState::Finalized { listing: *listing },
+                Some(Ending::Failed { .. }) => JobState::Discarded,
+            },
+            (None, Some(upload)) => JobState::Uploading {
+                draft: upload.draft.clone(),
+                is_metered: self.quota(&upload.owner).bytes.is_some(),
+            },
+            (None, None) if self.tombstones.has_id(id) => JobState::Discarded,
+            (None, None) => JobState::Unknown,
+        }
+    }
+
+    /// Every upload and job that the store must hold something for, with its listing if it is finalized.
+    pub fn stored_jobs(&self) -> impl Iterator<Item = (JobId, Option<PieceRef>)> {
+        self.uploads.keys().chain(self.jobs.keys()).filter_map(|&id| match self.job_state(id) {
+            JobState::Uploading { .. } | JobState::Running { .. } => Some((id, None)),
+            JobState::Finalized { listing } => Some((id, Some(listing))),
+            JobState::Unknown | JobState::Discarded => None,
+        })
+    }
+
+    pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
+        if let Some(&id) = self.keys.get(&upload.key) {
+            let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
+            let same = earlier == upload.fingerprint && self.owner(id) == Some(&upload.owner);
+            return if same { Outcome::Opened(id) } else { Outcome::Refused(Refusal::KeyReused) };
+        }
+        if let Err(invalid) = upload.draft.validate() {
+            return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
+        }
+        let id = upload.job;
+        if self.job_state(id) != JobState::Unknown {
+            return Outcome::Stale;
+        }
+        if let Err(refusal) = self.check_room_for_job(&upload.owner, upload.expected_bytes) {
+            return Outcome::Refused(refusal);
+        }
+        self.keys.insert(upload.key.clone(), id);
+        self.uploads.insert(id, upload);
+        Outcome::Opened(id)
+    }
+
+    pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
+        let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
+        self.keys.remove(&upload.key);
+        self.quotas.close_upload(id);
+        self.tombstones.add_id(id);
+        changes.push(Change::Job(id));
+        Outcome::Done
+    }
+
+    pub(crate) fn submit(&mut self, submission: Submission, changes: &mut Vec<Change>) -> Outcome {
+        let id = submission.job;
+        if self.jobs.contains_key(&id) {
+            return Outcome::Done;
+        }
+        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if let Err(cause) = submission.check_against(&upload.draft) {
+            return Outcome::Refused(Refusal::InvalidJob(cause));
+        }
+        // Parts that were saved before the submitter had a quota have not been charged for.
+        let (bytes, charged) = (submission.distinct_bytes(), self.upload_bytes(id));
+        if let Err(refusal) = self.check_room(&upload.owner, bytes.saturating_sub(charged)) {
+            return Outcome::Refused(refusal);
+        }
+        let job = Job::new(self.job_count, upload, submission, bytes.max(charged));
+        self.job_count += 1;
+        self.quotas.close_upload(id);
+        self.uploads.remove(&id);
+        self.jobs.insert(id, Arc::new(job));
+        self.running.insert(id);
+        changes.push(Change::Job(id));
+        Outcome::Done
+    }
+}
+
+impl Submission {
+    /// What the store holds for it: equal parts are one object.
+    fn distinct_bytes(&self) -> u64 {
+        let pieces: BTreeSet<_> = self.parts.iter().chain(&self.pipeline.program.attachments).collect();
+        pieces.into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+    }
+
+    fn check_against(&self, draft: &Pipeline) -> Result<(), String> {
+        self.pipeline.validate().map_err(|invalid| invalid.to_string())?;
+        if self.parts.len() != self.pipeline.parts as usize {
+            return Err("the pipeline and the upload differ in their number of parts".into());
+        }
+        let sealed_width = |pipeline: &Pipeline| {
+            pipeline.stages.iter().find(|stage| stage.cover == Cover::Seal).map(|stage| stage.tasks)
+        };
+        let can_use_tallies = match (sealed_width(draft), sealed_width(&self.pipeline)) {
+            (Some(tallied), Some(sealed)) => tallied.is_multiple_of(sealed),
+            (tallied, sealed) => tallied == sealed,
+        };
+        if self.pipeline.program != draft.program || !can_use_tallies {
+            return Err("the program or the sealed stage differs from the draft that was tallied".into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,295 @@
+//! An acknowledged job, as readers see it. Only `work` changes one.
+
+use std::sync::Arc;
+
+use assay_commitment::{Hash, PieceRef, PieceTable, Root};
+use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
+use assay_program::InputSummary;
+use assay_protocol::{KeptOutput, manifest};
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload, task::Runs};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    /// Its place in the order of submission.
+    pub number: u64,
+    /// What its submitter calls it. Names need not be unique.
+    pub name: Option<String>,
+    pub(crate) owner: String,
+    pub fingerprint: Hash,
+    /// What its upload was cut by. A retry under the same key must cut alike to recognise its input.
+    pub draft: Arc<Pipeline>,
+    pub submitted: UnixTime,
+    pub pipeline: Arc<Pipeline>,
+    pub inputs: Arc<Vec<InputSummary>>,
+    /// Empty once the job has ended.
+    pub parts: Arc<Vec<PieceRef>>,
+    /// The hash of the list of parts, and their size in all.
+    pub input: PieceRef,
+    pub audits: AuditPolicy,
+    pub phase: Phase,
+    pub ending: Option<Ending>,
+    pub progress: Progress,
+    pub stages: Vec<StageCounts>,
+    /// One for each conviction that was made in this job, or touched it. It only grows.
+    pub taints: Vector<Taint>,
+    /// Counts the changes to outputs that belong to the result, so that a listing can be dated.
+    pub revision: u64,
+    pub tally_round: u8,
+    pub(crate) program: Hash,
+    /// By stage, then by index. Empty once the job has ended.
+    pub(crate) tasks: Vec<Vector<Arc<Task>>>,
+    /// The tasks that each account has ever had a say on, so that a conviction need not visit all 400,000.
+    pub(crate) involvements: OrdSet<(AccountId, TaskId)>,
+    /// What each account is credited with if the job finalizes as it stands, so that need not visit them either.
+    pub(crate) earnings: OrdMap<AccountId, Earned>,
+    /// The client's idempotency key.
+    pub(crate) key: String,
+    /// How many files its input had, and their size in all. `inputs` keeps only the first once the job has no data.
+    pub input_files: u64,
+    pub input_file_bytes: u64,
+    /// One copy of its input while it runs, and then of its result.
+    pub(crate) stored_bytes: u64,
+    /// Its owner, an operator or the retention period has deleted it. Nothing else in its status changes.
+    pub is_deleted: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Earned {
+    pub tasks: u64,
+    pub bytes: u64,
+}
+
+/// How commitments are sampled for audit, apart from what a full audit demands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum AuditPolicy {
+    /// A base rate, raised for newcomers, and a spot check of every mapper.
+    #[default]
+    Weighted,
+    /// This rate for every task, and no spot checks: for experiments.
+    Fixed(f64),
+}
+
+/// It only moves rightwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Accepted,
+    Running,
+    /// Every task has had a commitment.
+    Verifying,
+    Finalized,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Finalized { root: Hash, listing: PieceRef, at: UnixTime },
+    Failed { reason: String, at: UnixTime },
+}
+
+/// Figures that never fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub tasks: u64,
+    /// Tasks that have ever had a commitment.
+    pub committed: u64,
+    /// Workers' answers of every kind.
+    pub runs: u64,
+    /// Audits answered.
+    pub audits: u64,
+    /// Outputs made again, because of a lie.
+    pub recomputed: u64,
+    /// Outputs made again, because they were lost.
+    pub regenerated: u64,
+    pub notary_runs: u64,
+}
+
+/// How many of a stage's tasks are in each state. The last three figures never fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageCounts {
+    /// Committed, and neither stale nor void.
+    pub standing: u32,
+    pub proven: u32,
+    pub stored: u32,
+    pub judged: u32,
+    pub auditing: u32,
+    pub disputed: u32,
+    pub broken: u32,
+    /// The size of the standing outputs.
+    pub bytes: u64,
+    pub committed: u32,
+    pub recomputed: u32,
+    pub convictions: u32,
+    /// The size of the outputs that notaries have sealed or stored.
+    pub held_bytes: u64,
+}
+
+impl StageCounts {
+    /// Adds a task's share to the figures, or with `-1` takes it away.
+    pub(crate) fn count(&mut self, task: &Task, sign: i32) {
+        let add = |figure: &mut u32, is: bool| *figure = figure.strict_add_signed(sign * i32::from(is));
+        add(&mut self.standing, task.standing == Standing::Good);
+        add(&mut self.proven, task.proven);
+        add(&mut self.stored, task.stored);
+        add(&mut self.judged, task.judged);
+        add(&mut self.auditing, !task.auditors.is_empty());
+        add(&mut self.disputed, task.disputed);
+        add(&mut self.broken, task.seal == SealState::Broken);
+        let bytes = task.root().and(task.output.as_ref()).map_or(0, |output| output.bytes);
+        self.bytes = if sign > 0 { self.bytes.wrapping_add(bytes) } else { self.bytes.wrapping_sub(bytes) };
+        if task.stored || task.seal == SealState::Holds {
+            self.held_bytes = self.held_bytes.wrapping_add(bytes.wrapping_mul(i64::from(sign) as u64));
+        }
+    }
+}
+
+impl Job {
+    pub(crate) fn new(number: u64, upload: &Upload, submission: Submission, stored_bytes: u64) -> Self {
+        let Submission { job: id, pipeline, parts, inputs, audits, at, name } = submission;
+        let blank = Arc::new(Task::default());
+        let parts = PieceTable(parts);
+        Self {
+            id,
+            number,
+            name,
+            owner: upload.owner.clone(),
+            fingerprint: upload.fingerprint,
+            draft: upload.draft.clone(),
+            submitted: at,
+            key: upload.key.clone(),
+            input_files: inputs.len() as u64,
+            input_file_bytes: inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
+            stored_bytes,
+            is_deleted: false,
+            inputs: Arc::new(inputs),
+            input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
+            parts: Arc::new(parts.0),
+            audits,
+            phase: Phase::Accepted,
+            ending: None,
+            progress: Progress { tasks: pipeline.task_count(), ..Progress::default() },
+            stages: vec![StageCounts::default(); pipeline.stages.len()],
+            taints: Vector::new(),
+            revision: 0,
+            tally_round: 0,
+            program: pipeline.program.digest(),
+            tasks: pipeline
+                .stages
+                .iter()
+                .map(|stage| (0..stage.tasks).map(|_| blank.clone()).collect())
+                .collect(),
+            involvements: OrdSet::new(),
+            earnings: OrdMap::new(),
+            pipeline: Arc::new(pipeline),
+        }
+    }
+
+    /// The name of the token that submitted it, for people to read. The root token has no name, and is shown as "root".
+    pub fn owner_name(&self) -> &str {
+        if self.owner.is_empty() { "root" } else { &self.owner }
+    }
+
+    /// A task of a job that is still running.
+    pub fn task(&self, id: TaskId) -> &Task {
+        &self.tasks[usize::from(id.stage)][id.index as usize]
+    }
+
+    /// Every task, producers first. There are none once the job has ended.
+    pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &Task)> {
+        self.pipeline.tasks().zip(self.tasks.iter().flatten().map(Arc::as_ref))
+    }
+
+    /// A task's name in a message for people.
+    pub(crate) fn describe(&self, id: TaskId) -> String {
+        format!("task {} of stage \"{}\"", id.index, self.pipeline.stage(id.stage).name)
+    }
+
+    /// A task's producers, if each is proven. They are in the store if the task's seal has to read them.
+    pub fn proven_producers(&self, id: TaskId) -> Option<impl Iterator<Item = KeptOutput>> {
+        let is_proven = self.pipeline.contains(id) && self.inputs_proven(id);
+        is_proven.then(|| self.pipeline.producers(id).filter_map(|producer| self.output_of(producer)))
+    }
+
+    fn output_of(&self, task: TaskId) -> Option<KeptOutput> {
+        let output = self.task(task).output.as_ref()?;
+        Some(KeptOutput { task, root: output.root, table: output.table.clone() })
+    }
+
+    pub fn counts(&self, stage: u8) -> &StageCounts {
+        &self.stages[usize::from(stage)]
+    }
+
+    /// The figures for people. No task that the next stage's seals cover is ever proven by itself, so once those
+    /// all hold, its whole stage is shown as proven.
+    pub fn shown_counts(&self, stage: u8) -> StageCounts {
+        let (plan, counts) = (self.pipeline.stage(stage), *self.counts(stage));
+        if self.is_proven_by_next(stage) { StageCounts { proven: plan.tasks, ..counts } } else { counts }
+    }
+
+    pub fn is_proven_by_next(&self, stage: u8) -> bool {
+        self.pipeline.stage(stage).cover == Cover::NextSeal
+            && self.pipeline.consumer_stage(stage).is_some_and(|next| self.stage_proven(next))
+    }
+
+    /// An input part, dressed as the output of a task so that the first stage reads like any other.
+    pub fn part(&self, index: u32) -> PieceTable {
+        PieceTable(vec![self.parts[index as usize]])
+    }
+
+    /// The manifest that an answer must have signed. There is none until all that the task reads is pinned.
+    pub fn manifest(&self, task: TaskId) -> Option<Hash> {
+        let producers = self.pipeline.reads(task).producers;
+        let Some(stage) = self.pipeline.producer_stage(task.stage) else {
+            return Some(manifest(producers.map(|index| self.part(index).root())));
+        };
+        let pinned =
+            |task: &Arc<Task>| Some(task.output.as_ref()?.root).filter(|&root| root != Root::REJECTED);
+        let mut tasks = self.tasks[usize::from(stage)].focus();
+        producers.map(|index| pinned(tasks.index(index as usize))).collect::<Option<Vec<_>>>().map(manifest)
+    }
+
+    /// Whether all that the task reads is proven. The job's input is.
+    pub fn inputs_proven(&self, task: TaskId) -> bool {
+        if let Some(mappers) = self.pipeline.shuffled_from(task.stage) {
+            return self.stage_proven(mappers);
+        }
+        self.pipeline.producers(task).all(|producer| self.task(producer).proven)
+    }
+
+    pub fn stage_proven(&self, stage: u8) -> bool {
+        self.counts(stage).proven == self.pipeline.stage(stage).tasks
+    }
+
+    /// The outputs of the stages that write the result, in task order, from the one at `first` on.
+    pub fn kept_outputs(&self, first: usize) -> impl Iterator<Item = KeptOutput> {
+        let kept = self.tasks().map(|(id, _)| id).filter(|id| self.pipeline.stage(id.stage).is_kept());
+        kept.skip(first).filter_map(|id| self.output_of(id))
+    }
+
+    /// Adds a task's runs to their accounts' earnings, or with `-1` takes them away.
+    pub(crate) fn earn(&mut self, (accounts, bytes): &Runs, sign: i64) {
+        for &account in accounts {
+            let earned = self.earnings.entry(account).or_default();
+            earned.tasks = earned.tasks.strict_add_signed(sign);
+            earned.bytes = earned.bytes.wrapping_add(bytes.wrapping_mul(sign as u64));
+        }
+    }
+
+    /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
+    pub(crate) fn shed_tasks(&mut self) {
+        (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
+        if self.phase == Phase::Failed {
+            self.shed_data();
+        }
+    }
+
+    /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job stored.
+    pub(crate) fn shed_data(&mut self) -> u64 {
+        self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
+        std::mem::take(&mut self.stored_bytes)
+    }
+}

@@ -1,0 +1,279 @@
+//! Who may take part: volunteers' accounts, their invitations and workers, and clients' tokens.
+//!
+//! Identities are free, so nothing that matters is decided by identity. The operator admits *accounts*.
+
+use assay_commitment::{Hash, NodeId};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Outcome, Refusal, UnixTime, job::Earned};
+
+/// Keeps one account from filling the ledger with identities: 10,000 take under a megabyte.
+const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccountId(pub u32);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub name: String,
+    pub suspended: bool,
+    last_conviction: Option<usize>,
+    pub workers: u32,
+    /// Runs whose output went into a finalized result, and the bytes that they wrote.
+    pub proven_tasks: u64,
+    pub proven_bytes: u64,
+    pub team: Option<String>,
+    /// Whether the public page leaves out its name.
+    pub anonymous: bool,
+    /// How often the operator has suspended it.
+    pub suspensions: u32,
+    /// Whether its latest suspension was the operator's, and not a conviction's.
+    suspended_by_operator: bool,
+}
+
+impl Account {
+    /// Refuses an account that is suspended, and says by whom.
+    fn check_standing(&self) -> Result<(), Refusal> {
+        match (self.suspended, self.suspended_by_operator) {
+            (false, _) => Ok(()),
+            (true, false) => Err(Refusal::Suspended),
+            (true, true) => Err(Refusal::SuspendedByOperator),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub account: AccountId,
+    /// It admits no new worker after this. Those already enrolled stay.
+    pub expires: Option<UnixTime>,
+    /// Revoking it also turns away the workers that it admitted.
+    pub revoked: bool,
+    pub workers: u32,
+}
+
+/// Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    Read,
+    Submit,
+    Admin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Token {
+    pub name: String,
+    pub scope: Scope,
+    pub revoked: bool,
+}
+
+/// What an operator can do. Invitations and tokens are named by `Hash::of` their secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    /// Creates the account too, if the name is new.
+    Invite {
+        invitation: Hash,
+        account: String,
+        expires: Option<UnixTime>,
+    },
+    RevokeInvitation(Hash),
+    /// Lifts a suspension. The convictions stay on record.
+    Pardon {
+        account: String,
+        /// How many convictions the ledger held when the pardon was given. If it is delayed, it lifts no later one.
+        convictions: usize,
+        /// Likewise, the account's [`Account::suspensions`] at that time.
+        suspensions: u32,
+    },
+    IssueToken {
+        token: Hash,
+        name: String,
+        scope: Scope,
+    },
+    RevokeToken(Hash),
+    /// Turns away the account's workers until a pardon. Unlike a conviction, it voids none of their work.
+    Suspend {
+        account: String,
+    },
+    /// Changes those fields of an account that are given.
+    EditAccount {
+        account: String,
+        team: Option<Option<String>>,
+        anonymous: Option<bool>,
+    },
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Members {
+    accounts: Vector<Account>,
+    by_name: OrdMap<String, AccountId>,
+    invitations: OrdMap<Hash, Invitation>,
+    /// The invitation that each worker came with.
+    workers: OrdMap<NodeId, Hash>,
+    tokens: OrdMap<Hash, Token>,
+}
+
+impl Members {
+    /// The account of a worker that may take part now.
+    pub fn admit(&self, worker: NodeId) -> Result<AccountId, Refusal> {
+        let invitation = self.workers.get(&worker).ok_or(Refusal::UnknownWorker)?;
+        self.usable(invitation).map(|invitation| invitation.account)
+    }
+
+    /// The account of a worker, admitted or not.
+    pub fn account_of(&self, worker: NodeId) -> Option<AccountId> {
+        self.workers.get(&worker).map(|invitation| self.invitations[invitation].account)
+    }
+
+    /// Whether the worker is a member, or could become one at `at` with the invitation that has this hash.
+    ///
+    /// A worker keeps its first account for life, so a fresh invitation does not launder a conviction.
+    pub fn would_admit(&self, worker: NodeId, invitation: &Hash, at: UnixTime) -> Result<AccountId, Refusal> {
+        match self.admit(worker) {
+            Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
+            standing => return standing,
+        }
+        match self.usable(invitation)? {
+            found if found.expires.is_some_and(|expires| expires <= at) => Err(Refusal::InvitationExpired),
+            found if found.workers >= WORKERS_PER_INVITATION_MAX => Err(Refusal::InvitationSpent),
+            found if self.account_of(worker).is_some_and(|first| first != found.account) => {
+                Err(Refusal::InvitationRevoked)
+            }
+            found => Ok(found.account),
+        }
+    }
+
+    pub fn account(&self, id: AccountId) -> &Account {
+        &self.accounts[id.0 as usize]
+    }
+
+    /// The account that has this name.
+    pub fn find(&self, name: &str) -> Option<AccountId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = (AccountId, &Account)> {
+        (0..).map(AccountId).zip(&self.accounts)
+    }
+
+    pub fn invitations(&self) -> &OrdMap<Hash, Invitation> {
+        &self.invitations
+    }
+
+    pub fn tokens(&self) -> &OrdMap<Hash, Token> {
+        &self.tokens
+    }
+
+    pub(crate) fn in_good_standing(&self, id: AccountId) -> bool {
+        self.accounts.get(id.0 as usize).is_some_and(|account| !account.suspended)
+    }
+
+    fn usable(&self, invitation: &Hash) -> Result<&Invitation, Refusal> {
+        let found = self.invitations.get(invitation).ok_or(Refusal::UnknownInvitation)?;
+        self.account(found.account).check_standing()?;
+        if found.revoked { Err(Refusal::InvitationRevoked) } else { Ok(found) }
+    }
+
+    pub(crate) fn enroll(&mut self, worker: NodeId, invitation: Hash, at: UnixTime) -> Outcome {
+        let account = match self.would_admit(worker, &invitation, at) {
+            Ok(_) if self.admit(worker).is_ok() => return Outcome::Done,
+            Ok(account) => account,
+            Err(refusal) => return Outcome::Refused(refusal),
+        };
+        self.invitations[&invitation].workers += 1;
+        if self.workers.insert(worker, invitation).is_none() {
+            self.accounts[account.0 as usize].workers += 1;
+        }
+        Outcome::Done
+    }
+
+    pub(crate) fn apply(&mut self, admin: Admin, changes: &mut Vec<Change>) -> Outcome {
+        match admin {
+            Admin::Invite { invitation, account, expires } => {
+                let account = self.find_or_create(account);
+                self.invite(invitation, account, expires);
+            }
+            Admin::RevokeInvitation(invitation) => match self.invitations.get_mut(&invitation) {
+                Some(found) => {
+                    found.revoked = true;
+                    changes.push(Change::Account(found.account));
+                }
+                None => return Outcome::Refused(Refusal::UnknownInvitation),
+            },
+            Admin::Pardon { account, convictions, suspensions } => match self.by_name.get(&account) {
+                Some(&id) if self.account(id).last_conviction >= Some(convictions) => {
+                    return Outcome::Refused(Refusal::Suspended);
+                }
+                Some(&id) if self.account(id).suspensions > suspensions => {
+                    return Outcome::Refused(Refusal::SuspendedByOperator);
+                }
+                Some(id) => self.accounts[id.0 as usize].suspended = false,
+                None => return Outcome::Refused(Refusal::UnknownAccount),
+            },
+            Admin::IssueToken { token, name, scope } => {
+                self.tokens.entry(token).or_insert(Token { name, scope, revoked: false });
+            }
+            Admin::RevokeToken(token) => match self.tokens.get_mut(&token) {
+                Some(found) => found.revoked = true,
+                None => return Outcome::Refused(Refusal::UnknownToken),
+            },
+            Admin::Suspend { account } => {
+                let Some(id) = self.find(&account) else { return Outcome::Refused(Refusal::UnknownAccount) };
+                let account = &mut self.accounts[id.0 as usize];
+                (account.suspended, account.suspended_by_operator) = (true, true);
+                account.suspensions = account.suspensions.saturating_add(1);
+                changes.push(Change::Account(id));
+            }
+            Admin::EditAccount { account, team, anonymous } => {
+                let Some(id) = self.find(&account) else { return Outcome::Refused(Refusal::UnknownAccount) };
+                let account = &mut self.accounts[id.0 as usize];
+                account.team = team.unwrap_or(account.team.take());
+                account.anonymous = anonymous.unwrap_or(account.anonymous);
+            }
+        }
+        Outcome::Done
+    }
+
+    /// Invites a stranger to an account that is always new: asking for somebody else's name must not give their account.
+    pub(crate) fn invite_newcomer(&mut self, invitation: Hash, mut name: String, team: Option<String>) {
+        while self.by_name.contains_key(&name) {
+            name = format!("{name}#{}", self.accounts.len());
+        }
+        let account = self.find_or_create(name);
+        self.accounts[account.0 as usize].team = team;
+        self.invite(invitation, account, None);
+    }
+
+    fn invite(&mut self, invitation: Hash, account: AccountId, expires: Option<UnixTime>) {
+        self.invitations.entry(invitation).or_insert(Invitation {
+            account,
+            expires,
+            revoked: false,
+            workers: 0,
+        });
+    }
+
+    fn find_or_create(&mut self, name: String) -> AccountId {
+        *self.by_name.entry(name.clone()).or_insert_with(|| {
+            self.accounts.push_back(Account { name, ..Account::default() });
+            AccountId(self.accounts.len() as u32 - 1)
+        })
+    }
+
+    pub(crate) fn suspend(&mut self, id: AccountId, conviction: usize) {
+        let account = &mut self.accounts[id.0 as usize];
+        (account.suspended, account.last_conviction) = (true, Some(conviction));
+        account.suspended_by_operator = false;
+    }
+
+    pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>) {
+        let mut accounts = self.accounts.focus_mut();
+        for (id, earned) in earnings {
+            let account = accounts.index_mut(id.0 as usize);
+            account.proven_tasks += earned.tasks;
+            account.proven_bytes = account.proven_bytes.saturating_add(earned.bytes);
+        }
+    }
+}

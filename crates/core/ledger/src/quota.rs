@@ -1,0 +1,154 @@
+//! Limits on what one submitter may have on the grid. A submitter is a token's name, so a token that replaces another
+//! inherits its quota along with its jobs.
+//!
+//! A client is not believed about sizes. Before a notary stores a part for a submitter with a limit on bytes, it has the
+//! ledger charge for it. So the limit holds for uploads that are never acknowledged, and however many run at once.
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{JobId, PARTS_MAX};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Job, Ledger, Outcome, Refusal, UnixTime};
+
+/// The most parts and attachments that one upload is charged for. It leaves room for all that a job may have.
+const CHARGES_MAX: usize = 2 * PARTS_MAX as usize;
+
+/// One submitter's limits. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// One copy of all their uploads, running jobs and results.
+    pub bytes: Option<u64>,
+    /// Running jobs and open uploads together. An upload takes its place at once, so that it is not refused at its end.
+    pub jobs: Option<u32>,
+}
+
+/// What counts against a [`Quota`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub bytes: u64,
+    pub jobs: u32,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Quotas {
+    limits: OrdMap<String, Quota>,
+    /// The size of each submitter's results, so that a charge need not visit every job that they have kept.
+    result_bytes: OrdMap<String, u64>,
+    charges: OrdMap<JobId, Charges>,
+}
+
+/// What notaries have been allowed to store for one upload. A part that is sent again is charged once.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Charges {
+    pieces: OrdSet<PieceRef>,
+    bytes: u64,
+}
+
+impl Quotas {
+    pub fn add_result(&mut self, owner: &str, bytes: u64) {
+        let total = self.result_bytes.entry(owner.into()).or_default();
+        *total = total.saturating_add(bytes);
+    }
+
+    pub fn free_result(&mut self, owner: &str, bytes: u64) {
+        let total = self.result_bytes.entry(owner.into()).or_default();
+        *total = total.saturating_sub(bytes);
+    }
+
+    /// Ends an upload's charges, and returns their sum.
+    pub fn close_upload(&mut self, id: JobId) -> u64 {
+        self.charges.remove(&id).map_or(0, |charges| charges.bytes)
+    }
+}
+
+impl Job {
+    /// What the job counts for: its input while it runs, and then its result until that is deleted.
+    pub fn charged_bytes(&self) -> u64 {
+        let is_counted = self.ending.is_none() && self.can_write_without_bound();
+        let held = self.stages.iter().filter(|_| is_counted).map(|stage| stage.held_bytes);
+        held.fold(self.stored_bytes, u64::saturating_add)
+    }
+
+    /// A built-in program's output is bounded by its input. A submitter's own code can make terabytes of one byte, so
+    /// what the notaries hold of its outputs counts while it runs.
+    fn can_write_without_bound(&self) -> bool {
+        !self.pipeline.program.attachments.is_empty()
+    }
+}
+
+impl Ledger {
+    /// The limits of the submitter with this name.
+    pub fn quota(&self, owner: &str) -> Quota {
+        self.quotas.limits.get(owner).copied().unwrap_or_default()
+    }
+
+    /// What the submitter with this name has on the grid.
+    pub fn usage(&self, owner: &str) -> Usage {
+        let uploads =
+            self.uploads().filter(|upload| upload.owner == owner).map(|it| self.upload_bytes(it.job));
+        let running = self.running_jobs().filter(|job| job.owner == owner).map(Job::charged_bytes);
+        let results = Usage { bytes: self.quotas.result_bytes.get(owner).copied().unwrap_or(0), jobs: 0 };
+        let add = |sum: Usage, bytes| Usage { bytes: sum.bytes.saturating_add(bytes), jobs: sum.jobs + 1 };
+        uploads.chain(running).fold(results, add)
+    }
+
+    /// What an open upload has been charged. It is 0 if its submitter has no limit on bytes.
+    pub fn upload_bytes(&self, id: JobId) -> u64 {
+        self.quotas.charges.get(&id).map_or(0, |charges| charges.bytes)
+    }
+
+    pub(crate) fn set_quota(&mut self, owner: String, quota: Quota) -> Outcome {
+        if !self.members.tokens().values().any(|token| token.name == owner) {
+            return Outcome::Refused(Refusal::UnknownToken);
+        }
+        self.quotas.limits.insert(owner, quota);
+        Outcome::Done
+    }
+
+    /// Whether `owner` may open another upload, which is expected to take at least `bytes`.
+    pub(crate) fn check_room_for_job(&self, owner: &str, bytes: u64) -> Result<(), Refusal> {
+        match self.quota(owner).jobs {
+            Some(limit) if self.usage(owner).jobs >= limit => Err(Refusal::OverJobQuota { limit }),
+            _ => self.check_room(owner, bytes.max(1)),
+        }
+    }
+
+    /// Whether `owner` may store `wanted` more bytes.
+    pub(crate) fn check_room(&self, owner: &str, wanted: u64) -> Result<(), Refusal> {
+        let Some(limit) = self.quota(owner).bytes.filter(|_| wanted > 0) else { return Ok(()) };
+        match self.usage(owner).bytes {
+            used if used.saturating_add(wanted) > limit => {
+                Err(Refusal::OverByteQuota { used, wanted, limit })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn charge(&mut self, id: JobId, piece: PieceRef) -> Outcome {
+        let Some(upload) = self.upload(id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let mut charges = self.quotas.charges.get(&id).cloned().unwrap_or_default();
+        if charges.pieces.insert(piece).is_some() {
+            return Outcome::Done;
+        }
+        if charges.pieces.len() > CHARGES_MAX {
+            return Outcome::Refused(Refusal::InvalidJob(format!("it has over {PARTS_MAX} parts")));
+        }
+        if let Err(refusal) = self.check_room(&upload.owner, piece.bytes) {
+            return Outcome::Refused(refusal);
+        }
+        charges.bytes = charges.bytes.saturating_add(piece.bytes);
+        self.quotas.charges.insert(id, charges);
+        Outcome::Done
+    }
+
+    /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven outputs
+    /// count, so no worker can bring this about by lying.
+    pub(crate) fn fail_if_over_quota(&mut self, id: JobId, at: UnixTime, changes: &mut Vec<Change>) {
+        let is_over = |owner| self.quota(owner).bytes.is_some_and(|limit| self.usage(owner).bytes > limit);
+        if self.running_job(id).is_some_and(|job| job.can_write_without_bound() && is_over(&job.owner)) {
+            let reason = "its outputs passed the submitter's quota of stored bytes; see `assay quota list`";
+            self.on_job(id, changes, |work| work.fail(reason.into(), at));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What counts as proof, and the one entry that finalizes a job.
+//!
+//! This file is the whole of the promise that no lie reaches a result. Audits only find liars sooner.
+
+use assay_commitment::{Hash, PieceRef, Root};
+use assay_dataflow::{Cover, TaskId};
+
+use super::Work;
+use crate::{Ending, Job, Outcome, Phase, SealState, UnixTime};
+
+impl Job {
+    /// Whether the task's output is proven, given which of its producers' are.
+    fn is_covered(&self, id: TaskId) -> bool {
+        let task = self.task(id);
+        task.is_readable()
+            && (task.stored || !self.pipeline.feeds_seal_unsealed(id.stage))
+            && match self.pipeline.stage(id.stage).cover {
+                Cover::NextSeal => false,
+                Cover::Seal => task.seal == SealState::Holds && self.is_anchored(id),
+                Cover::NotaryRun => task.judged && self.inputs_proven(id),
+                Cover::FullAudit(_) => {
+                    let is_unanimous = task.promised.is_some() && task.auditors.is_empty() && !task.disputed;
+                    let is_vouched_for = is_unanimous && task.vouchers() >= self.vouchers_needed(id);
+                    (task.judged || is_vouched_for) && self.inputs_proven(id)
+                }
+            }
+    }
+
+    /// Whether seals have made the word of the task's signers irrelevant: its own, or all of its readers'.
+    pub fn is_sealed(&self, id: TaskId) -> bool {
+        match self.pipeline.stage(id.stage).cover {
+            Cover::NextSeal => self.is_proven_by_next(id.stage),
+            // Only an audit can show that a user's seal is unsound, so one that was drawn is seen through.
+            _ if self.pipeline.has_user_seals() && !self.task(id).auditors.is_empty() => false,
+            _ => self.task(id).seal == SealState::Holds,
+        }
+    }
+
+    /// Whether what the task's seal is checked against, a tally or the inputs themselves, comes from proven bytes.
+    pub fn is_anchored(&self, id: TaskId) -> bool {
+        self.pipeline.stage(id.stage).cover == Cover::Seal
+            && (self.pipeline.is_sealed_against_input(id.stage) || self.inputs_proven(id))
+    }
+
+    /// Whether every file of the result is proven and stored, going by the stages' figures.
+    pub fn is_complete(&self) -> bool {
+        let mut stages = self.pipeline.stages.iter().zip(&self.stages);
+        stages.all(|(stage, counts)| {
+            !stage.is_kept() || (counts.proven, counts.stored) == (stage.tasks, stage.tasks)
+        })
+    }
+
+    /// Whether the task leaves nothing in the way of finalizing. It trusts no running figure.
+    pub fn is_finished(&self, id: TaskId) -> bool {
+        let (task, is_result) = (self.task(id), self.pipeline.stage(id.stage).is_kept());
+        task.auditors.is_empty() && !task.disputed && (!is_result || (task.stored && self.is_covered(id)))
+    }
+
+    /// The rule itself: every task is finished. Visiting 400,000 would stall the log, so it goes by the stages'
+    /// figures. The result's tasks were each asked too, when they were listed for the notary.
+    fn may_finalize(&self) -> bool {
+        let may = self.is_complete() && self.stages.iter().all(|stage| stage.auditing + stage.disputed == 0);
+        debug_assert_eq!(may, self.pipeline.tasks().all(|id| self.is_finished(id)));
+        may
+    }
+}
+
+impl Work<'_> {
+    /// Brings a task's `proven` up to date, and then that of all tasks whose proof rests on it.
+    pub(super) fn review_proof(&mut self, id: TaskId) {
+        let proven = self.job.is_covered(id);
+        if proven == self.job.task(id).proven {
+            return;
+        }
+        let was_whole = self.job.stage_proven(id.stage);
+        self.write(id, |task| task.proven = proven);
+        // Readers across a shuffle care only for the stage as a whole. This spares four million visits.
+        if !self.job.feeds_a_shuffle(id.stage) || was_whole != self.job.stage_proven(id.stage) {
+            self.job.pipeline.consumers(id).for_each(|consumer| self.review_proof(consumer));
+        }
+    }
+
+    pub fn sealed(&mut self, id: TaskId, root: Root, tally_round: u8, holds: bool, at: UnixTime) -> Outcome {
+        let task = self.job.task(id);
+        let is_current = task.root() == Some(root) && tally_round == self.job.tally_round;
+        if !is_current || task.seal != SealState::Unchecked || !self.job.is_anchored(id) {
+            return Outcome::Stale;
+        }
+        if holds && task.has_displaced_sealed {
+            let cause = format!("it accepts two different outputs of {}", self.job.describe(id));
+            return self.fail_as_unsound(&cause, at);
+        }
+        let stored = holds && self.job.pipeline.stage(id.stage).is_kept();
+        self.update(id, |task| {
+            task.seal = if holds { SealState::Holds } else { SealState::Broken };
+            task.is_oversized = false;
+            task.stored |= stored;
+        });
+        Outcome::Done
+    }
+
+    /// Has a notary run the task, as a broken seal does. If that run agrees, the seal is checked after all.
+    pub fn oversized(&mut self, id: TaskId, root: Root) -> Outcome {
+        let task = self.job.task(id);
+        let is_due = task.seal == SealState::Unchecked && self.job.is_anchored(id);
+        if task.root() != Some(root) || !is_due || task.judged {
+            return Outcome::Stale;
+        }
+        self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, true));
+        Outcome::Done
+    }
+
+    pub fn kept(&mut self, id: TaskId, root: Root) -> Outcome {
+        if self.job.task(id).root() != Some(root) {
+            return Outcome::Stale;
+        }
+        self.update(id, |task| task.stored = true);
+        Outcome::Done
+    }
+
+    /// The listing must be of the outputs as they are now, which are then the ones that are proven.
+    pub fn finalize(
+        &mut self,
+        revision: u64,
+        root: Hash,
+        listing: PieceRef,
+        bytes: u64,
+        at: UnixTime,
+    ) -> Outcome {
+        if revision != self.job.revision || !self.job.may_finalize() {
+            return Outcome::Stale;
+        }
+        (self.job.phase, self.job.stored_bytes) = (Phase::Finalized, bytes);
+        self.job.ending = Some(Ending::Finalized { root, listing, at });
+        Outcome::Done
+    }
+}

@@ -1,0 +1,92 @@
+//! What has to be redone, and nothing else.
+//!
+//! Taint spreads one step at a time, and only along pieces that really changed. A conviction voids the liar's own
+//! outputs and touches nothing downstream. When one is redone its table is compared with the old, and only the
+//! readers of differing pieces go stale; when those are redone, the same again. A sealed output stops it.
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+
+use super::Work;
+use crate::{AccountId, Job, SealState, Standing, Taint};
+
+impl Job {
+    /// Whether one lie in this stage can reach every task of the next.
+    pub fn feeds_a_shuffle(&self, stage: u8) -> bool {
+        self.pipeline.shuffled_to(stage).is_some()
+    }
+}
+
+impl Work<'_> {
+    pub(super) fn unsettle_readers(&mut self, producer: TaskId, changed_pieces: &[u32], taint: Option<u32>) {
+        let consumers = self.job.pipeline.consumers(producer);
+        for reader in changed_pieces.iter().filter_map(|&piece| consumers.clone().nth(piece as usize)) {
+            let task = self.job.task(reader);
+            // A seal that was held against audited outputs is worth nothing once one of those is overturned.
+            let is_spared =
+                task.seal == SealState::Holds && !self.job.pipeline.descends_from_audits(reader.stage);
+            let is_tainted = task.standing == Standing::Good && !is_spared;
+            if task.output.is_some() || task.disputed {
+                self.update(reader, |task| task.forget_testimony());
+            }
+            if is_tainted {
+                self.discredit(reader, Standing::Stale, taint);
+            }
+        }
+    }
+
+    /// Strikes a convicted account from every task. Outputs that nobody else stands behind become void.
+    pub fn withdraw(&mut self, account: AccountId, worker: NodeId, conviction: usize) {
+        let ever = self
+            .job
+            .involvements
+            .range((account, TaskId::new(0, 0))..=(account, TaskId::new(u8::MAX, u32::MAX)));
+        let touched: Vec<_> =
+            ever.map(|&(_, id)| id).filter(|&id| self.job.task(id).involves(account)).collect();
+        for id in touched {
+            let had_signed = self.job.task(id).signers.iter().any(|signer| signer.account == account);
+            self.update(id, |task| {
+                task.signers.retain(|signer| signer.account != account);
+                task.auditors.retain(|&auditor| auditor != account);
+            });
+            if had_signed {
+                let (taint, task) = (self.taint_for(worker, conviction), self.job.task(id));
+                if task.signers.is_empty() && !task.judged && !self.job.is_sealed(id) {
+                    self.discredit(id, Standing::Void, Some(taint));
+                } else {
+                    self.job.taints[taint as usize].spared += 1;
+                }
+            }
+        }
+    }
+
+    fn discredit(&mut self, id: TaskId, standing: Standing, taint: Option<u32>) {
+        self.update(id, |task| {
+            (task.standing, task.seal) = (standing, SealState::Unchecked);
+            task.auditors.clear();
+        });
+        taint.into_iter().for_each(|taint| self.blame_on(id, taint));
+    }
+
+    /// Records which conviction a task's output is being replaced for.
+    pub(super) fn blame_on(&mut self, id: TaskId, taint: u32) {
+        let is_new = !self.job.task(id).counted_by.contains(&taint);
+        if is_new {
+            self.job.taints[taint as usize].add(id);
+        }
+        self.update(id, |task| {
+            task.taint = Some(taint);
+            task.counted_by.extend(is_new.then_some(taint));
+        });
+    }
+
+    /// The job's record of a conviction, begun if there is none.
+    pub(super) fn taint_for(&mut self, worker: NodeId, conviction: usize) -> u32 {
+        let taints = &mut self.job.taints;
+        taints.iter().rposition(|taint| taint.conviction == conviction).unwrap_or_else(|| {
+            let tainted = vec![0; self.job.stages.len()];
+            taints.push_back(Taint { conviction, worker, tainted, sample: Vec::new(), spared: 0 });
+            taints.len() - 1
+        }) as u32
+    }
+}

@@ -1,0 +1,114 @@
+//! How an answer, a worker's or a notary's, becomes a task's output.
+//!
+//! The ledger holds no long piece table, so which pieces changed is a notary's signed word, and counts only if it
+//! compares the new table with the one that stands now.
+
+use assay_commitment::Root;
+use assay_dataflow::{Cover, TaskId};
+use assay_protocol::{Answer, INLINE_PIECES_MAX, Table};
+
+use super::Work;
+use crate::{Output, Phase, SealState, Standing, Task};
+
+/// An output ready to be installed, and how it differs from the one before.
+pub(super) struct Replacement {
+    output: Output,
+    pub changed_pieces: Vec<u32>,
+}
+
+pub(super) enum Unfit {
+    /// The root's table was not shown, or was compared with an output that has since been replaced.
+    Outdated,
+    /// No honest run gives such a table.
+    Malformed,
+}
+
+impl Work<'_> {
+    pub(super) fn replacement(&self, id: TaskId, answer: &Answer) -> Result<Replacement, Unfit> {
+        let (root, pieces) = (answer.commitment.body.root, self.job.pipeline.pieces(id));
+        let earlier = self.job.task(id).output.as_ref().filter(|earlier| earlier.root != Root::REJECTED);
+        let (output, changed_pieces) = match (&answer.table, earlier) {
+            (_, Some(earlier)) if earlier.root == root => (earlier.clone(), Vec::new()),
+            _ if root == Root::REJECTED => (Output { root, table: None, bytes: 0 }, (0..pieces).collect()),
+            (Table::Omitted, _) => return Err(Unfit::Outdated),
+            (Table::Inline(table), _) => {
+                let is_inline = table.0.len() <= INLINE_PIECES_MAX as usize;
+                check_table(is_inline && table.root() == root, table.0.len() == pieces as usize)?;
+                let changed =
+                    earlier.and_then(|earlier| earlier.table.as_ref()).map(|t| table.changed_since(t));
+                (
+                    Output { root, table: Some(table.clone()), bytes: table.bytes() },
+                    changed.unwrap_or_default(),
+                )
+            }
+            (Table::Deposited(deposit), _) => {
+                let deposit = &deposit.body;
+                let is_long = deposit.pieces > INLINE_PIECES_MAX;
+                check_table(
+                    is_long && (deposit.job, deposit.root) == (self.job.id, root),
+                    deposit.pieces == pieces,
+                )?;
+                let changed = match (earlier, &deposit.changed) {
+                    (None, _) => Vec::new(),
+                    (Some(earlier), Some((compared, changed))) if *compared == earlier.root => {
+                        changed.clone()
+                    }
+                    (Some(_), _) => return Err(Unfit::Outdated),
+                };
+                (Output { root, table: None, bytes: deposit.bytes }, changed)
+            }
+        };
+        if output.bytes > self.job.pipeline.stage(id.stage).output_bytes_max {
+            return Err(Unfit::Malformed);
+        }
+        Ok(Replacement { output, changed_pieces })
+    }
+
+    /// Makes an output the task's own, as yet signed by nobody, and unsettles the readers of its changed pieces.
+    pub(super) fn install(&mut self, id: TaskId, Replacement { output, changed_pieces }: Replacement) {
+        let (stage, task) = (self.job.pipeline.stage(id.stage), self.job.task(id));
+        let (earlier, taint) = (task.output.as_ref().map(|earlier| earlier.root), task.taint);
+        let is_same = earlier == Some(output.root);
+        // A rejection conserves nothing, so its seal is broken without anybody having to look.
+        let is_broken = stage.cover == Cover::Seal && output.root == Root::REJECTED;
+        self.job.revision += u64::from(stage.is_kept() && !is_same);
+        self.count_commitment(id, earlier.is_some());
+        self.update(id, |task| {
+            *task = Task {
+                output: Some(output),
+                standing: Standing::Good,
+                seal: if is_broken { SealState::Broken } else { SealState::Unchecked },
+                stored: task.stored && is_same,
+                dissenters: std::mem::take(&mut task.dissenters),
+                counted_by: std::mem::take(&mut task.counted_by),
+                disputed: task.disputed,
+                proven: task.proven,
+                retries: task.retries.saturating_add(earlier.is_some().into()),
+                ..Task::default()
+            };
+        });
+        self.unsettle_readers(id, &changed_pieces, taint);
+    }
+
+    fn count_commitment(&mut self, id: TaskId, is_redone: bool) {
+        let (counts, progress) = (&mut self.job.stages[usize::from(id.stage)], &mut self.job.progress);
+        if is_redone {
+            counts.recomputed += 1;
+            progress.recomputed += 1;
+        } else {
+            counts.committed += 1;
+            progress.committed += 1;
+        }
+        self.job.phase = if progress.committed == progress.tasks { Phase::Verifying } else { Phase::Running };
+    }
+}
+
+/// Only the root's own table can show that the root is false. With any other, a worker that signed the true root
+/// could have a notary run each of its tasks, and never be convicted.
+fn check_table(is_the_roots: bool, has_right_length: bool) -> Result<(), Unfit> {
+    match (is_the_roots, has_right_length) {
+        (false, _) => Err(Unfit::Outdated),
+        (true, false) => Err(Unfit::Malformed),
+        (true, true) => Ok(()),
+    }
+}

@@ -1,0 +1,225 @@
+//! Deletion, retention and quotas, and the bounds on what the ledger remembers.
+
+use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};
+use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_ledger::{
+    Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Outcome, Phase, Quota, Refusal, Retention,
+    STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
+};
+use assay_protocol::{Answer, AttemptId, Commitment, Finding, JobState, Table};
+
+const OWNER: &str = "ada";
+const TASK: TaskId = TaskId::new(0, 0);
+const RESULT_BYTES: u64 = 300;
+const DAY: u64 = 86_400;
+
+/// Jobs of one task, which a notary runs.
+struct Grid {
+    ledger: Ledger,
+    pipeline: Pipeline,
+}
+
+fn piece(name: u8, bytes: u64) -> PieceRef {
+    PieceRef { hash: Hash([name; 32]), bytes }
+}
+
+impl Grid {
+    fn new() -> Self {
+        let program = ProgramRef {
+            name: "test".into(),
+            version: 1,
+            params: String::new(),
+            attachments: vec![],
+            seals: vec![],
+        };
+        let stage = Stage {
+            name: "stage".into(),
+            tasks: 1,
+            edge: Edge::FanIn,
+            extras: vec![Extra::File("file".into())],
+            output_bytes_max: u64::MAX,
+            cover: Cover::NotaryRun,
+        };
+        let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
+        let mut grid = Self { ledger: Ledger::default(), pipeline };
+        grid.apply(Command::Admin(Admin::IssueToken {
+            token: Hash([1; 32]),
+            name: OWNER.into(),
+            scope: Scope::Submit,
+        }));
+        grid
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.ledger.apply(command, &mut Vec::new())
+    }
+
+    fn limit(&mut self, bytes: Option<u64>, jobs: Option<u32>) {
+        assert_eq!(
+            self.apply(Command::SetQuota { owner: OWNER.into(), quota: Quota { bytes, jobs } }),
+            Outcome::Done
+        );
+    }
+
+    fn open_as(&mut self, job: u64, key: &str, expected_bytes: u64) -> Outcome {
+        let (job, owner, key, draft) = (JobId(job), OWNER.into(), key.into(), self.pipeline.clone().into());
+        let upload = Upload { job, owner, key, fingerprint: Hash([0; 32]), draft, opened: 0, expected_bytes };
+        self.apply(Command::Open(upload.into()))
+    }
+
+    fn open(&mut self, job: u64) -> Outcome {
+        self.open_as(job, &job.to_string(), 0)
+    }
+
+    fn charge(&mut self, job: u64, piece: PieceRef) -> bool {
+        self.apply(Command::Charge { upload: JobId(job), piece }) == Outcome::Done
+    }
+
+    fn submit(&mut self, job: u64, parts: &[PieceRef]) -> Outcome {
+        let pipeline = Pipeline { parts: parts.len() as u32, ..self.pipeline.clone() };
+        let (job, parts, audits) = (JobId(job), parts.to_vec(), AuditPolicy::Weighted);
+        self.apply(Command::Submit(
+            Submission { job, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+        ))
+    }
+
+    /// A notary runs the task, stores its output, and publishes it.
+    fn finish(&mut self, job: u64, at: u64) {
+        let (job, table) = (JobId(job), PieceTable(vec![piece(9, RESULT_BYTES)]));
+        let (manifest, root) = (self.ledger.job(job).unwrap().manifest(TASK).unwrap(), table.root());
+        let body = Commitment {
+            job,
+            task: TASK,
+            attempt: AttemptId(1),
+            program: self.pipeline.program.digest(),
+            manifest,
+            root,
+        };
+        let commitment = Signed { body, signer: NodeId::from_bytes([9; 32]), signature: [Hash([0; 32]); 2] };
+        let answer = Answer { commitment, table: Table::Inline(table) }.into();
+        for finding in [Finding::Ran { answer, blame: None, rejection: None }, Finding::Kept { root }] {
+            self.apply(Command::Finding { job, task: TASK, finding, at });
+        }
+        let revision = self.ledger.job(job).unwrap().revision;
+        let finding =
+            Finding::Published { revision, root: root.0, listing: piece(8, 1), bytes: RESULT_BYTES };
+        self.apply(Command::Finding { job, task: TASK, finding, at });
+    }
+
+    fn run(&mut self, job: u64, at: u64) {
+        self.open(job);
+        self.submit(job, &[]);
+        self.finish(job, at);
+    }
+
+    fn has_result(&self, job: u64) -> bool {
+        self.ledger.stored_jobs().any(|(id, listing)| id == JobId(job) && listing.is_some())
+    }
+
+    fn usage(&self) -> (u64, u32) {
+        let Usage { bytes, jobs } = self.ledger.usage(OWNER);
+        (bytes, jobs)
+    }
+}
+
+#[test]
+fn only_an_ended_job_is_deleted_and_then_its_key_makes_a_new_job() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    grid.submit(1, &[]);
+    assert_eq!(grid.apply(Command::Delete(JobId(1))), Outcome::Refused(Refusal::JobRunning));
+    grid.finish(1, 0);
+    assert_eq!(grid.open_as(2, "1", 0), Outcome::Opened(JobId(1)));
+
+    grid.apply(Command::Delete(JobId(1)));
+    assert_eq!(grid.ledger.job_state(JobId(1)), JobState::Discarded);
+    assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, Phase::Finalized);
+    assert_eq!(grid.open_as(2, "1", 0), Outcome::Opened(JobId(2)));
+    // Commands may be applied twice.
+    assert_eq!(grid.apply(Command::Delete(JobId(1))), Outcome::Done);
+    assert_eq!((grid.open_as(3, "1", 0), grid.usage()), (Outcome::Opened(JobId(2)), (0, 1)));
+}
+
+#[test]
+fn results_expire_only_under_a_retention_period_and_no_wrong_clock_hurries_that() {
+    let (mut grid, start) = (Grid::new(), 1000 * DAY);
+    grid.run(1, start);
+    grid.apply(Command::Expire { now: u64::MAX });
+    assert!(grid.has_result(1), "retention is off by default");
+
+    let retention = Retention { seconds: 30 * DAY, clock: start };
+    grid.apply(Command::SetRetention(Some(retention)));
+    let periods = |days| days * DAY / retention.period_s();
+    (0..periods(14)).for_each(|_| _ = grid.apply(Command::Expire { now: u64::MAX }));
+    assert!(grid.has_result(1), "a clock that is far ahead can at most halve the period");
+    grid.run(2, 0);
+    (0..periods(2)).for_each(|_| _ = grid.apply(Command::Expire { now: start + 30 * DAY - 1 }));
+    assert!(grid.has_result(1));
+    grid.apply(Command::Expire { now: start + 30 * DAY });
+    assert!(!grid.has_result(1));
+    assert!(grid.has_result(2), "it was finalized by a clock that was far behind");
+}
+
+#[test]
+fn a_quota_counts_uploads_running_jobs_and_results_until_they_are_gone() {
+    let mut grid = Grid::new();
+    grid.limit(Some(1000), Some(2));
+    assert!(matches!(grid.open_as(1, "1", 1001), Outcome::Refused(Refusal::OverByteQuota { .. })));
+    grid.open(1);
+    grid.open(2);
+    assert_eq!(grid.open(3), Outcome::Refused(Refusal::OverJobQuota { limit: 2 }));
+    assert_eq!(grid.open(2), Outcome::Opened(JobId(2)), "a retry takes no more room");
+
+    assert!(grid.charge(1, piece(1, 500)) && grid.charge(1, piece(2, 100)) && grid.charge(2, piece(1, 400)));
+    assert!(grid.charge(1, piece(1, 500)) && !grid.charge(2, piece(3, 1)));
+    // A part that was uploaded and left out is stored all the same.
+    assert_eq!((grid.submit(1, &[piece(1, 500); 2]), grid.usage()), (Outcome::Done, (1000, 2)));
+    grid.apply(Command::Abandon(JobId(2)));
+    assert_eq!(grid.usage(), (600, 1));
+    grid.finish(1, 0);
+    assert_eq!(grid.usage(), (RESULT_BYTES, 0));
+    grid.apply(Command::Delete(JobId(1)));
+    assert_eq!(grid.usage(), (0, 0));
+
+    grid.open(4);
+    assert!(matches!(grid.submit(4, &[piece(1, 1001)]), Outcome::Refused(Refusal::OverByteQuota { .. })));
+    grid.submit(4, &[piece(1, 10)]);
+    grid.apply(Command::Fail { job: JobId(4), reason: "cancelled".into(), at: 0 });
+    assert_eq!(grid.usage(), (0, 0));
+}
+
+#[test]
+fn a_users_pipeline_fails_once_its_outputs_pass_the_quota_but_a_built_in_one_finishes() {
+    for (attachments, phase) in [(vec![], Phase::Finalized), (vec![piece(1, 10)], Phase::Failed)] {
+        let mut grid = Grid::new();
+        grid.pipeline.program.attachments = attachments;
+        grid.limit(Some(RESULT_BYTES - 1), None);
+        grid.run(1, 0);
+        assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, phase);
+    }
+}
+
+#[test]
+fn the_ledger_stops_growing_however_many_jobs_are_deleted_or_uploads_abandoned() {
+    let mut grid = Grid::new();
+    grid.run(0, 0);
+    let deleted = 1..=STATUSES_KEPT_MAX as u64 + 5;
+    for job in deleted.clone() {
+        grid.run(job, 0);
+        grid.apply(Command::Delete(JobId(job)));
+    }
+    assert_eq!(grid.ledger.jobs().count(), STATUSES_KEPT_MAX + 1);
+    assert_eq!(grid.ledger.job(JobId(*deleted.end())).unwrap().number, *deleted.end());
+    assert!(grid.has_result(0) && grid.ledger.job(JobId(1)).is_none());
+    assert_eq!(grid.ledger.job_state(JobId(1)), JobState::Discarded, "an old disk may still hold it");
+
+    for job in (1 << 32..).take(IDS_KEPT_MAX) {
+        grid.open(job);
+        grid.apply(Command::Abandon(JobId(job)));
+    }
+    assert_eq!(
+        [1, 1 << 32].map(|job| grid.ledger.job_state(JobId(job))),
+        [JobState::Unknown, JobState::Discarded]
+    );
+    assert!(grid.has_result(0));
+}

@@ -1,0 +1,86 @@
+//! Kernels: deterministic functions from pieces to pieces.
+
+use std::{io, sync::Arc};
+
+use assay_commitment::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+
+use crate::{Cancellation, CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
+
+/// The programs that a binary can run.
+pub trait Catalog: Send + Sync {
+    /// The name and version of each program that [`load`](Self::load) accepts. A runner is given tasks of no other.
+    fn programs(&self) -> Vec<(&'static str, u32)>;
+
+    /// What the program of this name computes, in a sentence for volunteers.
+    fn purpose(&self, _program: &str) -> Option<&'static str> {
+        None
+    }
+
+    /// Loads the program that `pipeline` names, bound to that pipeline's widths. A name or version that this
+    /// build lacks is a [`Fault::Local`]: it says nothing about the job.
+    fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;
+
+    /// Refuses, before there is a job, what can be seen to be unfit in a pipeline and in those of its attachments
+    /// that are at hand.
+    fn vet(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
+        if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
+    }
+}
+
+pub trait Program: Send + Sync {
+    /// Cuts files into parts, and says how much of each file it read. The same files give the same parts, whatever
+    /// the number of threads, so uploads can resume. A program that cannot share its input gives all to the first share.
+    fn cut(&self, files: &[InputFile], cutting: &Cutting, emit: &Emit)
+    -> Result<Vec<InputSummary>, CutError>;
+
+    /// Runs one task on its inputs, which come in their producers' order. The bytes written, or the fact of a
+    /// rejection, depend on nothing else: not on `room`, the processor or the time. A difference convicts.
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault>;
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        None
+    }
+
+    /// The same program, but with a seal that gives up with [`Fault::Local`] soon after `cancellation` is set. It is
+    /// `None` for a built-in program, whose seal takes little longer than reading its bytes does.
+    fn with_cancellation(&self, _cancellation: Cancellation) -> Option<Arc<dyn Program>> {
+        None
+    }
+}
+
+/// Where a kernel writes. Pieces may be appended to in any order; one never written is empty.
+pub trait Sink {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault>;
+
+    /// False once the attempt has ended. Writes fail then too, so only a kernel that may go long without one asks.
+    fn is_wanted(&self) -> bool {
+        true
+    }
+}
+
+/// Collects small outputs in memory, a buffer for each piece.
+impl Sink for Vec<Vec<u8>> {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self[piece as usize].extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+/// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`.
+#[derive(Clone)]
+pub struct Room {
+    pub memory_bytes: usize,
+    pub scratch: Scratch,
+}
+
+/// Why a kernel gave no output. The difference decides whether anything is signed.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// Every honest run refuses this input. It is signed as `Root::REJECTED`, without the reason.
+    #[error("{0}")]
+    Rejected(String),
+    /// This machine could not finish: a full disk, a rotten file, too little memory. Never signed.
+    #[error(transparent)]
+    Local(#[from] io::Error),
+}

@@ -1,0 +1,72 @@
+//! Seals: proving an output without running its task.
+//!
+//! Proven bytes *imply* a tally for each task that descends from them. A task's output is right if it is in
+//! canonical form and its own tally equals the sum of what was implied for it. A stage that conserves nothing may
+//! instead have its output checked against its proven inputs.
+
+use assay_commitment::Piece;
+use assay_dataflow::TaskId;
+
+use crate::{Fault, Room, Tally, TallyKey};
+
+/// Only notaries call these. Bytes that are not in canonical form give [`Fault::Rejected`].
+pub trait Seal: Send + Sync {
+    /// What one input part implies for each task of the first sealed stage. It needs only that stage's width,
+    /// which is fixed before the upload begins. If that stage reads the parts itself, there is one tally, for
+    /// whichever task reads this part.
+    fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault>;
+
+    /// Whether the tallies of a part for a stage of `n * m` tasks, added up `m` at a time, are those for a stage of
+    /// `n`. The stage can then be narrowed once the input's size is known, without tallying the input again.
+    fn tallies_nest(&self) -> bool {
+        false
+    }
+
+    /// Checks the form of a sealed task's whole output, and tallies it.
+    fn tally_output(
+        &self,
+        key: &TallyKey,
+        task: TaskId,
+        output: &[Piece],
+        room: &Room,
+    ) -> Result<Tallied, Fault>;
+
+    /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of
+    /// a broken seal, compares it with what the producer's parts imply, by [`Tally::has_same_runs`].
+    fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault>;
+
+    /// Whether `stage`, which is sealed, is proven by [`check`](Self::check) and not by tallies that were implied.
+    fn reads_inputs(&self, _stage: u8) -> bool {
+        false
+    }
+
+    /// Holds a task's output against its proven inputs. If it is right, returns what [`Tallied::implied`] holds.
+    fn check(
+        &self,
+        _key: &TallyKey,
+        _task: TaskId,
+        _inputs: &[Piece],
+        _output: &[Piece],
+    ) -> Result<Vec<Tally>, Fault> {
+        Err(Fault::Rejected("this program has no check".into()))
+    }
+
+    /// The longest that a piece for `task`, of the first sealed stage, can be if its producer's parts imply this.
+    /// A producer that claims a longer one fails its spot check, so no reader waits for it.
+    fn input_bytes_max(&self, _task: TaskId, _implied: Tally) -> u64 {
+        u64::MAX
+    }
+
+    /// The most bytes that are worth fetching from a worker, for a sealed task whose output should tally to
+    /// `expected`. If it claims more, a notary runs the task instead. That convicts no honest worker, so this limit
+    /// may be one that contrived inputs exceed: they cost time.
+    fn output_bytes_max(&self, _task: TaskId, _expected: Tally) -> u64 {
+        u64::MAX
+    }
+}
+
+pub struct Tallied {
+    pub tally: Tally,
+    /// What the output implies for each of its consumers, in order. Empty unless they are sealed by tallies.
+    pub implied: Vec<Tally>,
+}

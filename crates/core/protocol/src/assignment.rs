@@ -1,0 +1,191 @@
+//! What a runner is asked to do, and the ticket that lets it.
+
+use std::sync::Arc;
+
+use assay_commitment::{NodeId, PieceTable, Root, Statement};
+use assay_dataflow::{Cover, JobId, Pipeline, Reads, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Peer, PrefetchItem};
+
+/// One try at one duty by one runner. Unique across leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Duty {
+    /// Run a task that has no standing output. Ends in an [`Answer`](crate::Answer) with its table.
+    Produce,
+    /// Run a task again as its drawn auditor. Ends in an `Answer`, whose table may be left out.
+    Audit,
+    /// Run a task again because its output was lost. Ends like an audit.
+    Restore,
+    /// Fetch a task's whole output, and hold it. Ends in [`Report::Copied`](crate::Report::Copied).
+    Copy,
+    /// Notaries only: run a task, and so settle what its output is. Ends in `Finding::Ran`.
+    Judge,
+    /// Notaries only: tally a few random pieces of a mapper's output. Ends in `Finding::SpotChecked`.
+    SpotCheck,
+    /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed` or `Oversized`.
+    Seal,
+    /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Kept`.
+    Keep,
+    /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
+    Publish,
+    /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an [`Assignment`].
+    Prefetch,
+}
+
+impl Duty {
+    /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
+    pub fn runs_kernel(self) -> bool {
+        matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Judge)
+    }
+
+    /// Whether a job can finalize without it: a hand-over, or an audit of an output that is proven in another way.
+    pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
+        let is_proof = matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_));
+        // Only an audit can show that a user's seal is unsound, so the job waits for those too.
+        matches!(self, Self::Copy | Self::Prefetch)
+            || self == Self::Audit && !is_proof && !pipeline.has_user_seals()
+    }
+}
+
+/// How many of a mapper's pieces a spot check reads: 32 of 2,000. The lie that does most harm then spoils 63 pieces,
+/// and passes one time in three.
+pub fn spot_check_pieces(reducers: u32) -> u32 {
+    reducers.div_ceil(64)
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub job: JobId,
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    pub duty: Duty,
+    pub pipeline: Arc<Pipeline>,
+    /// For a duty that runs the kernel, the task's producers; otherwise the task itself. An all-to-all task
+    /// may start before all are known: the rest follow in [`ToRunner::Sources`](crate::ToRunner::Sources).
+    pub sources: Arc<Vec<Source>>,
+    /// For `Produce` and `Judge`: the task's earlier output, which a deposited table is compared with.
+    pub replaces: Option<Root>,
+    /// Which of the job's tally keys is in force. It changes only if a seal breaks with nobody to blame.
+    pub tally_round: u8,
+    /// For `Judge`: the seal is broken, so tally each input piece and name the producers at fault.
+    pub diagnose: bool,
+    /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
+    pub is_judged: bool,
+    /// Workers that probably have the program's large attachments. The notaries are the last resort.
+    pub attachment_holders: Vec<Peer>,
+}
+
+/// A committed output, and who serves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Its index in its stage. For the first stage's sources, the index of an input part.
+    pub index: u32,
+    pub root: Root,
+    /// Small tables come along. Others were deposited, and any notary can say what is in them.
+    pub table: Option<PieceTable>,
+    /// If the first is a notary, a reader should prefer it; otherwise workers. Empty for an output that is being
+    /// restored. For an input part these are volunteers that probably have it, best first, and the notaries are the
+    /// last resort.
+    pub holders: Vec<Peer>,
+}
+
+/// The grid's word that `bearer` was given this attempt. Holders serve no worker without one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub job: JobId,
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    pub duty: Duty,
+    pub bearer: NodeId,
+    pub grant: Grant,
+    /// No job waits for the attempt, so holders serve it only when nobody else is waiting.
+    pub is_background: bool,
+    /// In seconds since 1970, by the grid's clock. The leader renews it for as long as the attempt is open, so a
+    /// worker that is convicted, or has finished, is soon served no more.
+    pub expires: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// The task's inputs, and so never the output that an auditor is checking. They are outputs of `stage`, or
+    /// without one, parts of the job's input.
+    Inputs { stage: Option<u8>, reads: Reads },
+    /// Every piece of the task's own output.
+    Output,
+    /// This much of an upload, and nothing else of it.
+    Prefetch(PrefetchItem),
+}
+
+impl Statement for Ticket {
+    const DOMAIN: &'static str = "assay ticket";
+}
+
+impl Assignment {
+    /// A ticket that is issued at `time`.
+    pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
+        Ticket::new(&self.pipeline, (self.job, self.task), self.attempt, self.duty, bearer, time)
+    }
+}
+
+impl Grant {
+    pub fn of(duty: Duty, pipeline: &Pipeline, task: TaskId) -> Self {
+        match duty.runs_kernel() {
+            true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
+            false => Self::Output,
+        }
+    }
+}
+
+impl Ticket {
+    /// Renewed after a third of this, a ticket outlasts ten minutes without a leader. For 100,000 long attempts
+    /// that is 330 signatures a second.
+    pub const LIFETIME_SECONDS: u64 = 15 * 60;
+
+    /// A ticket that is issued at `time`.
+    pub fn new(
+        pipeline: &Pipeline,
+        (job, task): (JobId, TaskId),
+        attempt: AttemptId,
+        duty: Duty,
+        bearer: NodeId,
+        time: u64,
+    ) -> Self {
+        let (grant, is_background) = (Grant::of(duty, pipeline, task), duty.is_background(pipeline, task));
+        Self {
+            job,
+            task,
+            attempt,
+            duty,
+            bearer,
+            grant,
+            is_background,
+            expires: time + Self::LIFETIME_SECONDS,
+        }
+    }
+
+    /// The stage whose outputs the attempt fetches, or `None` if it fetches parts of the job's input.
+    pub fn fetched_stage(&self) -> Option<u8> {
+        match self.grant {
+            Grant::Inputs { stage, .. } => stage,
+            Grant::Output => Some(self.task.stage),
+            Grant::Prefetch(_) => None,
+        }
+    }
+
+    /// Whether the bearer may read this piece of `producer`'s output.
+    pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
+        match &self.grant {
+            Grant::Output => producer == self.task,
+            Grant::Prefetch(_) => false,
+            Grant::Inputs { stage, reads } => {
+                *stage == Some(producer.stage)
+                    && reads.producers.contains(&producer.index)
+                    && reads.piece == piece
+            }
+        }
+    }
+}

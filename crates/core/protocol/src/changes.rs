@@ -1,0 +1,173 @@
+//! What the operator has changed in a grid since it was founded, as far as every node needs to know.
+//!
+//! A change reaches the hosts one at a time, and a host may come back with old settings. So nodes with different
+//! [revisions](RosterChanges::revision) of the roster must be able to work together, and everything here is made for that.
+
+use assay_commitment::{BadSignature, NodeId, Signed, Statement};
+use serde::{Deserialize, Serialize};
+
+use crate::{Pass, Roster, Ticket};
+
+/// The part of a [`Roster`] that is empty in a new grid.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterChanges {
+    /// Counts the operator's changes, so that a node with old settings can be told from the rest.
+    pub revision: u64,
+    /// The nodes that are on their way out. A coordinator gives up its vote, and a notary its share of the store.
+    pub draining: Vec<NodeId>,
+    /// The notaries that were drained and removed. An upload that outlasts them may still present their slips.
+    pub former_notaries: Vec<NodeId>,
+    /// The number of the tally secret that new jobs get.
+    pub tally_generation: u8,
+    /// From the grid's first signing key to its newest. That is one beyond the key in use, while a rotation is under way.
+    pub key_changes: KeyChain,
+    /// The keys that are no longer in use.
+    pub retired_keys: Vec<RetiredKey>,
+}
+
+/// A grid key's word that another has taken its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// The new key.
+    pub successor: NodeId,
+}
+
+impl Statement for KeyChange {
+    const DOMAIN: &'static str = "assay key change";
+}
+
+/// A grid's changes of key, oldest first. Whoever trusts one key can follow it to the later ones.
+///
+/// Trust does not flow backward. That is what makes a new key worth having when the old one was stolen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct KeyChain(pub Vec<Signed<KeyChange>>);
+
+impl KeyChain {
+    /// Whether the grid has never changed its key.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether `key` is `trusted` itself, or follows from it by an unbroken line of genuine changes.
+    pub fn leads(&self, trusted: NodeId, key: NodeId) -> bool {
+        let mut reached = trusted;
+        for change in self.0.iter().skip_while(|change| change.signer != trusted) {
+            match change.verify(reached) {
+                Ok(change) if reached != key => reached = change.successor,
+                _ => break,
+            }
+        }
+        reached == key
+    }
+
+    /// The changes that came before `key`.
+    pub fn up_to(&self, key: NodeId) -> Self {
+        Self(self.0.iter().take_while(|change| change.signer != key).cloned().collect())
+    }
+}
+
+/// A former grid key. Tickets and passes that it signed are still around for a while after a rotation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredKey {
+    /// Its public half.
+    pub key: NodeId,
+    /// Its tickets and passes count only if they expire by this Unix time. After that a thief has no use for it here.
+    pub until: u64,
+}
+
+/// The operator's word, signed with the grid key, that this is the roster. The relay hands it to workers.
+impl Statement for Roster {
+    const DOMAIN: &'static str = "assay roster";
+}
+
+impl Roster {
+    /// The key that the grid was founded with. It names the grid for good.
+    pub fn first_key(&self) -> NodeId {
+        self.changes.key_changes.0.first().map_or(self.grid_key, |change| change.signer)
+    }
+
+    /// Whether this is the grid that has, or once had, the key `trusted`.
+    pub fn descends_from(&self, trusted: NodeId) -> bool {
+        self.changes.key_changes.leads(trusted, self.grid_key)
+    }
+
+    /// Whether this coordinator or notary is on its way out.
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.changes.draining.contains(&node)
+    }
+
+    /// The ticket, if the grid signed it. Whether it has expired is left to the caller.
+    pub fn verify_ticket<'a>(&self, ticket: &'a Signed<Ticket>) -> Result<&'a Ticket, BadSignature> {
+        ticket.verify(self.expected_signer(ticket.signer, ticket.body.expires))
+    }
+
+    /// The pass, if the grid signed it. Whether it has expired is left to the caller.
+    pub fn verify_pass<'a>(&self, pass: &'a Signed<Pass>) -> Result<&'a Pass, BadSignature> {
+        pass.verify(self.expected_signer(pass.signer, pass.body.expires))
+    }
+
+    /// Whether `key` was once the grid's, and is no more.
+    pub fn has_retired(&self, key: NodeId) -> bool {
+        self.changes.retired_keys.iter().any(|retired| retired.key == key)
+    }
+
+    /// Whether `key` may sign a ticket or a pass that expires at this time.
+    pub fn may_sign(&self, key: NodeId, expires: u64) -> bool {
+        let RosterChanges { key_changes, retired_keys, .. } = &self.changes;
+        key == self.grid_key
+            || key_changes.0.last().is_some_and(|change| change.body.successor == key)
+            || retired_keys.iter().any(|retired| retired.key == key && expires <= retired.until)
+    }
+
+    fn expected_signer(&self, claimed: NodeId, expires: u64) -> NodeId {
+        if self.may_sign(claimed, expires) { claimed } else { self.grid_key }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::SecretKey;
+    use assay_dataflow::JobId;
+
+    use super::*;
+    use crate::Access;
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_bytes([seed; 32])
+    }
+
+    fn chain(changes: &[(u8, u8)]) -> KeyChain {
+        KeyChain(
+            changes.iter().map(|&(old, new)| key(old).sign(KeyChange { successor: key(new).id() })).collect(),
+        )
+    }
+
+    #[test]
+    fn trust_follows_genuine_changes_and_only_forward() {
+        let leads = |chain: &KeyChain, trusted, to| chain.leads(key(trusted).id(), key(to).id());
+        let whole = chain(&[(0, 1), (1, 2)]);
+        assert!([(0, 0), (0, 1), (0, 2), (1, 2), (2, 2)].iter().all(|&(from, to)| leads(&whole, from, to)));
+        assert!(![(1, 0), (2, 1), (9, 2), (0, 9)].iter().any(|&(from, to)| leads(&whole, from, to)));
+        assert!(!leads(&chain(&[(0, 1), (9, 2)]), 0, 2));
+
+        let mut forged = whole;
+        forged.0[1].body.successor = key(9).id();
+        assert!(!leads(&forged, 0, 9));
+    }
+
+    #[test]
+    fn a_pass_counts_from_the_key_in_use_the_next_one_and_for_a_while_the_last() {
+        let mut roster = Roster::new(key(1).id(), None, Vec::new(), Vec::new());
+        roster.changes.key_changes = chain(&[(0, 1), (1, 2)]);
+        roster.changes.retired_keys = vec![RetiredKey { key: key(0).id(), until: 100 }];
+        let counts = |(signer, expires)| {
+            let pass = Pass { job: JobId(0), access: Access::Upload, submitter: String::new(), expires };
+            roster.verify_pass(&key(signer).sign(pass)).is_ok()
+        };
+        assert_eq!(
+            [(1, 101), (2, 101), (0, 100), (0, 101), (9, 0)].map(counts),
+            [true, true, true, false, false]
+        );
+    }
+}

@@ -1,0 +1,132 @@
+//! Who the trusted nodes are, and how a volunteer first finds them.
+
+use std::{
+    fmt,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    str::FromStr,
+};
+
+use assay_commitment::{Hash, NodeId};
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+use crate::RosterChanges;
+
+/// What a new connection between peers takes of each one's uplink. It takes 1.5 ms of each one's CPU too.
+pub const DIAL_BYTES: u64 = 10 << 10;
+
+/// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub addresses: Vec<SocketAddr>,
+}
+
+/// What counts as one caller when room is shared out. One IPv6 subscriber may have a whole /48.
+pub fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
+        address => address,
+    }
+}
+
+/// The public part of a grid's configuration, the same on every trusted node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Signs tickets, passes and receipts.
+    pub grid_key: NodeId,
+    pub relay: Option<String>,
+    pub coordinators: Vec<Member>,
+    pub notaries: Vec<Member>,
+    /// What the operator has changed since the grid was founded.
+    #[serde(default)]
+    pub changes: RosterChanges,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub peer: Peer,
+    /// Where clients reach its HTTP API.
+    pub url: String,
+}
+
+impl Roster {
+    /// The roster of a grid that has not been changed.
+    pub fn new(
+        grid_key: NodeId,
+        relay: Option<String>,
+        coordinators: Vec<Member>,
+        notaries: Vec<Member>,
+    ) -> Self {
+        Self { grid_key, relay, coordinators, notaries, changes: RosterChanges::default() }
+    }
+
+    pub fn is_notary(&self, id: NodeId) -> bool {
+        self.notaries.iter().any(|member| member.peer.id == id)
+    }
+
+    pub fn is_coordinator(&self, id: NodeId) -> bool {
+        self.coordinators.iter().any(|member| member.peer.id == id)
+    }
+
+    pub fn invitation(&self, secret: Hash) -> Invitation {
+        let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
+        Invitation { grid_key: self.first_key(), relay: self.relay.clone(), coordinators, secret }
+    }
+}
+
+/// All that a volunteer needs, as one word to paste. The ledger knows only the hash of the secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    pub grid_key: NodeId,
+    pub relay: Option<String>,
+    pub coordinators: Vec<Peer>,
+    pub secret: Hash,
+}
+
+const INVITATION_PREFIX: &str = "assay1-";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this is not a whole invitation: paste all of it, starting with \"{INVITATION_PREFIX}\". One that starts with \
+     a higher number needs a later release of assay"
+)]
+pub struct BadInvitation;
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        write!(f, "{INVITATION_PREFIX}{}", BASE64URL_NOPAD.encode(&bytes))
+    }
+}
+
+impl FromStr for Invitation {
+    type Err = BadInvitation;
+
+    fn from_str(text: &str) -> Result<Self, BadInvitation> {
+        let encoded = text.trim().strip_prefix(INVITATION_PREFIX).ok_or(BadInvitation)?;
+        let bytes = BASE64URL_NOPAD.decode(encoded.as_bytes()).map_err(|_| BadInvitation)?;
+        postcard::from_bytes(&bytes).map_err(|_| BadInvitation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused(at: Index, typo: char) {
+            let id = NodeId::from_bytes([1; 32]);
+            let coordinators = vec![Peer { id, addresses: vec![([127, 0, 0, 1], 7400).into()] }];
+            let mut text = Invitation { grid_key: id, relay: Some("relay".into()), coordinators, secret: Hash([2; 32]) }.to_string();
+            let at = at.index(text.len());
+            prop_assert!(text.parse::<Invitation>().is_ok() && text[..at].parse::<Invitation>().is_err());
+            text.replace_range(at..=at, &typo.to_string());
+            let _ = text.parse::<Invitation>();
+        }
+    }
+}

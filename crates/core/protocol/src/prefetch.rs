@@ -1,0 +1,56 @@
+//! Fetching a job's input ahead of its tasks, while the rest of it is still being uploaded.
+//!
+//! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its ticket is in
+//! every inventory, which proves to a new leader who was given what, and [`End`](crate::ToRunner::End) deletes it.
+
+use assay_commitment::{NodeId, PieceRef};
+use assay_dataflow::{JobId, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, Duty, Grant, Peer, Ticket};
+
+/// An order to fetch some of an upload, keep it, and serve it to the tasks that read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefetch {
+    /// The id that the upload's job will have.
+    pub job: JobId,
+    /// Names the prefetch in reports, and when it is ended.
+    pub attempt: AttemptId,
+    /// What the ticket allows.
+    pub item: PrefetchItem,
+    /// The pieces that the item consists of.
+    pub names: Vec<PieceRef>,
+    /// Workers that have them, best first. The notaries are the last resort.
+    pub holders: Vec<Peer>,
+}
+
+/// What one prefetch brings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrefetchItem {
+    /// One part of the input.
+    Part(PieceRef),
+    /// The program's large attachments, which every task needs. They are mostly side inputs.
+    Attachments,
+}
+
+impl Prefetch {
+    /// A ticket that is issued at `time`. An upload has no tasks yet, so the task that it names means nothing.
+    pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
+        Ticket {
+            job: self.job,
+            task: TaskId::new(0, 0),
+            attempt: self.attempt,
+            duty: Duty::Prefetch,
+            bearer,
+            grant: Grant::Prefetch(self.item),
+            is_background: true,
+            expires: time + Ticket::LIFETIME_SECONDS,
+        }
+    }
+}
+
+/// Whether workers get this attachment from each other. A smaller one costs the notaries too little to be worth a dial
+/// to a stranger: 25 GB for 25,000 workers.
+pub fn is_shared_attachment(name: &PieceRef) -> bool {
+    name.bytes >= 1 << 20
+}

@@ -1,0 +1,141 @@
+//! Figures that rise and fall, for people to watch. They are the leader's view, and promise nothing.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+use assay_ledger::Ledger;
+use assay_protocol::Build;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Forecast, Outage,
+    forecast::Workload,
+    state::{JobState, Pool, StageState, State},
+};
+
+/// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
+pub const TASK_RANGES: u32 = 96;
+
+/// The range that holds the task with this index, in a stage of `tasks` tasks.
+pub fn task_range(index: u32, tasks: u32) -> u32 {
+    (u64::from(index) * u64::from(tasks.min(TASK_RANGES)) / u64::from(tasks)) as u32
+}
+
+/// The fleet, and what each running job is doing on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Workers that take work.
+    pub workers: u32,
+    /// Their cores, by their own word.
+    pub cores: u64,
+    /// Their accounts.
+    pub accounts: u32,
+    /// Workers that are paused, leaving, or between coordinators.
+    pub resting: u32,
+    /// Notaries that take work.
+    pub notaries: u32,
+    /// The build of each notary that has a session.
+    pub notary_builds: BTreeMap<NodeId, Arc<Build>>,
+    /// Every running job.
+    pub jobs: BTreeMap<JobId, JobActivity>,
+}
+
+/// What one job is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobActivity {
+    /// Attempts that wait for a free worker.
+    pub queued_for_workers: u32,
+    /// Attempts that wait for a free notary.
+    pub queued_for_notaries: u32,
+    /// Workers that take work and have the job's version of its program.
+    pub able_workers: u32,
+    /// The same for notaries.
+    pub able_notaries: u32,
+    /// In the pipeline's order.
+    pub stages: Vec<StageActivity>,
+    /// What the job is waiting out, if anything.
+    pub outage: Option<Outage>,
+    /// `None` until this leader has had a look at the job.
+    pub forecast: Option<Forecast>,
+}
+
+/// What one stage is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageActivity {
+    /// Attempts of every kind.
+    pub running: u32,
+    /// How many attempts and held outputs this leader has had redone because they were slow.
+    pub speculated: u32,
+    /// Outputs that somebody holds.
+    pub held: u32,
+    /// A bit for each [`task_range`], which is set if a worker is running one of its tasks.
+    pub running_ranges: u128,
+}
+
+impl Activity {
+    pub(crate) fn of(state: &State) -> Self {
+        let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
+        let mut activity = Self { accounts: state.fleet.answering().len() as u32, jobs, ..Self::default() };
+        for runner in state.fleet.iter() {
+            if runner.is_notary() && runner.away_until.is_none() {
+                activity.notary_builds.insert(runner.id(), runner.build.clone());
+            }
+            match (runner.account, runner.takes_work()) {
+                (None, is_here) => activity.notaries += u32::from(is_here),
+                (Some(_), false) => activity.resting += 1,
+                (Some(_), true) => {
+                    activity.workers += 1;
+                    activity.cores += u64::from(runner.cores);
+                }
+            }
+        }
+        for attempt in state.attempts.values().filter(|attempt| attempt.is_making()) {
+            let Some(job) = activity.jobs.get_mut(&attempt.job) else { continue };
+            let tasks = state.stage(attempt.job, attempt.task.stage).tasks.len() as u32;
+            job.stages[usize::from(attempt.task.stage)].running_ranges |=
+                1 << task_range(attempt.task.index, tasks);
+        }
+        activity
+    }
+}
+
+/// Measures each job that is due for it. A new leader waits until its runners are back, or their return would look like progress.
+pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
+    if state.now != state.last_tick || state.is_expecting_runners() {
+        return;
+    }
+    let (now, mut cores) = (state.now, None);
+    for job in ledger.running_jobs() {
+        if state.jobs.get(&job.id).is_some_and(|soft| soft.forecaster.is_due(now)) {
+            let workload = Workload::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
+            state.job_mut(job.id).forecaster.observe(now, workload);
+        }
+    }
+}
+
+fn working_cores(state: &State) -> u64 {
+    let workers = state.fleet.iter().filter(|runner| !runner.is_notary() && runner.takes_work());
+    workers.map(|worker| u64::from(worker.cores)).sum()
+}
+
+impl JobActivity {
+    fn of(state: &State, id: JobId, job: &JobState) -> Self {
+        let [narrow, gather, notary] = job.queues.each_ref().map(|queue| queue.len() as u32);
+        let stage = |stage: &StageState| StageActivity {
+            running: stage.running,
+            speculated: stage.speculated,
+            held: stage.available,
+            running_ranges: 0,
+        };
+        Self {
+            queued_for_workers: narrow + gather,
+            queued_for_notaries: notary,
+            able_workers: state.fleet.ranked(id, Pool::Narrow).len() as u32,
+            able_notaries: state.fleet.ranked(id, Pool::Notary).len() as u32,
+            stages: job.stages.iter().map(stage).collect(),
+            outage: job.outage.clone(),
+            forecast: job.forecaster.latest(),
+        }
+    }
+}

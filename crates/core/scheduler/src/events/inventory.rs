@@ -1,0 +1,106 @@
+//! A runner's inventory: all that it runs and holds. It is how a runner joins, and how a new leader finds out who is there.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use assay_commitment::NodeId;
+use assay_ledger::{Ledger, Refusal};
+use assay_protocol::{Build, Duty, Holding, Inventory, Ticket, ToRunner};
+use rand::{Rng, RngExt};
+
+use crate::{
+    params::FORGETTINGS_MAX,
+    policy::claims,
+    state::State,
+    step::{attempts, prefetch},
+};
+
+pub(super) fn take(
+    state: &mut State,
+    rng: &mut impl Rng,
+    ledger: &Ledger,
+    id: NodeId,
+    is_notary: bool,
+    build: Arc<Build>,
+    inventory: Inventory,
+) {
+    let account = match ledger.members().admit(id) {
+        _ if is_notary => None,
+        Ok(account) => Some(account),
+        // Its gateway saw it enrolled, so this leader has been deposed, and the next will ask again.
+        Err(Refusal::UnknownWorker) => return,
+        Err(refusal) => return state.send(vec![id], ToRunner::Refused(refusal.to_string())),
+    };
+    state.takeover.hear_inventory(state.now);
+    if state.fleet.get(id).is_none() {
+        state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
+    }
+    state.fleet.set_build(id, build);
+    state.fleet.update(id, |runner| {
+        (runner.peer, runner.cores, runner.disk_bytes) =
+            (inventory.peer, inventory.cores, inventory.disk_bytes);
+        (runner.away_until, runner.leaving) = (None, false);
+    });
+    take_holdings(state, ledger, id, inventory.holding);
+    let tickets = inventory.running.into_iter().map(|ticket| ticket.body);
+    let (prefetches, attempts): (Vec<_>, _) = tickets.partition(|ticket| ticket.duty == Duty::Prefetch);
+    prefetch::take_inventory(state, ledger, id, &prefetches);
+    take_attempts(state, ledger, id, attempts.into_iter());
+}
+
+fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
+    let (mut ended, mut believed) = (BTreeSet::new(), Vec::new());
+    for Holding { job: id, task, root } in holdings {
+        let Some(job) = ledger.running_job(id) else {
+            ended.extend((ended.len() < FORGETTINGS_MAX).then_some(id));
+            continue;
+        };
+        let (Some(holder), true) =
+            (state.fleet.get(runner), job.pipeline.contains(task) && state.jobs.contains_key(&id))
+        else {
+            continue;
+        };
+        let claimant = holder.account.filter(|_| !state.task(id, task).holders.contains(&(runner, root)));
+        if claimant.is_none() || claims::is_holding_plausible(state, job, task, holder, root) {
+            state.task_mut(id, task).claims.extend(claimant);
+            believed.push((id, task, root, job.task(task).output.as_ref().map_or(0, |output| output.bytes)));
+        }
+    }
+    state.holdings_of(runner).into_iter().for_each(|(job, task)| state.remove_holder(job, task, runner));
+    believed
+        .into_iter()
+        .for_each(|(job, task, root, bytes)| state.add_holder(job, task, runner, root, bytes));
+    ended.into_iter().for_each(|job| state.send(vec![runner], ToRunner::Forget(job)));
+}
+
+fn take_attempts(state: &mut State, ledger: &Ledger, runner: NodeId, tickets: impl Iterator<Item = Ticket>) {
+    let mut forgotten = state.attempts_of(runner);
+    for ticket in tickets {
+        let is_open = forgotten.remove(&ticket.attempt) || state.attempts.contains_key(&ticket.attempt);
+        if !is_open && !adopt(state, ledger, runner, &ticket) {
+            state.send(vec![runner], ToRunner::End(ticket.attempt));
+            continue;
+        }
+        state.attempts.entry(ticket.attempt).and_modify(|attempt| attempt.ticket_expires = ticket.expires);
+        state.uninformed.insert(ticket.attempt);
+        state.dirty.insert((ticket.job, ticket.task));
+    }
+    forgotten.into_iter().for_each(|attempt| attempts::fail(state, ledger, attempt));
+}
+
+/// Takes on an earlier leader's attempt, if it may be.
+fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, ticket: &Ticket) -> bool {
+    let Ticket { job, task, attempt, duty, expires, .. } = *ticket;
+    let Some(job) = state.running_job(ledger, job) else { return false };
+    // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.
+    let has_expired = expires < state.date();
+    let has_failed =
+        state.fleet.get(runner).is_some_and(|it| state.task(job.id, task).avoided.contains(&it.party()));
+    if !state.takeover.adopt(attempt) || has_expired || has_failed {
+        return false;
+    }
+    attempts::begin(state, job, task, duty, runner, attempt);
+    if let Some(reading) = state.attempts.get_mut(&attempt).and_then(|attempt| attempt.reading.as_mut()) {
+        reading.is_inherited = true;
+    }
+    true
+}

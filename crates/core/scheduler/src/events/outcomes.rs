@@ -1,0 +1,119 @@
+//! How attempts end: with an outcome that the ledger takes or refuses, or by being given up.
+
+use assay_commitment::NodeId;
+use assay_ledger::{Command, Job, Ledger, Outcome};
+use assay_protocol::{AttemptError, AttemptId, Duty, FailureKind};
+
+use crate::{
+    Outage, Proposal,
+    params::STALE_ANSWERS_FORGIVEN,
+    policy::{retry, speculation},
+    state::{Attempt, Pool, State},
+    step::attempts,
+};
+
+pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: Proposal, outcome: Option<Outcome>) {
+    state.proposed.remove(&proposal);
+    match proposal {
+        Proposal::Draw(job, task) | Proposal::EndAudit(job, task, _) => _ = state.dirty.insert((job, task)),
+        Proposal::Outcome(id) => outcome_decided(state, ledger, id, outcome),
+        Proposal::Fail(_) => {}
+    }
+}
+
+fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: Option<Outcome>) {
+    let Some(attempt) = state.attempts.get_mut(&id) else { return };
+    attempt.is_reported = false;
+    let Attempt { job, task, duty, runner, pool, recomputed, started, .. } = *attempt;
+    let was_overtaken = ledger.job(job).is_some_and(|job| job.progress.recomputed > recomputed);
+    let stale_answers = &mut state.task_mut(job, task).stale_answers;
+    match outcome {
+        Some(Outcome::Done) => {
+            state.job_mut(job).outage = None;
+            ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
+            // An output that is lost again and again ends up on a notary.
+            if duty == Duty::Restore {
+                state.count_failure(job, task, runner);
+            }
+        }
+        None => {}
+        // Liars that are caught in turn could otherwise make a job fail by overtaking its notaries.
+        Some(_) if pool == Pool::Notary && was_overtaken => {}
+        Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
+            *stale_answers += 1;
+            if !was_overtaken {
+                state.fleet.penalize(runner, state.now, state.now - started);
+            }
+        }
+        Some(_) if pool == Pool::Notary => {
+            return gave_up(
+                state,
+                ledger,
+                runner,
+                id,
+                FailureKind::Program.because("its finding was refused"),
+            );
+        }
+        Some(_) => return attempts::fail(state, ledger, id),
+    }
+    state.end_attempt(id);
+}
+
+/// Adds a finished run to what is known of its stage's times and sizes.
+fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
+    let attempt = &state.attempts[&id];
+    // A notary may be much faster than any PC, so its time is taken only for want of another.
+    let is_typical =
+        attempt.pool != Pool::Notary || state.stage(job.id, attempt.task.stage).run_time.get().is_none();
+    if !attempt.duty.runs_kernel() || attempt.duty.is_background(&job.pipeline, attempt.task) || !is_typical {
+        return;
+    }
+    let since = attempt.fetched.or_else(|| speculation::unhindered_since(state, job, attempt));
+    let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
+    let bytes =
+        job.task(task).output.as_ref().filter(|_| attempt.duty == Duty::Produce).map(|output| output.bytes);
+    let (started, account, stage) = (attempt.started, attempt.account, state.stage_mut(job.id, task.stage));
+    stage.finishers_started.push(account, started);
+    stage.run_time.push(account, took);
+    stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));
+    bytes.into_iter().for_each(|bytes| stage.output_bytes.push(account, bytes));
+}
+
+pub(super) fn gave_up(
+    state: &mut State,
+    ledger: &Ledger,
+    runner: NodeId,
+    id: AttemptId,
+    error: AttemptError,
+) {
+    let Some(&Attempt { job, task, duty, pool, started, .. }) = attempts::open(state, runner, id) else {
+        return;
+    };
+    if !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
+        return attempts::break_off(state, ledger, id);
+    }
+    state.fleet.penalize(runner, state.now, state.now - started);
+    state.avoid(job, task, runner);
+    state.end_attempt(id);
+    let Some(job) = ledger.running_job(job) else { return };
+    let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, duty, error.kind);
+    let (now, failures_max, soft) = (state.now, state.notary_failures_max, state.task_mut(job.id, task));
+    soft.retry_at = now + retry::delay(soft.retries);
+    soft.retries = soft.retries.saturating_add(1);
+    soft.notary_failures = soft.notary_failures.saturating_add(counts.into());
+    if error.kind.is_transient() {
+        note_outage(state, job, error, pool == Pool::Notary);
+    } else if soft.notary_failures >= failures_max && !retry::may_be_cured(job, task) {
+        let stage = &job.pipeline.stage(task.stage).name;
+        let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);
+        state.propose_once(Proposal::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
+    }
+}
+
+fn note_outage(state: &mut State, job: &Job, error: AttemptError, is_from_notary: bool) {
+    let (latest, outage) = (state.date(), &mut state.job_mut(job.id).outage);
+    if is_from_notary || outage.as_ref().is_none_or(|outage| !outage.is_from_notary) {
+        let since = outage.as_ref().map_or(latest, |outage| outage.since);
+        *outage = Some(Outage { error, is_from_notary, since, latest });
+    }
+}

@@ -1,0 +1,119 @@
+//! What runners report between inventories.
+
+use std::time::Duration;
+
+use assay_commitment::{NodeId, Root};
+use assay_ledger::{Command, Ledger};
+use assay_protocol::{Answer, AttemptId, Duty, Finding, Missing, Progress, Report, Saved, Table};
+
+use super::outcomes;
+use crate::{
+    Effect, Proposal,
+    state::{Attempt, Pool, State},
+    step::{attempts, prefetch},
+};
+
+pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: Report) {
+    if state.fleet.get(runner).is_none() {
+        return;
+    }
+    match report {
+        Report::Answer(answer) => take_answer(state, ledger, runner, answer),
+        Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
+        Report::Copied { attempt: id, root } => {
+            if let Some(&Attempt { job, task, duty: Duty::Copy, .. }) = attempts::open(state, runner, id) {
+                add_holder(state, ledger, id, root, None);
+                // An output that is handed on again and again ends up on a notary.
+                state.count_failure(job, task, runner);
+                state.end_attempt(id);
+            }
+        }
+        Report::Saved(Saved { job, piece }) => prefetch::note_saved(state, ledger, job, piece),
+        Report::Prefetched(id) if prefetch::is_of(state, id, runner) => state.prefetches.complete(id),
+        Report::Prefetched(id) => _ = attempts::open(state, runner, id),
+        Report::GaveUp { attempt, .. } if prefetch::is_of(state, attempt, runner) => {
+            prefetch::fail(state, attempt)
+        }
+        Report::GaveUp { attempt, error } => outcomes::gave_up(state, ledger, runner, attempt, error),
+        Report::Progress(reports) => {
+            for Progress { attempt, missing } in reports {
+                if state.attempts.get(&attempt).is_some_and(|it| it.runner == runner) {
+                    state.note_progress(attempt, &missing);
+                }
+            }
+        }
+        Report::Dropped { job, task } => {
+            if state.fleet.get(runner).is_some_and(|runner| runner.holds(job, task)) {
+                state.remove_holder(job, task, runner);
+                state.count_failure(job, task, runner);
+                state.fleet.penalize(runner, state.now, Duration::ZERO);
+            }
+        }
+        Report::Cores(cores) => {
+            state.fleet.update(runner, |runner| runner.cores = cores);
+            if cores == 0 {
+                attempts::recall(state, ledger, runner);
+            }
+        }
+        // Its attempts stay open, under the usual deadlines. So an orderly pause wastes nothing and is not penalized.
+        Report::Draining => state.fleet.update(runner, |runner| runner.cores = 0),
+        Report::DiskLimit(bytes) => state.fleet.update(runner, |runner| runner.disk_bytes = bytes),
+        // A polite departure: its attempts go to others at once, and its sole copies are handed over.
+        Report::Leaving => {
+            state.fleet.update(runner, |runner| runner.leaving = true);
+            attempts::recall(state, ledger, runner);
+            for (job, task) in state.holdings_of(runner) {
+                state.task_mut(job, task).holders_changed = true;
+                state.dirty.insert((job, task));
+            }
+        }
+    }
+}
+
+fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {
+    let (said, id) = (&answer.commitment.body, answer.commitment.body.attempt);
+    let Some(&Attempt { job, task, duty, pool, .. }) = attempts::open(state, runner, id) else { return };
+    if (said.job, said.task) != (job, task) || !duty.runs_kernel() || pool == Pool::Notary {
+        return attempts::fail(state, ledger, id);
+    }
+    let bytes = match &answer.table {
+        Table::Inline(table) => Some(table.bytes()),
+        Table::Deposited(deposit) => Some(deposit.body.bytes),
+        Table::Omitted => None,
+    };
+    add_holder(state, ledger, id, said.root, bytes);
+    state.task_mut(job, task).last_worker = Some(runner);
+    ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
+    propose_outcome(state, id, Command::Answer { answer, duty });
+}
+
+fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {
+    let Some(&Attempt { job, task, pool: Pool::Notary, .. }) = attempts::open(state, runner, id) else {
+        return;
+    };
+    match &finding {
+        Finding::Ran { answer, .. } => add_holder(state, ledger, id, answer.commitment.body.root, None),
+        Finding::Sealed { root, holds: true, .. } | Finding::Kept { root } => {
+            add_holder(state, ledger, id, *root, None)
+        }
+        _ => {}
+    }
+    propose_outcome(state, id, Command::Finding { job, task, finding, at: state.date() });
+}
+
+/// Records that an attempt's runner now holds an output of its task. Without a size, it is that of the ledger's output.
+fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
+    let Attempt { job, task, runner, .. } = state.attempts[&id];
+    let logged = || Some(ledger.running_job(job)?.task(task).output.as_ref()?.bytes);
+    state.add_holder(job, task, runner, root, bytes.or_else(logged).unwrap_or(0));
+    let (now, soft) = (state.now, state.task_mut(job, task));
+    (soft.wants_copy, soft.slow_for, soft.held_since) = (false, Duration::ZERO, now);
+}
+
+fn propose_outcome(state: &mut State, id: AttemptId, command: Command) {
+    // An outcome shows that all its inputs arrived. It must not pass for a report of when they did.
+    let fetched = state.attempts[&id].fetched;
+    state.note_progress(id, &Missing::default());
+    state.attempts.entry(id).and_modify(|attempt| (attempt.is_reported, attempt.fetched) = (true, fetched));
+    state.effects.push(Effect::Propose { proposal: Proposal::Outcome(id), command });
+}

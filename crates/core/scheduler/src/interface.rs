@@ -1,0 +1,120 @@
+//! What goes into the scheduler, and what comes out.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::NodeId;
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{AccountId, Change, Command, Outcome, UnixTime};
+use assay_protocol::{
+    Assignment, AttemptError, AttemptId, Build, Inventory, Prefetch, Report, Ticket, ToRunner,
+};
+use serde::{Deserialize, Serialize};
+
+/// Something that happened. Every signature in it has been checked, and the ledger passed with it is at least as new.
+#[derive(Debug)]
+pub enum Event {
+    /// An admitted runner has a session.
+    Present {
+        /// Who it is.
+        runner: NodeId,
+        /// Whether the roster lists it as a notary.
+        notary: bool,
+        /// Its release, and the programs that it can run.
+        build: Arc<Build>,
+        /// All that it runs and holds.
+        inventory: Inventory,
+    },
+    /// A runner said something.
+    Report {
+        /// Who said it.
+        runner: NodeId,
+        /// What it said.
+        report: Report,
+    },
+    /// The runner's coordinator was lost. It will probably be back through another.
+    Away(NodeId),
+    /// The runner's session ended, or fell silent.
+    Gone(NodeId),
+    /// The ledger changed.
+    Changed(Change),
+    /// The fate of an [`Effect::Propose`].
+    Decided {
+        /// Which proposal.
+        proposal: Proposal,
+        /// `None` if it is unknown whether the command was logged.
+        outcome: Option<Outcome>,
+    },
+    /// The sessions' present heartbeat interval, which says how long a runner may take to find a new coordinator.
+    Beat(Duration),
+}
+
+/// Something for the scheduler's owner to do.
+#[derive(Debug)]
+pub enum Effect {
+    /// Sign the assignment's ticket, and send both.
+    Assign {
+        /// The runner.
+        to: NodeId,
+        /// What it is to do.
+        assignment: Assignment,
+    },
+    /// Sign the prefetch's ticket, and send both.
+    Prefetch {
+        /// The worker.
+        to: NodeId,
+        /// What it is to fetch.
+        prefetch: Prefetch,
+    },
+    /// Sign this later ticket for an open attempt, and send it to its bearer.
+    Renew(Ticket),
+    /// Send one message to several runners.
+    Send {
+        /// The runners.
+        to: Vec<NodeId>,
+        /// The message.
+        message: ToRunner,
+    },
+    /// Append the command to the log, in this order, and report back with [`Event::Decided`].
+    Propose {
+        /// What to name in that event.
+        proposal: Proposal,
+        /// What to log.
+        command: Command,
+    },
+}
+
+/// What a proposed command was for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Proposal {
+    /// An attempt's answer or finding.
+    Outcome(AttemptId),
+    /// The draw of a task's auditors.
+    Draw(JobId, TaskId),
+    /// The end of an account's audit, without an answer.
+    EndAudit(JobId, TaskId, AccountId),
+    /// The failure of a job.
+    Fail(JobId),
+}
+
+/// What a new leader starts from, besides the ledger.
+pub struct Start {
+    /// The leader's term. It keeps attempts' names apart from those of other leaders.
+    pub term: u64,
+    /// Secret and fresh: whoever knows it knows the draws.
+    pub seed: [u8; 32],
+    /// The date when `now` is zero.
+    pub unix_time: UnixTime,
+}
+
+/// The transient failure that a job is waiting out. It is forgotten as soon as any of the job's attempts succeeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// The latest failure. A notary's is never displaced by a worker's, which is only a claim.
+    pub error: AttemptError,
+    /// Whether a notary reported it.
+    pub is_from_notary: bool,
+    /// When this leader heard of the first failure.
+    pub since: UnixTime,
+    /// When it heard of the latest.
+    pub latest: UnixTime,
+}

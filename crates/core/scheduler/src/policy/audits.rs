@@ -1,0 +1,157 @@
+//! Which commitments are audited, by whom, and what to do next about each drawn audit.
+//!
+//! A draw is uniform among *accounts*, and is made only when the commitment is in the ledger. So identities, speed and
+//! timing buy nothing. Nobody hears of a draw before it is logged too.
+
+use assay_commitment::NodeId;
+use assay_dataflow::{Cover, TaskId};
+use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
+use assay_protocol::Duty;
+use rand::{Rng, RngExt, seq::IndexedRandom};
+
+use super::{estimate, needs, prefetch, shuffle};
+use crate::{
+    Proposal,
+    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
+    state::{Pool, Rank, Runner, State},
+};
+
+/// The next step of a drawn audit.
+pub(crate) enum Step {
+    /// It is under way, or waits for its inputs.
+    Nothing,
+    Assign(NodeId),
+    /// The auditor is between coordinators.
+    AwaitReturn,
+    /// The auditor's disk is too full, and the job can finish without this audit.
+    AwaitRoom,
+    End(Silence),
+}
+
+/// Whether a draw must wait until workers have had time to reconnect to a new leader. Honest workers come back
+/// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
+/// only if its draw is fair.
+pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
+    is_proof(job, id) && state.is_expecting_runners()
+}
+
+/// The producer's account, if this is its first commitment to be sampled and it has no proven work.
+pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) -> Option<AccountId> {
+    let is_cheap = !job.feeds_a_shuffle(id.stage) && job.pipeline.shuffled_from(id.stage).is_none();
+    let account = job.task(id).signers.first().filter(|_| is_cheap)?.account;
+    (ledger.members().account(account).proven_tasks == 0 && !state.fleet.has_been_sampled(account))
+        .then_some(account)
+}
+
+/// How many more auditors the job's policy asks for, beyond those that a proof needs.
+pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
+    let rate = match job.audits {
+        AuditPolicy::Fixed(rate) => rate,
+        // An auditor that agrees is a second holder. If uplinks are to spare, that is worth having where workers leave,
+        // or where it costs nothing: the shuffle then waits for the slowest pair of uplinks, and not for the slowest one.
+        AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) && wants_second_holder(state, job, id) => 1.0,
+        AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
+        AuditPolicy::Weighted => AUDIT_RATE,
+    };
+    let is_drawn = rng.random::<f64>() < rate;
+    let (task, wanted) =
+        (job.task(id), if is_outsized(job, id) { OUTSIZED_AUDITORS } else { is_drawn.into() });
+    wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
+}
+
+fn wants_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
+    (shuffle::has_churn(state, job) || prefetch::is_free_to_repeat(state, job, id))
+        && estimate::are_uplinks_to_spare(state, job, id.stage)
+}
+
+/// Up to `count` accounts, uniformly from those that answer and have had no say on this output.
+///
+/// Where audits are the proof, accounts that lack the job's version of its program are drawn like any other, and a
+/// notary then takes the task. Otherwise colluders could keep a version that honest volunteers have left behind, and
+/// be the only ones in the draw.
+pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, count: usize) -> Vec<AccountId> {
+    if count == 0 {
+        return Vec::new();
+    }
+    let task = job.task(id);
+    // The sample comes in random order, so striking out the involved leaves it uniform.
+    let involved = task.signers.len() + task.dissenters.len() + task.auditors.len();
+    let mut draw_from = |accounts: &[AccountId]| -> Vec<AccountId> {
+        let sample = accounts.sample(rng, count + involved);
+        sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
+    };
+    let drawn = draw_from(state.fleet.answering());
+    let is_able = |account: &AccountId| !lacks_program(state, job, *account);
+    if is_proof(job, id) || drawn.iter().all(is_able) {
+        return drawn;
+    }
+    draw_from(&state.fleet.answering().iter().copied().filter(is_able).collect::<Vec<_>>())
+}
+
+fn is_proof(job: &Job, id: TaskId) -> bool {
+    matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..))
+}
+
+/// Whether the account has workers here, and none of them has the job's version of its program.
+fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
+    let mut workers = state.fleet.of_account(account).peekable();
+    workers.peek().is_some() && !workers.any(|worker| worker.build.runs(&job.pipeline.program))
+}
+
+pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> Step {
+    let attempt =
+        state.attempts_at(job.id, id).find(|it| it.duty == Duty::Audit && it.account == Some(auditor));
+    if attempt.is_some_and(|it| it.is_reported)
+        || state.proposed.contains(&Proposal::EndAudit(job.id, id, auditor))
+    {
+        return Step::Nothing;
+    }
+    // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
+    if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, Duty::Audit)) {
+        return Step::End(Silence::Overdue);
+    }
+    // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
+    if attempt.is_some() || !needs::is_ready(state, job, id, Duty::Audit) {
+        return Step::Nothing;
+    }
+    let pool = Pool::of(job, id, Duty::Audit);
+    let workers = state
+        .fleet
+        .of_account(auditor)
+        .filter(|runner| runner.serves(pool) && runner.build.runs(&job.pipeline.program));
+    // One absence is waited out. An account can go from one to the next for ever.
+    let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
+    let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
+    let lacks_room =
+        |worker: &Runner| worker.free_disk_bytes() < estimate::cost(state, job, id, Duty::Audit).disk;
+    match workers.min_by_key(|worker| Rank::of(worker, pool)) {
+        // An audit that is given up goes to a notary, so one that a seal will make needless is better not begun.
+        Some(worker) if lacks_room(worker) && job.is_sealed(id) => Step::End(Silence::Overdue),
+        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => Step::AwaitRoom,
+        Some(worker) => Step::Assign(worker.id()),
+        None if lacks_program(state, job, auditor) => Step::End(Silence::Starved),
+        None if state.is_expecting_runners() || is_away() && !is_overdue => Step::AwaitReturn,
+        None => Step::End(Silence::Unanswered),
+    }
+}
+
+/// Whether a seal will prove the output without waiting for its audits.
+fn is_dispensable(job: &Job, id: TaskId) -> bool {
+    matches!(job.pipeline.stage(id.stage).cover, Cover::NextSeal | Cover::Seal)
+        && !job.pipeline.has_user_seals()
+        && !is_outsized(job, id)
+}
+
+/// Skew may put a whole job's bytes in one task, so not every program can keep a liar from claiming as many, and
+/// pouring them onto a notary's disk. A notary reads such an output only once auditors have come to the same.
+pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
+    let task = job.task(id);
+    is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
+}
+
+pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
+    let stage = job.pipeline.stage(id.stage);
+    let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);
+    matches!(stage.cover, Cover::NextSeal | Cover::Seal)
+        && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
+}

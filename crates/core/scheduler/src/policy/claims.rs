@@ -1,0 +1,73 @@
+//! How far a runner is believed: about what it holds, and about what it has not been sent.
+
+use assay_commitment::Root;
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::{Duty, spot_check_pieces};
+
+use crate::{
+    params::CLAIMS_MAX,
+    state::{Credence, Reading, Runner, State},
+};
+
+/// Whether to take a worker's word, in an inventory, that it holds an output that it was not known to hold.
+pub(crate) fn is_holding_plausible(
+    state: &State,
+    job: &Job,
+    id: TaskId,
+    worker: &Runner,
+    root: Root,
+) -> bool {
+    let (task, claims) = (job.task(id), &state.task(job.id, id).claims);
+    let has_claims_left = if task.signers.iter().any(|signer| signer.commitment.signer == worker.id()) {
+        claims.iter().filter(|&&claimant| Some(claimant) == worker.account).count() < CLAIMS_MAX
+    } else {
+        // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
+        claims.len() < CLAIMS_MAX && state.holders(job, id).next().is_none()
+    };
+    has_claims_left && task.output.as_ref().is_some_and(|output| output.root == root)
+}
+
+/// What a new attempt will wait for from other runners. `None` if that is nothing, or if no job waits for the attempt.
+pub(crate) fn reading(
+    state: &State,
+    job: &Job,
+    task: TaskId,
+    duty: Duty,
+    runner: &Runner,
+) -> Option<Reading> {
+    if duty == Duty::Publish || duty.is_background(&job.pipeline, task) {
+        return None;
+    }
+    let (first, sources, share) = if duty.runs_kernel() {
+        let (first, reads) = (job.pipeline.producers(task).next()?, job.pipeline.reads(task));
+        (first, reads.producers, share_of_piece(job, first, reads.piece))
+    } else {
+        let pieces = job.pipeline.pieces(task);
+        let read = if duty == Duty::SpotCheck { spot_check_pieces(pieces) } else { pieces };
+        (task, task.index..task.index + 1, f64::from(read) / f64::from(pieces))
+    };
+    let credence = match state.task(job.id, task).late_attempts {
+        _ if runner.is_notary() => Credence::Trusted,
+        0 => Credence::Never,
+        1 => Credence::IfItLacksFew,
+        _ => Credence::Always,
+    };
+    // A worker that cannot read its own copy after all runs late. A notary never does, so it always reports.
+    let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
+    let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
+    (!is_local).then(|| Reading::new(first.stage, sources, share, duty.runs_kernel(), credence))
+}
+
+/// The share of a task's output that one piece is. Only short piece tables are in the ledger.
+fn share_of_piece(job: &Job, producer: TaskId, piece: u32) -> f64 {
+    let table = job.task(producer).output.as_ref().and_then(|output| output.table.as_ref());
+    let is_shuffled = job.feeds_a_shuffle(producer.stage);
+    match table
+        .filter(|_| !is_shuffled)
+        .and_then(|table| Some((table.0.get(piece as usize)?.bytes, table.bytes())))
+    {
+        Some((piece, whole)) => piece as f64 / whole.max(1) as f64,
+        None => 1.0 / f64::from(job.pipeline.pieces(producer)),
+    }
+}

@@ -1,0 +1,216 @@
+//! Which runner gets a queued task.
+//!
+//! A runner that already has the task's input is taken first. Otherwise the task goes where its output would reach its
+//! readers soonest, going by measured uplinks, among the workers that have a slot and disk for it. Mappers are dealt
+//! only as a worker's earlier ones are sent, so each worker ends up with a share of the shuffle in proportion to its
+//! uplink, even though nothing was known of it when the job began.
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::{DIAL_BYTES, Duty};
+
+use super::{estimate, shuffle};
+use crate::{
+    params::{
+        CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, RUNS_FROM_TASKS, RUNS_FROM_TASKS_PER_ACCOUNT, SCANNED_MAX,
+        SPECULATION_MARGIN, STRETCH_FOR_GROUP, STRETCH_FOR_LOCALITY, STRETCH_FOR_REPAIR,
+    },
+    state::{Cost, Pool, Queued, Runner, State},
+};
+
+pub(crate) enum Choice {
+    Assign(NodeId),
+    /// Nobody who is here may take this task, but somebody may take the next.
+    Skip,
+    /// Every worker who may take the task is late with it already, so its rival has to be a notary.
+    Escalate,
+    /// The task, and all behind it in its queue, must wait for capacity.
+    Wait,
+}
+
+/// One task that is looking for a runner.
+struct Search<'a> {
+    state: &'a State,
+    job: &'a Job,
+    task: TaskId,
+    duty: Duty,
+    pool: Pool,
+    is_routine: bool,
+    cost: Cost,
+}
+
+pub(crate) fn choose(state: &State, job: &Job, pool: Pool, queued: Queued) -> Choice {
+    let Queued { task, duty, is_routine, .. } = queued;
+    if is_routine && pool == Pool::Gather && shuffle::has_enough_reducers(state, job, task.stage) {
+        return Choice::Wait;
+    }
+    let search =
+        Search { state, job, task, duty, pool, is_routine, cost: estimate::cost(state, job, task, duty) };
+    if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
+        return Choice::Assign(runner.id());
+    }
+    let mut here = state.fleet.ranked(job.id, pool);
+    if here.len() == 0 || here.any(|runner| search.may_take(runner)) {
+        Choice::Wait
+    } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.duty == duty) {
+        Choice::Escalate
+    } else {
+        Choice::Skip
+    }
+}
+
+impl<'a> Search<'a> {
+    fn stretch(&self) -> u32 {
+        if self.is_routine { 1 } else { STRETCH_FOR_REPAIR }
+    }
+
+    fn may_take(&self, runner: &Runner) -> bool {
+        let Self { state, job, task, duty, .. } = *self;
+        let is_at_it =
+            state.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (runner.id(), duty));
+        // These duties exist to add a holder.
+        let adds_nothing = matches!(duty, Duty::Restore | Duty::Copy)
+            && state.holders(job, task).any(|holder| holder.id() == runner.id());
+        !is_at_it && !adds_nothing
+    }
+
+    fn has_failed(&self, runner: &Runner) -> bool {
+        self.state.task(self.job.id, self.task).avoided.contains(&runner.party())
+    }
+
+    fn has_disk(&self, runner: &Runner) -> bool {
+        self.cost.disk <= runner.free_disk_bytes()
+    }
+
+    /// A runner that has what the attempt reads, because it ran the task before or holds its only source. Or else one
+    /// that is connected to the holders.
+    fn nearest(&self) -> Option<&'a Runner> {
+        let Self { state, job, task, duty, pool, .. } = *self;
+        let is_fit = |runner: &Runner, stretch: u32| {
+            let is_free = runner.serves(pool) && runner.has_slot(pool, stretch.max(self.stretch()));
+            is_free
+                && runner.build.runs(&job.pipeline.program)
+                && !runner.is_on_probation
+                && self.has_disk(runner)
+                && self.may_take(runner)
+                && !self.has_failed(runner)
+        };
+        let stretch_at = |holder: &Runner| {
+            let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate;
+            if send_s > estimate::compute_s(state, job, task.stage) { STRETCH_FOR_LOCALITY } else { 1 }
+        };
+        let last = state.task(job.id, task).last_worker.filter(|_| duty.runs_kernel());
+        (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
+            .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, stretch_at(holder))))
+            .or_else(|| self.neighbour().filter(|neighbour| is_fit(neighbour, STRETCH_FOR_GROUP)))
+            .or_else(|| {
+                shuffle::freest_member(state, job, task.stage, pool, |it| is_fit(it, STRETCH_FOR_GROUP))
+            })
+    }
+
+    fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a Runner> + use<'a> {
+        let mut producers = self.job.pipeline.producers(task);
+        let source = match self.duty {
+            Duty::Seal | Duty::Keep => Some(task),
+            duty if !duty.runs_kernel() || self.job.pipeline.shuffled_from(task.stage).is_some() => None,
+            _ => producers.next().filter(|_| producers.next().is_none()),
+        };
+        source.map(|source| self.state.holders(self.job, source)).into_iter().flatten()
+    }
+
+    /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder. That saves a dial.
+    fn neighbour(&self) -> Option<&'a Runner> {
+        let Self { state, job, task, duty, .. } = *self;
+        let tasks = job.pipeline.stage(task.stage).tasks as usize;
+        let are_many =
+            tasks >= RUNS_FROM_TASKS.max(RUNS_FROM_TASKS_PER_ACCOUNT * state.fleet.answering().len());
+        if !are_many || estimate::input_bytes(state, job, task.stage) >= 2 * DIAL_BYTES {
+            return None;
+        }
+        let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
+        let attempt = state.attempts_at(job.id, before).find(|attempt| attempt.duty == duty)?;
+        let holder = |task| self.holders_of_only_source(task).next().map(Runner::id);
+        let has_same_holder = holder(task)? == holder(before)?;
+        state.fleet.get(attempt.runner).filter(|_| has_same_holder)
+    }
+
+    /// Of the least busy runners, the one that would deliver the output soonest.
+    fn soonest(&self) -> Option<&'a Runner> {
+        let Self { state, job, task, pool, .. } = *self;
+        // The ranking puts the fullest last, so the search ends at the first runner without a slot.
+        let has_slot = |runner: &&Runner| runner.has_slot(pool, self.stretch());
+        let trusted = state
+            .fleet
+            .ranked(job.id, pool)
+            .take_while(|runner| !runner.is_on_probation)
+            .take_while(has_slot);
+        let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
+        let free = free.filter(|runner| self.may_take(runner)).take(SCANNED_MAX);
+
+        // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
+        // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
+        let is_stalled = state.stage(job.id, task.stage).making == 0 || !self.is_routine;
+        let is_last_resort =
+            || state.fleet.ranked(job.id, pool).all(|it| self.has_failed(it) || !self.may_take(it));
+        let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
+        let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
+        match self.earliest(with_disk.clone()) {
+            Some(best) if self.is_routine && job.feeds_a_shuffle(task.stage) => {
+                self.hungry(with_disk, best).or(is_stalled.then_some(best))
+            }
+            Some(best) => Some(best),
+            None if is_stalled => (unfailed.max_by_key(|runner| runner.free_disk_bytes()))
+                .or_else(|| free.min_by_key(|it| self.failed_at(it)).filter(|_| is_last_resort())),
+            None => None,
+        }
+    }
+
+    /// How recently a runner failed at the task, so that those who have all failed take turns.
+    fn failed_at(&self, runner: &Runner) -> Option<usize> {
+        self.state.task(self.job.id, self.task).avoided.iter().position(|&party| party == runner.party())
+    }
+
+    fn earliest(&self, mut runners: impl Iterator<Item = &'a Runner>) -> Option<&'a Runner> {
+        let first = runners.next()?;
+        if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate {
+            return Some(first);
+        }
+        let compute_s = estimate::compute_s(self.state, self.job, self.task.stage);
+        let candidates = std::iter::once(first).chain(runners).take(CANDIDATES_MAX);
+        let timed = candidates.map(|runner| (self.delivery_s(runner, compute_s), runner));
+        timed.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, runner)| runner)
+    }
+
+    /// A worker that is about to run out of pieces to send, unless it is so slow that `best` would deliver this task
+    /// sooner even after its share of all that are queued.
+    fn hungry(&self, runners: impl Iterator<Item = &'a Runner>, best: &Runner) -> Option<&'a Runner> {
+        let Self { state, job, task, .. } = *self;
+        let hungry =
+            self.earliest(runners.filter(|runner| shuffle::wants_a_mapper(state, job, task.stage, runner)))?;
+        let queued_bytes = f64::from(state.stage(job.id, task.stage).queued) * self.cost.uplink as f64;
+        let compute_s = estimate::compute_s(state, job, task.stage);
+        let horizon_s = self.delivery_s(best, compute_s) + queued_bytes / state.fleet.uplinks.total_rate;
+        (self.delivery_s(hungry, compute_s) <= horizon_s).then_some(hungry)
+    }
+
+    /// The seconds until the task's output would have left this runner, behind all that it has already.
+    fn delivery_s(&self, runner: &Runner, compute_s: f64) -> f64 {
+        let Self { state, job, task, pool, .. } = *self;
+        let cores_s = f64::from(runner.load(pool) / runner.credible_cores()) * compute_s;
+        // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
+        let shuffle_s = if pool == Pool::Gather { state.fleet.uplinks.unsent_s } else { 0.0 };
+        let unsent_s = (runner.uplink.unsent_bytes / runner.uplink.rate).max(shuffle_s);
+        let backlog_s = unsent_s + runner.pending_bytes() / runner.uplink.rate;
+        let send_s = self.cost.uplink as f64 / runner.uplink.rate.min(state.fleet.uplinks.fast_rate);
+        // Jobs take turns on an uplink, so a job's first task there waits for others' bytes no longer than for its own.
+        let is_first = || {
+            !runner.holds_any_of(job.id) && runner.attempts.iter().all(|it| state.attempts[it].job != job.id)
+        };
+        let backlog_s = if state.jobs.len() > 1 && is_first() { backlog_s.min(send_s) } else { backlog_s };
+        // A worker on probation is expected to stall again, and to cost what a stall costs.
+        let stall_s =
+            || (1.0 + SPECULATION_MARGIN) * estimate::typical_attempt_s(state, job, task.stage) + send_s;
+        cores_s + backlog_s + send_s + if runner.is_on_probation { stall_s() } else { 0.0 }
+    }
+}

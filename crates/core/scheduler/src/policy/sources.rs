@@ -1,0 +1,75 @@
+//! What a reader is told of an output or an input part: its root, and whom to ask.
+
+use assay_commitment::{NodeId, Root};
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::{Peer, Source};
+
+use super::{estimate, prefetch, shuffle};
+use crate::{
+    params::{CANDIDATES_MAX, HOLDERS_LISTED_MAX},
+    state::{Runner, State},
+};
+
+/// An output that is being redone is listed without holders, so that its readers wait for the new one.
+pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
+    let output = job.task(id).output.as_ref().filter(|output| output.root != Root::REJECTED)?;
+    let mut holders: Vec<_> = state.holders(job, id).collect();
+    // An auditor from outside a shuffle of small pieces is not worth a dial from every reader, while a member serves.
+    let is_member = |holder: &&Runner| state.jobs[&job.id].shuffle_group.contains(&holder.id());
+    let is_sound_member = |holder: &&Runner| is_member(holder) && !holder.is_on_probation && !holder.leaving;
+    if job.feeds_a_shuffle(id.stage)
+        && shuffle::dials_outweigh(state, job, id.stage, 1)
+        && holders.iter().any(is_sound_member)
+    {
+        holders.retain(is_member);
+    }
+    // Workers with an idle uplink come first, then notaries. The newest holder was added because the others were slow.
+    holders.reverse();
+    holders.sort_by_key(|holder| {
+        (!is_ready(state, holder), !holder.is_notary(), holder.is_on_probation, holder.leaving)
+    });
+    Some(Source { index: id.index, root: output.root, table: output.table.clone(), holders: peers(holders) })
+}
+
+/// The input parts of a first-stage task. Each is listed with the worker that prefetched it, and then with those that have
+/// run the task before.
+pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
+    let earlier = state.task(job.id, id).holders.iter().map(|&(holder, _)| holder);
+    let source = |index: u32| {
+        let (table, prefetcher) =
+            (job.part(index), state.prefetches.holder(job.id, job.parts[index as usize]));
+        let others = earlier.clone().filter(|&holder| Some(holder) != prefetcher);
+        let holders = input_holders(state, job, id, prefetcher.into_iter().chain(others));
+        Source { index, root: table.root(), table: Some(table), holders }
+    };
+    job.pipeline.reads(id).producers.map(source).collect()
+}
+
+/// The workers that `reader` may ask for the program's large attachments. A reader on probation is sent to the
+/// notaries, or a slow holder could make each of its attempts run late, and begin the download again.
+pub(crate) fn attachments(state: &State, job: &Job, id: TaskId, reader: NodeId) -> Vec<Peer> {
+    if state.fleet.get(reader).is_none_or(|reader| reader.is_on_probation) {
+        return Vec::new();
+    }
+    input_holders(state, job, id, prefetch::attachment_holders(state, job.id, reader).take(CANDIDATES_MAX))
+}
+
+/// Which of these workers to offer in place of the notaries, who have all of the input.
+///
+/// None is offered while the fleet's uplinks are needed for outputs. Nor is any offered once an attempt at the task has run
+/// late, since one of them may have been the cause. So slow holders can delay a task no more than one staller can.
+fn input_holders(state: &State, job: &Job, id: TaskId, holders: impl Iterator<Item = NodeId>) -> Vec<Peer> {
+    let are_wanted =
+        state.task(job.id, id).late_attempts == 0 && estimate::are_uplinks_to_spare(state, job, id.stage);
+    let holders = holders.take_while(|_| are_wanted).filter_map(|holder| state.fleet.get(holder));
+    peers(holders.filter(|holder| !holder.is_on_probation && !holder.is_notary()))
+}
+
+fn is_ready(state: &State, holder: &Runner) -> bool {
+    !holder.is_notary() && !holder.is_on_probation && estimate::is_idle(state, holder)
+}
+
+fn peers<'a>(holders: impl IntoIterator<Item = &'a Runner>) -> Vec<Peer> {
+    holders.into_iter().take(HOLDERS_LISTED_MAX).map(|holder| holder.peer.clone()).collect()
+}

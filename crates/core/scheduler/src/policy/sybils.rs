@@ -1,0 +1,37 @@
+//! How many of an account's workers get work.
+//!
+//! Keys cost nothing. An account that could put any number of them to work would take most of a job, and its workers would
+//! then be the majority by which all others are measured. So an account starts with about as many as other accounts have,
+//! and earns more with proven work.
+
+use assay_commitment::NodeId;
+use assay_ledger::Ledger;
+
+use crate::{
+    params::{PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
+    state::{Runner, State},
+};
+
+/// The workers that should become surplus, or cease to be, and which.
+pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
+    let mut sizes: Vec<_> = state.fleet.account_sizes().map(|(_, size)| size).collect();
+    let middle = sizes.len() / 2;
+    let usual = if sizes.is_empty() { 0 } else { *sizes.select_nth_unstable(middle).1 * WORKERS_OVER_MEDIAN };
+    let mut changes = Vec::new();
+    let has_surplus = |account| state.fleet.of_account(account).any(|worker| worker.is_surplus);
+    for (account, _) in
+        state.fleet.account_sizes().filter(|&(account, size)| size > usual || has_surplus(account))
+    {
+        // A worker that pauses keeps its place while it holds outputs, or an account could fill one key after another.
+        let is_absent =
+            |worker: &Runner| !worker.takes_work() && !worker.holds_anything() && worker.attempts.is_empty();
+        let mut workers: Vec<_> = state.fleet.of_account(account).collect();
+        workers.sort_by_key(|worker| (is_absent(worker), worker.is_surplus, worker.arrival));
+        let earned = ledger.members().account(account).proven_tasks / PROVEN_TASKS_PER_WORKER;
+        for (place, worker) in workers.into_iter().enumerate() {
+            let is_surplus = place as u64 >= usual as u64 + if worker.is_on_probation { 0 } else { earned };
+            changes.extend((is_surplus != worker.is_surplus).then_some((worker.id(), is_surplus)));
+        }
+    }
+    changes
+}

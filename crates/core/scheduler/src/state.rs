@@ -1,0 +1,268 @@
+//! All that the scheduler knows. Nothing in here decides anything.
+
+mod attempt;
+mod demand;
+mod fleet;
+mod job;
+mod meter;
+mod prefetch;
+mod ranking;
+mod read_order;
+mod runner;
+mod takeover;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use assay_commitment::{NodeId, Root};
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{Command, Job, Ledger, UnixTime};
+use assay_protocol::{AttemptId, Missing, ToRunner, Welcome};
+
+pub(crate) use self::{
+    attempt::{Attempt, Cost},
+    demand::{Credence, Demand, Reading},
+    fleet::{Fleet, Rank, Uplinks},
+    job::{JobState, Queued, StageState, StageSummary, TaskState, Turns},
+    meter::RateSample,
+    prefetch::{Lease, Prefetches},
+    read_order::is_ordered_read,
+    runner::{POOLS, Party, Pool, Runner, Uplink},
+    takeover::Takeover,
+};
+use crate::{
+    Effect, Proposal, Start,
+    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_BEATS},
+};
+
+pub(crate) struct State {
+    pub now: Duration,
+    /// The date when `now` was zero.
+    epoch: UnixTime,
+    pub heartbeat: Duration,
+    pub notary_failures_max: u8,
+    pub takeover: Takeover,
+    pub fleet: Fleet,
+    pub jobs: BTreeMap<JobId, JobState>,
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub last_attempt: AttemptId,
+    pub prefetches: Prefetches,
+    /// Tasks whose needs may have changed.
+    pub dirty: BTreeSet<(JobId, TaskId)>,
+    /// Tasks that wait for time to pass or a runner to come. Each tick makes them dirty again.
+    pub parked: BTreeSet<(JobId, TaskId)>,
+    /// Draws, ends of audits and failures on their way into the log.
+    pub proposed: BTreeSet<Proposal>,
+    /// Attempts that a runner brought with it, which may have missed updates of their sources.
+    pub uninformed: BTreeSet<AttemptId>,
+    pub last_tick: Duration,
+    pub next_tick: Duration,
+    pub effects: Vec<Effect>,
+}
+
+impl State {
+    pub fn new(start: &Start, ledger: &Ledger) -> Self {
+        let first_attempt = AttemptId(start.term << 40);
+        Self {
+            now: Duration::ZERO,
+            epoch: start.unix_time,
+            heartbeat: Duration::from_millis(400),
+            notary_failures_max: NOTARY_FAILURES_MAX,
+            takeover: Takeover::new(ledger, first_attempt),
+            fleet: Fleet::default(),
+            jobs: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            last_attempt: first_attempt,
+            prefetches: Prefetches::default(),
+            dirty: BTreeSet::new(),
+            parked: BTreeSet::new(),
+            proposed: BTreeSet::new(),
+            uninformed: BTreeSet::new(),
+            last_tick: Duration::ZERO,
+            next_tick: Duration::ZERO,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn date(&self) -> UnixTime {
+        self.epoch + self.now.as_secs()
+    }
+
+    /// How long a runner may take to notice that its coordinator is dead, and to join another.
+    pub fn reconnect_time(&self) -> Duration {
+        self.heartbeat * (Welcome::BEATS_MISSED_MAX + 2)
+    }
+
+    /// The time over which a holder's rate is measured.
+    pub fn rate_window(&self) -> Duration {
+        self.heartbeat * RATE_WINDOW_BEATS
+    }
+
+    /// Whether the old leader's own runners may still be on their way here.
+    pub fn is_expecting_runners(&self) -> bool {
+        self.takeover.has_inherited_jobs && self.now < self.reconnect_time()
+    }
+
+    pub fn send(&mut self, to: Vec<NodeId>, message: ToRunner) {
+        if !to.is_empty() {
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+
+    /// Proposes a command, unless the same proposal is still on its way.
+    pub fn propose_once(&mut self, proposal: Proposal, command: Command) {
+        if self.proposed.insert(proposal) {
+            self.effects.push(Effect::Propose { proposal, command });
+        }
+    }
+}
+
+/// Jobs and tasks.
+impl State {
+    pub fn open_job(&mut self, job: &Job) {
+        self.jobs.entry(job.id).or_insert_with(|| JobState::new(job));
+        self.fleet.open_job(job);
+        // Later stages are woken by their producers, unless a previous leader has been at work.
+        let is_awake = |task: &TaskId| task.stage == job.pipeline.input_stage() || job.progress.committed > 0;
+        self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
+    }
+
+    pub fn close_job(&mut self, id: JobId) {
+        let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
+        attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
+        self.jobs.remove(&id);
+        self.prefetches.forget_job(id);
+        self.proposed.remove(&Proposal::Fail(id));
+        // Any runner may have pieces of it, whether or not it holds an output.
+        let everybody = self.fleet.forget_job(id);
+        self.send(everybody, ToRunner::Forget(id));
+    }
+
+    /// The ledger's job, if it is running and the scheduler has heard so.
+    pub fn running_job<'a>(&self, ledger: &'a Ledger, id: JobId) -> Option<&'a Job> {
+        ledger.running_job(id).filter(|_| self.jobs.contains_key(&id))
+    }
+
+    pub fn job_mut(&mut self, job: JobId) -> &mut JobState {
+        self.jobs.get_mut(&job).expect("a job's state lives as long as its attempts and holdings")
+    }
+
+    pub fn stage(&self, job: JobId, stage: u8) -> &StageState {
+        self.jobs[&job].stage(stage)
+    }
+
+    pub fn stage_mut(&mut self, job: JobId, stage: u8) -> &mut StageState {
+        self.job_mut(job).stage_mut(stage)
+    }
+
+    pub fn task(&self, job: JobId, task: TaskId) -> &TaskState {
+        self.jobs[&job].task(task)
+    }
+
+    pub fn task_mut(&mut self, job: JobId, task: TaskId) -> &mut TaskState {
+        self.job_mut(job).task_mut(task)
+    }
+
+    /// Marks the readers of an output as dirty. Those across a shuffle are not: they watch its stage as a whole.
+    pub fn wake_readers(&mut self, job: &Job, id: TaskId) {
+        if !job.feeds_a_shuffle(id.stage) {
+            self.dirty.extend(job.pipeline.consumers(id).map(|reader| (job.id, reader)));
+        }
+    }
+
+    /// Counts a worker's failure at a task, and prefers other accounts for it from now on.
+    pub fn count_failure(&mut self, job: JobId, task: TaskId, runner: NodeId) {
+        self.avoid(job, task, runner);
+        let task = self.task_mut(job, task);
+        task.failures = task.failures.saturating_add(1);
+    }
+
+    pub fn avoid(&mut self, job: JobId, task: TaskId, runner: NodeId) {
+        let party = self.fleet.get(runner).map(Runner::party);
+        let avoided = &mut self.task_mut(job, task).avoided;
+        // Notaries are few, so all would soon be on the list, and the same one would be chosen each time.
+        avoided.retain(|&other| {
+            Some(other) != party && !matches!((other, party), (Party::Notary(_), Some(Party::Notary(_))))
+        });
+        avoided.extend(party);
+    }
+}
+
+/// Holders.
+impl State {
+    /// The runners that hold the task's standing output.
+    pub fn holders(&self, job: &Job, task: TaskId) -> impl Iterator<Item = &Runner> + Clone + use<'_> {
+        let root = job.task(task).root();
+        let holders = self.task(job.id, task).holders.iter();
+        holders.filter(move |&&(_, held)| Some(held) == root).filter_map(|&(id, _)| self.fleet.get(id))
+    }
+
+    pub fn add_holder(&mut self, job: JobId, task: TaskId, runner: NodeId, root: Root, bytes: u64) {
+        self.remove_holder(job, task, runner);
+        self.fleet.update(runner, |runner| runner.hold(job, task, bytes));
+        self.task_mut(job, task).holders.push((runner, root));
+    }
+
+    pub fn remove_holder(&mut self, job: JobId, task: TaskId, runner: NodeId) {
+        self.fleet.update(runner, |runner| runner.release(job, task));
+        let state = self.task_mut(job, task);
+        state.holders.retain(|&(holder, _)| holder != runner);
+        state.holders_changed = true;
+        self.dirty.insert((job, task));
+    }
+
+    pub fn holdings_of(&self, runner: NodeId) -> Vec<(JobId, TaskId)> {
+        self.fleet.get(runner).map(|runner| runner.holdings().collect()).unwrap_or_default()
+    }
+}
+
+/// Attempts.
+impl State {
+    pub fn attempts_at(&self, job: JobId, task: TaskId) -> impl Iterator<Item = &Attempt> + Clone {
+        self.task(job, task).attempts.iter().map(|id| &self.attempts[id])
+    }
+
+    pub fn attempts_of(&self, runner: NodeId) -> BTreeSet<AttemptId> {
+        self.fleet.get(runner).map(|runner| runner.attempts.clone()).unwrap_or_default()
+    }
+
+    /// Records an attempt: a new one, or one that a runner brings from an earlier leader.
+    pub fn begin_attempt(&mut self, attempt: Attempt) {
+        self.fleet.load(attempt.runner, attempt.pool, attempt.id, attempt.cost);
+        self.job_mut(attempt.job).count_attempt(&attempt);
+        self.attempts.insert(attempt.id, attempt);
+    }
+
+    /// Ends an attempt, however it went, and tells its runner.
+    pub fn end_attempt(&mut self, id: AttemptId) {
+        let Some(attempt) = self.attempts.remove(&id) else { return };
+        self.fleet.unload(attempt.runner, attempt.pool, id, attempt.cost);
+        self.job_mut(attempt.job).uncount_attempt(&attempt);
+        self.dirty.insert((attempt.job, attempt.task));
+        self.send(vec![attempt.runner], ToRunner::End(id));
+    }
+
+    /// Takes in what an attempt says that it still lacks.
+    pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        let Attempt { job, reading: Some(reading), fetched, .. } = attempt else { return };
+        if missing.count() == 0 {
+            fetched.get_or_insert(self.now);
+        }
+        let job = self.jobs.get_mut(job).expect("a job's state lives as long as its attempts");
+        reading.advance(&mut job.stage_mut(reading.stage).demand, missing);
+    }
+
+    /// Stops counting on an attempt, and believing it. It may go on, and may still finish first.
+    pub fn write_off(&mut self, id: AttemptId) {
+        let Some(mut attempt) = self.attempts.remove(&id) else { return };
+        let job = self.job_mut(attempt.job);
+        job.uncount_attempt(&attempt);
+        (attempt.is_late, attempt.reading) = (true, None);
+        job.count_attempt(&attempt);
+        self.dirty.insert((attempt.job, attempt.task));
+        self.attempts.insert(id, attempt);
+    }
+}

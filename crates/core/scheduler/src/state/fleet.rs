@@ -1,0 +1,305 @@
+//! The runners that are here, kept in the order in which they should be considered for work, and their accounts' records.
+//!
+//! Keys and sessions cost nothing, so everything that a worker might want to shed is kept by account: its measured
+//! speed, its probation and its place in the queue. Reconnecting, under the same key or a new one, changes none of them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+use assay_ledger::{AccountId, Job};
+use assay_protocol::{AttemptId, Build, Peer, ProgramVersion};
+
+use super::{
+    POOLS, Pool, Runner, Uplink,
+    attempt::Cost,
+    ranking::{Ranking, UNRANKED, ranks_of},
+};
+use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
+
+#[derive(Default)]
+pub(crate) struct Fleet {
+    runners: BTreeMap<NodeId, Runner>,
+    /// One for each version of a program that a running job uses.
+    rankings: Vec<Ranking>,
+    accounts: BTreeMap<AccountId, Account>,
+    /// Each account with a willing worker, once and in order, however many identities it has.
+    answering: Vec<AccountId>,
+    turns: u64,
+    arrivals: u64,
+    pub uplinks: Uplinks,
+}
+
+/// The workers' uplinks as a whole, as of the last tick. Rates are in bytes a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Uplinks {
+    /// The median.
+    pub typical_rate: f64,
+    /// The slowest of the fastest third. Being faster than this attracts no task to an idle worker, or liars with
+    /// fast lines would get the whole of a shuffle. A third holds 2% of liars to 6%.
+    pub fast_rate: f64,
+    pub total_rate: f64,
+    /// The seconds that the whole fleet needs for all that it has yet to send.
+    pub unsent_s: f64,
+    /// The seconds that the median worker needs for what it has yet to send, and for what it is making.
+    pub typical_load_s: f64,
+    /// How many workers have an idle uplink, and are not making a copy that will fill it.
+    pub idle: u32,
+}
+
+impl Default for Uplinks {
+    fn default() -> Self {
+        let rate = UPLINK_ASSUMED;
+        Self {
+            typical_rate: rate,
+            fast_rate: rate,
+            total_rate: rate,
+            unsent_s: 0.0,
+            typical_load_s: 0.0,
+            idle: 0,
+        }
+    }
+}
+
+/// What is remembered of an account, for as long as this leader lasts.
+struct Account {
+    workers: BTreeSet<NodeId>,
+    /// The latest measurement of any of its workers.
+    uplink: Option<(f64, Duration)>,
+    probation_until: Duration,
+    turn: [u64; POOLS.len()],
+    has_been_sampled: bool,
+}
+
+/// The least is considered first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    is_on_probation: bool,
+    fullness: u32,
+    /// In seconds, on a logarithmic scale, so that workers with about the same backlog take turns.
+    backlog: u8,
+    seniors: usize,
+    slowness: u8,
+    turn: u64,
+    id: NodeId,
+}
+
+impl Fleet {
+    pub fn get(&self, id: NodeId) -> Option<&Runner> {
+        self.runners.get(&id)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Runner> {
+        self.runners.values()
+    }
+
+    /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
+    pub fn ranked(&self, job: JobId, pool: Pool) -> impl ExactSizeIterator<Item = &Runner> + Clone {
+        self.ranking(job, pool).iter().map(|rank| &self.runners[&rank.id])
+    }
+
+    /// Those of them who are on probation.
+    pub fn ranked_on_probation(&self, job: JobId, pool: Pool) -> impl Iterator<Item = &Runner> + Clone {
+        let id = NodeId::from_bytes([0; 32]);
+        let first =
+            Rank { is_on_probation: true, fullness: 0, backlog: 0, seniors: 0, slowness: 0, turn: 0, id };
+        self.ranking(job, pool).range(first..).map(|rank| &self.runners[&rank.id])
+    }
+
+    fn ranking(&self, job: JobId, pool: Pool) -> &BTreeSet<Rank> {
+        let ranking = self.rankings.iter().find(|ranking| ranking.jobs.contains(&job));
+        &ranking.expect("a job is ranked for as long as it is open").pools[pool as usize]
+    }
+
+    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &Runner> {
+        self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &self.runners[id])
+    }
+
+    /// Each account that has a worker here, and how many it has.
+    pub fn account_sizes(&self) -> impl Iterator<Item = (AccountId, usize)> {
+        self.accounts.iter().map(|(&id, account)| (id, account.workers.len())).filter(|&(_, size)| size > 0)
+    }
+
+    pub fn answering(&self) -> &[AccountId] {
+        &self.answering
+    }
+
+    /// Adds a runner that does not take work yet.
+    ///
+    /// A new account's first turns are drawn by lot. Were they in order of name, one could choose a name that comes
+    /// first, and the same few workers would get both sides of a shuffle.
+    pub fn insert(
+        &mut self,
+        peer: Peer,
+        build: Arc<Build>,
+        account: Option<AccountId>,
+        lots: [u32; POOLS.len()],
+        now: Duration,
+    ) {
+        let mut runner = Runner::new(peer, build, account);
+        (runner.turn, runner.uplink.rate) = (lots.map(u64::from), self.uplinks.typical_rate);
+        self.arrivals += 1;
+        runner.arrival = self.arrivals;
+        if let Some(account) = account {
+            let account = self.accounts.entry(account).or_insert_with(|| Account {
+                workers: BTreeSet::new(),
+                uplink: None,
+                probation_until: Duration::ZERO,
+                turn: runner.turn,
+                has_been_sampled: false,
+            });
+            (runner.seniors, runner.turn) = (account.workers.len(), account.turn);
+            // The next tick says whether the account may have so many.
+            runner.is_surplus = runner.seniors >= WORKERS_OVER_MEDIAN;
+            runner.is_on_probation = now < account.probation_until;
+            // A new key may be another PC, so it inherits a slow record but not a fast one.
+            runner.uplink.record = account.uplink.filter(|&(rate, _)| rate < runner.uplink.rate);
+            runner.uplink.rate = runner.uplink.record.map_or(runner.uplink.rate, |(rate, _)| rate);
+            account.workers.insert(runner.id());
+        }
+        self.runners.insert(runner.id(), runner);
+    }
+
+    pub fn remove(&mut self, id: NodeId) {
+        self.update(id, |runner| runner.cores = 0);
+        if let Some(account) = self.runners.remove(&id).and_then(|runner| runner.account) {
+            self.account(account).workers.remove(&id);
+        }
+    }
+
+    /// Changes a runner, if it is here, and keeps the orders true.
+    pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Runner)) {
+        let Some(runner) = self.runners.get_mut(&id) else { return };
+        let (before, was_willing) = (ranks_of(runner), runner.is_willing());
+        change(runner);
+        let after = ranks_of(runner);
+        for ranking in &mut self.rankings {
+            if runner.build.programs.contains(&ranking.program) {
+                ranking.replace(before, after);
+            }
+        }
+        if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
+            let is_answering = self.of_account(account).any(Runner::is_willing);
+            match (self.answering.binary_search(&account), is_answering) {
+                (Err(at), true) => self.answering.insert(at, account),
+                (Ok(at), false) => _ = self.answering.remove(at),
+                _ => {}
+            }
+        }
+    }
+
+    /// Records the build that a runner has come back with, which may have other programs than its last.
+    pub fn set_build(&mut self, id: NodeId, build: Arc<Build>) {
+        let Some(runner) = self.runners.get_mut(&id) else { return };
+        let ranks = ranks_of(runner);
+        for ranking in &mut self.rankings {
+            let with =
+                |build: &Build| if build.programs.contains(&ranking.program) { ranks } else { UNRANKED };
+            ranking.replace(with(&runner.build), with(&build));
+        }
+        runner.build = build;
+    }
+
+    /// Stores new figures for a worker's uplink, and its record with its account.
+    pub fn set_uplink(&mut self, id: NodeId, uplink: Uplink) {
+        let Some(runner) = self.get(id) else { return };
+        if let Some(account) = runner.account.filter(|_| uplink.record != runner.uplink.record) {
+            self.account(account).uplink = uplink.record;
+        }
+        self.update(id, |runner| runner.uplink = uplink);
+    }
+
+    /// Puts a worker's account on probation, for a time in proportion to the delay that it has caused.
+    pub fn penalize(&mut self, id: NodeId, now: Duration, delay: Duration) {
+        let Some(account) = self.get(id).and_then(|runner| runner.account) else { return };
+        let account = self.account(account);
+        let was_on_probation = now < account.probation_until;
+        let until = now + delay.saturating_mul(PROBATION_FACTOR).clamp(PROBATION_MIN, PROBATION_MAX);
+        account.probation_until = account.probation_until.max(until);
+        for worker in if was_on_probation { BTreeSet::new() } else { account.workers.clone() } {
+            self.update(worker, |runner| runner.is_on_probation = true);
+        }
+    }
+
+    pub fn end_probations(&mut self, now: Duration) {
+        let is_over = |runner: &&Runner| {
+            runner.is_on_probation
+                && runner.account.is_some_and(|it| self.accounts[&it].probation_until <= now)
+        };
+        for id in self.iter().filter(is_over).map(Runner::id).collect::<Vec<_>>() {
+            self.update(id, |runner| runner.is_on_probation = false);
+        }
+    }
+
+    /// Whether one of the account's commitments has had a newcomer's chance of an audit.
+    pub fn has_been_sampled(&self, account: AccountId) -> bool {
+        self.accounts.get(&account).is_some_and(|account| account.has_been_sampled)
+    }
+
+    pub fn note_sampled(&mut self, account: AccountId) {
+        self.accounts.entry(account).and_modify(|account| account.has_been_sampled = true);
+    }
+
+    pub(super) fn load(&mut self, id: NodeId, pool: Pool, attempt: AttemptId, cost: Cost) {
+        self.turns += 1;
+        let turn = u64::from(u32::MAX) + self.turns;
+        self.update(id, |runner| {
+            runner.attempts.insert(attempt);
+            runner.load[pool as usize] += 1;
+            runner.turn[pool as usize] = turn;
+            runner.reserved.uplink += cost.uplink;
+            runner.reserved.disk += cost.disk;
+        });
+        if let Some(account) = self.get(id).and_then(|runner| runner.account) {
+            self.account(account).turn[pool as usize] = turn;
+        }
+    }
+
+    pub(super) fn unload(&mut self, id: NodeId, pool: Pool, attempt: AttemptId, cost: Cost) {
+        self.update(id, |runner| {
+            runner.attempts.remove(&attempt);
+            runner.load[pool as usize] -= 1;
+            runner.reserved.uplink -= cost.uplink;
+            runner.reserved.disk -= cost.disk;
+        });
+    }
+
+    /// Ranks the runners that have the job's program, unless that is done already for another job.
+    pub(super) fn open_job(&mut self, job: &Job) {
+        let program = ProgramVersion::from(&job.pipeline.program);
+        match self.rankings.iter_mut().find(|ranking| ranking.program == program) {
+            Some(ranking) => _ = ranking.jobs.insert(job.id),
+            None => self.rankings.push(Ranking::new(program, job.id, self.runners.values())),
+        }
+    }
+
+    /// Drops all holdings of a job, and returns every runner.
+    pub(super) fn forget_job(&mut self, job: JobId) -> Vec<NodeId> {
+        self.rankings.iter_mut().for_each(|ranking| _ = ranking.jobs.remove(&job));
+        self.rankings.retain(|ranking| !ranking.jobs.is_empty());
+        self.runners.values_mut().for_each(|runner| runner.release_job(job));
+        self.runners.keys().copied().collect()
+    }
+
+    fn account(&mut self, id: AccountId) -> &mut Account {
+        self.accounts.get_mut(&id).expect("an account is recorded with its first worker")
+    }
+}
+
+impl Rank {
+    pub fn of(runner: &Runner, pool: Pool) -> Self {
+        Self {
+            is_on_probation: runner.is_on_probation,
+            fullness: runner.load(pool) * 1024 / runner.slots(pool),
+            backlog: (runner.uplink.backlog_s() as u64).saturating_add(1).ilog2() as u8,
+            seniors: runner.seniors,
+            slowness: runner.uplink.slowness,
+            turn: runner.turn[pool as usize],
+            id: runner.id(),
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The soft state of one running job: a record for each task, and a few figures for each stage.
+
+use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
+
+use assay_commitment::{NodeId, Root};
+use assay_dataflow::TaskId;
+use assay_ledger::{AccountId, Job};
+use assay_protocol::{AttemptId, Duty, Source};
+
+use super::{
+    Attempt, Demand, POOLS, Party, Pool,
+    meter::{RateMeter, RateSample, RecentMedian},
+    read_order::{ReadOrder, is_ordered_read},
+};
+use crate::{Outage, forecast::Forecaster};
+
+pub(crate) struct JobState {
+    pub stages: Vec<StageState>,
+    /// Needs that wait for a runner, by pool. The least goes first.
+    pub queues: [BTreeSet<Queued>; POOLS.len()],
+    /// Attempts under way, by pool. The job with the fewest is served next.
+    pub running: [u32; POOLS.len()],
+    /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
+    pub closing: Option<bool>,
+    /// The workers that make or read the pieces of its shuffles, and how many such have gone.
+    pub shuffle_group: BTreeSet<NodeId>,
+    pub shuffle_workers_lost: usize,
+    pub outage: Option<Outage>,
+    /// The last moment at which the notaries were out. No worker is blamed for the time before it.
+    pub notaries_out_at: Duration,
+    /// The last moment at which its outputs were flowing to readers that can be believed. Until then, waiting was normal.
+    pub flowing_at: Duration,
+    /// The workers that have some of its bytes to send.
+    pub debts: BTreeMap<NodeId, Debt>,
+    pub turns: Turns,
+    pub forecaster: Forecaster,
+}
+
+/// What it means for a job that holders serve all jobs in turns, until its last byte is sent. Both figures are 1 when it is alone.
+#[derive(Clone, Copy)]
+pub(crate) struct Turns {
+    /// How many jobs send in that time, on average, and so how much slower each one goes.
+    pub jobs: f64,
+    /// The share of all jobs' unsent bytes that goes in that time.
+    pub share_of_backlog: f64,
+}
+
+impl Turns {
+    const ALONE: Self = Self { jobs: 1.0, share_of_backlog: 1.0 };
+
+    /// For a job with `own` bytes unsent, among `all` jobs, itself included. No other gets more bytes sent than it does.
+    pub fn among(own: f64, all: &[f64]) -> Self {
+        if own <= 0.0 {
+            return Self::ALONE;
+        }
+        let meanwhile: f64 = all.iter().map(|bytes| bytes.min(own)).sum();
+        Self { jobs: meanwhile / own, share_of_backlog: meanwhile / all.iter().sum::<f64>() }
+    }
+}
+
+/// What one worker has to send for one job, and how fast it does. Jobs take turns on an uplink, so what it owes to
+/// another job does not stand in this one's way, and what it sends to another is of no use to this one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Debt {
+    pub meter: RateMeter,
+    /// The latest window, if the worker had a backlog all through it.
+    pub latest: Option<RateSample>,
+    /// The bytes that running attempts can be believed to wait for.
+    pub owed_bytes: f64,
+    /// All that it has yet to send, to readers that have not started too.
+    pub unsent_bytes: f64,
+}
+
+/// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Queued {
+    pub is_routine: bool,
+    stage: u8,
+    /// For a notary's first read of an output, its place in the [`ReadOrder`]. Zero for everything else.
+    tag: Duration,
+    pub task: TaskId,
+    pub duty: Duty,
+}
+
+impl Queued {
+    /// The same need of another task in the same stage.
+    pub fn with_task(self, task: TaskId) -> Self {
+        Self { task, ..self }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct StageState {
+    pub tasks: Vec<TaskState>,
+    /// How many of its tasks are `available`, and how many `wants_inputs`.
+    pub available: u32,
+    pub wanting: u32,
+    /// First tries that wait for a worker.
+    pub queued: u32,
+    /// Attempts of every kind; those counted on to make an output; and notaries' own runs.
+    pub running: u32,
+    pub making: u32,
+    pub judging: u32,
+    /// How many of its attempts and outputs have been redone for slowness.
+    pub speculated: u32,
+    /// How long its workers' attempts have taken, once they had what they read from other workers.
+    pub run_time: RecentMedian<Duration>,
+    /// The quickest of them, which is about what the computing alone takes.
+    pub shortest_time: Option<Duration>,
+    /// When the attempts that finished last were started.
+    pub finishers_started: RecentMedian<Duration>,
+    pub output_bytes: RecentMedian<u64>,
+    pub demand: Demand,
+    pub traffic: Traffic,
+    pub read_order: ReadOrder,
+    /// If it feeds a shuffle: how many of its outputs each worker is making, or has yet to send to most readers.
+    pub unsent: BTreeMap<NodeId, u32>,
+    /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.
+    pub all_committed: Option<Duration>,
+    /// What its readers across a shuffle last saw of it.
+    pub summary: StageSummary,
+    /// Outputs whose holders or root have changed since their readers were told, and when those were last told.
+    pub changed: BTreeSet<u32>,
+    pub last_update: Duration,
+    /// All its sources, shared by the assignments of its readers across a shuffle until one changes.
+    pub sources: Option<Arc<Vec<Source>>>,
+}
+
+/// The transfer of a stage's outputs from workers to their readers, taken as a whole.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    pub meter: RateMeter,
+    /// What workers have yet to send of it, to readers that have not started too.
+    pub unsent_bytes: f64,
+    /// The bytes a second that it moved in the latest window, and the most that it has ever moved.
+    pub rate: Option<f64>,
+    pub peak_rate: f64,
+}
+
+/// All that a reader across a shuffle needs to know of its producers. While this stays the same, a change to one
+/// of 2,000 producers wakes none of 2,000 readers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct StageSummary {
+    pub is_worth_reading: bool,
+    pub all_standing: bool,
+    pub all_available: bool,
+    pub all_proven: bool,
+    pub is_undisputed: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct TaskState {
+    /// Runners that say they hold an output of the task. Only those with the ledger's root count.
+    pub holders: Vec<(NodeId, Root)>,
+    /// The account behind each holder that came of an inventory, and not of an attempt.
+    pub claims: Vec<AccountId>,
+    pub attempts: Vec<AttemptId>,
+    pub was_tried: bool,
+    /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
+    pub avoided: Vec<Party>,
+    pub failures: u8,
+    /// How many of those failures were attempts that ran late.
+    pub late_attempts: u8,
+    pub stale_answers: u8,
+    pub notary_failures: u8,
+    /// How often it has backed off, and the time before which nobody tries again.
+    pub retries: u8,
+    pub retry_at: Duration,
+    /// Until when a drawn auditor that is between coordinators is waited for.
+    pub auditor_due: Option<Duration>,
+    /// The last worker to run it, which still has its inputs.
+    pub last_worker: Option<NodeId>,
+    /// The root that its readers were told of, and whether its holders have changed since.
+    pub announced: Option<Root>,
+    pub holders_changed: bool,
+    /// It has a readable output, and a holder.
+    pub is_held: bool,
+    /// It is held, and cleared for its readers.
+    pub available: bool,
+    /// When an attempt last gave it a holder. Nothing measured before then is about this output.
+    pub held_since: Duration,
+    /// For how much longer its holders have lately been too slow than not. A short burst now and then does not clear it.
+    pub slow_for: Duration,
+    /// They have been so for long enough, and it is to get another holder.
+    pub wants_copy: bool,
+    /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.
+    pub read_tag: Option<Duration>,
+    /// Somebody is to run it, so its inputs must be kept available.
+    pub wants_inputs: bool,
+}
+
+impl JobState {
+    pub fn new(job: &Job) -> Self {
+        let stage = |tasks: u32| StageState {
+            tasks: vec![TaskState::default(); tasks as usize],
+            demand: Demand::new(tasks),
+            ..StageState::default()
+        };
+        Self {
+            stages: job.pipeline.stages.iter().map(|of| stage(of.tasks)).collect(),
+            queues: Default::default(),
+            running: Default::default(),
+            closing: None,
+            shuffle_group: BTreeSet::new(),
+            shuffle_workers_lost: 0,
+            outage: None,
+            notaries_out_at: Duration::ZERO,
+            flowing_at: Duration::ZERO,
+            debts: BTreeMap::new(),
+            turns: Turns::ALONE,
+            forecaster: Forecaster::default(),
+        }
+    }
+
+    pub fn stage(&self, stage: u8) -> &StageState {
+        &self.stages[usize::from(stage)]
+    }
+
+    pub fn stage_mut(&mut self, stage: u8) -> &mut StageState {
+        &mut self.stages[usize::from(stage)]
+    }
+
+    pub fn task(&self, task: TaskId) -> &TaskState {
+        &self.stage(task.stage).tasks[task.index as usize]
+    }
+
+    pub fn task_mut(&mut self, task: TaskId) -> &mut TaskState {
+        &mut self.stage_mut(task.stage).tasks[task.index as usize]
+    }
+
+    pub fn enqueue(&mut self, pool: Pool, task: TaskId, duty: Duty, is_routine: bool) {
+        let tag = self.task(task).read_tag.filter(|_| is_ordered_read(duty)).unwrap_or_default();
+        let queued = Queued { is_routine, stage: task.stage, tag, task, duty };
+        let is_new = self.queues[pool as usize].insert(queued);
+        self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && duty == Duty::Produce);
+    }
+
+    pub fn dequeue(&mut self, pool: Pool, queued: Queued) {
+        let was_first_try = queued.is_routine && queued.duty == Duty::Produce;
+        let was_there = self.queues[pool as usize].remove(&queued);
+        let stage = self.stage_mut(queued.task.stage);
+        stage.queued -= u32::from(was_there && was_first_try);
+        stage.read_order.advance_to(queued.tag);
+    }
+
+    pub(super) fn count_attempt(&mut self, attempt: &Attempt) {
+        self.count(attempt, 1);
+        let task = self.task_mut(attempt.task);
+        task.attempts.push(attempt.id);
+        task.was_tried = true;
+        if let Some(reading) = &attempt.reading {
+            reading.add_to(&mut self.stage_mut(reading.stage).demand);
+        }
+    }
+
+    pub(super) fn uncount_attempt(&mut self, attempt: &Attempt) {
+        self.count(attempt, -1);
+        self.task_mut(attempt.task).attempts.retain(|&other| other != attempt.id);
+        if let Some(reading) = &attempt.reading {
+            reading.take_from(&mut self.stage_mut(reading.stage).demand);
+        }
+    }
+
+    fn count(&mut self, attempt: &Attempt, sign: i32) {
+        let add = |figure: &mut u32, is: bool| *figure = figure.strict_add_signed(sign * i32::from(is));
+        add(&mut self.running[attempt.pool as usize], true);
+        let stage = self.stage_mut(attempt.task.stage);
+        add(&mut stage.running, true);
+        add(&mut stage.making, attempt.is_making());
+        add(&mut stage.judging, attempt.duty == Duty::Judge);
+    }
+}

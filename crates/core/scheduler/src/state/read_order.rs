@@ -1,0 +1,68 @@
+//! The order in which notaries read a stage's outputs, when there are more than they have slots for.
+//!
+//! One worker often holds hundreds of neighbouring outputs. Read in the order of their tasks, they would fill all the
+//! notaries' slots with waits for a few uplinks, while the notaries' own link stood idle. So holders take turns, each in
+//! proportion to its rate. This is start-time fair queueing (Goyal et al. 1996), with a holder for each flow.
+//!
+//! A turn is at least [`READ_TURN`] of the holder's uplink. Tiny outputs therefore stay in the order of their tasks, in which
+//! neighbours have the same holder. Interleaved, each would cost the notary a dial.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use assay_commitment::NodeId;
+use assay_protocol::Duty;
+
+use crate::params::READ_TURN;
+
+/// Tags are in virtual time. The read with the least tag goes first.
+#[derive(Default)]
+pub(crate) struct ReadOrder {
+    /// The greatest tag of a read that has been started.
+    now: Duration,
+    /// When each holder will have sent all that has been tagged so far.
+    free_at: BTreeMap<NodeId, Duration>,
+}
+
+impl ReadOrder {
+    /// Queues a read that will take `transfer` of the holder's uplink, and returns its tag.
+    pub fn tag(&mut self, holder: NodeId, transfer: Duration) -> Duration {
+        let free_at = self.free_at.entry(holder).or_default();
+        let start = self.now.max(*free_at);
+        *free_at = start.saturating_add(transfer);
+        start - Duration::from_nanos((start.as_nanos() % READ_TURN.as_nanos()) as u64)
+    }
+
+    /// Notes that the read with this tag has left the queue.
+    pub fn advance_to(&mut self, tag: Duration) {
+        self.now = self.now.max(tag);
+    }
+}
+
+/// Whether the duty is a notary's routine read of a whole output.
+pub(crate) fn is_ordered_read(duty: Duty) -> bool {
+    matches!(duty, Duty::Seal | Duty::Keep)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_take_turns_in_proportion_to_their_rates_and_a_latecomer_gets_no_burst() {
+        let [fast, slow, late] = [1, 2, 3].map(|byte| NodeId::from_bytes([byte; 32]));
+        let mut order = ReadOrder::default();
+        let tags = |order: &mut ReadOrder, holder, seconds| {
+            [(); 3].map(|()| order.tag(holder, Duration::from_secs(seconds)).as_secs())
+        };
+        assert_eq!(tags(&mut order, fast, 1), [0, 1, 2]);
+        assert_eq!(tags(&mut order, slow, 4), [0, 4, 8]);
+        order.advance_to(Duration::from_secs(4));
+        assert_eq!(tags(&mut order, late, 1), [4, 5, 6]);
+    }
+
+    #[test]
+    fn tiny_outputs_share_a_turn() {
+        let (mut order, holder) = (ReadOrder::default(), NodeId::from_bytes([1; 32]));
+        assert!((0..200).all(|_| order.tag(holder, Duration::from_micros(100)).is_zero()));
+    }
+}

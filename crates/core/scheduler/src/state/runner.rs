@@ -1,0 +1,225 @@
+//! One worker or notary that is here: what it runs, what it holds, and what has been measured of it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commitment::NodeId;
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{AccountId, Job};
+use assay_protocol::{AttemptId, Build, Duty, Peer};
+
+use super::{attempt::Cost, meter::RateMeter};
+use crate::params::{
+    ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, REDUCERS_PER_CORE,
+};
+
+/// Kinds of work that do not compete for a slot. If they did, tasks waiting for the far side of a shuffle could
+/// fill the fleet and leave no room for their own producers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Pool {
+    /// Workers' tasks that read a few sources, all of which exist before the task starts.
+    Narrow,
+    /// Workers' tasks that read across a shuffle.
+    Gather,
+    Notary,
+}
+
+pub(crate) const POOLS: [Pool; 3] = [Pool::Narrow, Pool::Gather, Pool::Notary];
+
+impl Pool {
+    pub fn of(job: &Job, task: TaskId, duty: Duty) -> Self {
+        match duty {
+            Duty::Produce | Duty::Audit | Duty::Restore
+                if job.pipeline.shuffled_from(task.stage).is_some() =>
+            {
+                Self::Gather
+            }
+            Duty::Produce | Duty::Audit | Duty::Restore | Duty::Copy => Self::Narrow,
+            _ => Self::Notary,
+        }
+    }
+}
+
+/// Who answers for a runner. A failure counts against the account, or its next identity would get the retry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Party {
+    Account(AccountId),
+    Notary(NodeId),
+}
+
+pub(crate) struct Runner {
+    pub peer: Peer,
+    /// Its release, and the programs that it can run.
+    pub build: Arc<Build>,
+    /// `None` for a notary.
+    pub account: Option<AccountId>,
+    pub cores: u32,
+    pub disk_bytes: u64,
+    pub leaving: bool,
+    /// It has no session, and counts as gone at this time.
+    pub away_until: Option<Duration>,
+    /// Its account has lately caused a delay, and gets work only if others have no room.
+    pub is_on_probation: bool,
+    /// Its account has as many other workers at work as it may.
+    pub is_surplus: bool,
+    /// Counts the runners that came before it.
+    pub arrival: u64,
+    pub uplink: Uplink,
+    pub attempts: BTreeSet<AttemptId>,
+    /// The size of each output that it holds, and their sum.
+    holdings: BTreeMap<(JobId, TaskId), u64>,
+    held_bytes: u64,
+    /// The sum of its attempts' costs.
+    pub(super) reserved: Cost,
+    pub(super) load: [u32; POOLS.len()],
+    /// How many of its account's workers were here when it came. Identities are free, so among equally idle
+    /// workers every account's first goes before any account's second.
+    pub(super) seniors: usize,
+    /// When it last got work from each pool, counted in assignments. Equals take turns.
+    pub(super) turn: [u64; POOLS.len()],
+}
+
+/// A worker's uplink, as its readers have seen it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Uplink {
+    /// What it is expected to carry, in bytes a second: its own record, or else the fleet's typical rate.
+    pub rate: f64,
+    /// How far that is below the rate of the fastest third of the fleet, in steps of the square root of two.
+    pub slowness: u8,
+    /// Its long-run rate, and when that was last measured.
+    pub record: Option<(f64, Duration)>,
+    pub meter: RateMeter,
+    /// The bytes that running attempts say they wait for.
+    pub claimed_bytes: f64,
+    /// All that it has yet to send of what it holds, to readers that have not started too.
+    pub unsent_bytes: f64,
+}
+
+impl Uplink {
+    /// How long it should take over what it is asked for, in seconds.
+    pub fn backlog_s(&self) -> f64 {
+        self.claimed_bytes / self.rate
+    }
+}
+
+impl Runner {
+    pub(super) fn new(peer: Peer, build: Arc<Build>, account: Option<AccountId>) -> Self {
+        Self {
+            peer,
+            build,
+            account,
+            cores: 0,
+            disk_bytes: 0,
+            leaving: false,
+            away_until: None,
+            is_on_probation: false,
+            is_surplus: false,
+            arrival: 0,
+            uplink: Uplink::default(),
+            attempts: BTreeSet::new(),
+            holdings: BTreeMap::new(),
+            held_bytes: 0,
+            reserved: Cost::default(),
+            load: Default::default(),
+            seniors: 0,
+            turn: Default::default(),
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.peer.id
+    }
+
+    pub fn is_notary(&self) -> bool {
+        self.account.is_none()
+    }
+
+    pub fn party(&self) -> Party {
+        self.account.map_or(Party::Notary(self.id()), Party::Account)
+    }
+
+    /// Whether its account can be drawn for it. When a coordinator dies, attackers can reconnect at once while honest
+    /// workers come back gradually, so being between coordinators must not matter.
+    pub(super) fn is_willing(&self) -> bool {
+        self.cores > 0 && !self.leaving
+    }
+
+    pub fn takes_work(&self) -> bool {
+        self.is_willing() && self.away_until.is_none()
+    }
+
+    pub fn serves(&self, pool: Pool) -> bool {
+        self.takes_work() && !self.is_surplus && (pool == Pool::Notary) == self.is_notary()
+    }
+
+    pub fn load(&self, pool: Pool) -> u32 {
+        self.load[pool as usize]
+    }
+
+    /// Whether it has fewer than `stretch` times its usual number of attempts.
+    pub fn has_slot(&self, pool: Pool, stretch: u32) -> bool {
+        self.load(pool) < self.slots(pool) * stretch
+    }
+
+    pub fn credible_cores(&self) -> u32 {
+        self.cores.clamp(1, CORES_MAX)
+    }
+
+    pub(super) fn slots(&self, pool: Pool) -> u32 {
+        match pool {
+            Pool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
+            Pool::Gather => self.credible_cores() * REDUCERS_PER_CORE,
+            Pool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
+        }
+    }
+
+    /// What is left of its disk, once its attempts have taken what they are expected to.
+    pub fn free_disk_bytes(&self) -> u64 {
+        self.disk_bytes.saturating_sub(self.held_bytes).saturating_sub(self.reserved.disk)
+    }
+
+    /// The size of the outputs that its attempts are expected to make.
+    pub fn pending_bytes(&self) -> f64 {
+        self.reserved.uplink as f64
+    }
+
+    pub fn holdings(&self) -> impl Iterator<Item = (JobId, TaskId)> {
+        self.holdings.keys().copied()
+    }
+
+    pub fn holdings_in(&self, job: JobId, stage: u8) -> impl Iterator<Item = TaskId> {
+        let range = (job, TaskId::new(stage, 0))..=(job, TaskId::new(stage, u32::MAX));
+        self.holdings.range(range).map(|(&(_, task), _)| task)
+    }
+
+    pub fn holds_anything(&self) -> bool {
+        !self.holdings.is_empty()
+    }
+
+    pub fn holds(&self, job: JobId, task: TaskId) -> bool {
+        self.holdings.contains_key(&(job, task))
+    }
+
+    pub fn holds_any_of(&self, job: JobId) -> bool {
+        self.holdings.range((job, TaskId::new(0, 0))..).next().is_some_and(|(&(of, _), _)| of == job)
+    }
+
+    pub(super) fn hold(&mut self, job: JobId, task: TaskId, bytes: u64) {
+        // The size is the worker's own claim, and must not overflow the sum.
+        let bytes = bytes.min(u64::MAX >> 20);
+        self.holdings.insert((job, task), bytes);
+        self.held_bytes += bytes;
+    }
+
+    pub(super) fn release(&mut self, job: JobId, task: TaskId) {
+        self.held_bytes -= self.holdings.remove(&(job, task)).unwrap_or(0);
+    }
+
+    pub(super) fn release_job(&mut self, job: JobId) {
+        self.holdings.retain(|&(of, _), _| of != job);
+        self.held_bytes = self.holdings.values().sum();
+    }
+}

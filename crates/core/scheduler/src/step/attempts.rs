@@ -1,0 +1,179 @@
+//! Starting attempts, and ending those that will give no outcome.
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{AccountId, Command, Job, Ledger, SealState, Silence};
+use assay_protocol::{Assignment, AttemptId, Duty, Ticket, ToRunner};
+
+use super::announce;
+use crate::{
+    Effect, Proposal,
+    params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
+    policy::{
+        claims, estimate,
+        needs::{self, Needs, Start},
+        placement::{self, Choice},
+        prefetch, sources,
+    },
+    state::{Attempt, POOLS, Pool, Queued, State},
+};
+
+/// Jobs share each pool evenly: the next attempt goes to the job that has the fewest, the older first.
+pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
+    for pool in POOLS {
+        let has_queue =
+            |job: &&Job| state.jobs.get(&job.id).is_some_and(|it| !it.queues[pool as usize].is_empty());
+        let mut waiting: Vec<&Job> = ledger.running_jobs().filter(has_queue).collect();
+        let share = |state: &State, job: &Job| (state.jobs[&job.id].running[pool as usize], job.number);
+        while let Some(next) = (0..waiting.len()).min_by_key(|&at| share(state, waiting[at])) {
+            let is_paced = pool != Pool::Notary
+                && state.is_expecting_runners()
+                && state.takeover.assignments * 1000
+                    > TAKEOVER_ASSIGNMENTS_PER_SECOND * state.now.as_millis() as u64;
+            if is_paced || !place_first(state, waiting[next], pool) {
+                waiting.swap_remove(next);
+            }
+        }
+    }
+}
+
+/// Deals with the head of a queue. Returns false if there is none, or it has to wait for capacity.
+fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
+    let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
+    let Queued { task, duty, .. } = queued;
+    let choice = match start(state, job, queued) {
+        Start::Now => Some(placement::choose(state, job, pool, queued)),
+        Start::Later => Some(Choice::Skip),
+        Start::No => None,
+    };
+    match choice {
+        Some(Choice::Wait) => return false,
+        Some(Choice::Assign(runner)) => {
+            let local = prefetch::most_local(state, job, queued, runner);
+            if local != queued && start(state, job, local) == Start::Now {
+                queued = local;
+            }
+            assign(state, job, queued.task, duty, runner);
+            state.takeover.assignments += u64::from(pool != Pool::Notary);
+        }
+        Some(Choice::Escalate) => {
+            state.task_mut(job.id, task).failures = WORKER_FAILURES_MAX;
+            state.parked.insert((job.id, task));
+        }
+        Some(Choice::Skip) => _ = state.parked.insert((job.id, task)),
+        None => {}
+    }
+    state.job_mut(job.id).dequeue(pool, queued);
+    true
+}
+
+/// A queue is not kept up to date, so each entry is checked again when its turn comes.
+fn start(state: &State, job: &Job, Queued { task, duty, .. }: Queued) -> Start {
+    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == duty);
+    if is_needed { needs::start(state, job, task, duty) } else { Start::No }
+}
+
+pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to: NodeId) {
+    debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.build.runs(&job.pipeline.program)));
+    state.last_attempt.0 += 1;
+    let attempt = state.last_attempt;
+    begin(state, job, task, duty, to, attempt);
+    let logged = job.task(task);
+    // An auditor must not learn the root that it is checking.
+    let may_replace = matches!(duty, Duty::Produce | Duty::Judge);
+    let assignment = Assignment {
+        job: job.id,
+        task,
+        attempt,
+        duty,
+        pipeline: job.pipeline.clone(),
+        sources: announce::sources_for(state, job, task, duty),
+        replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
+        tally_round: job.tally_round,
+        diagnose: duty == Duty::Judge && logged.seal == SealState::Broken,
+        is_judged: logged.judged,
+        attachment_holders: sources::attachments(state, job, task, to),
+    };
+    let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
+        || !assignment.attachment_holders.is_empty()
+        || assignment.sources.iter().any(|source| !source.holders.is_empty());
+    state.attempts.entry(attempt).and_modify(|attempt| attempt.reads_from_workers = reads_from_workers);
+    state.effects.push(Effect::Assign { to, assignment });
+}
+
+/// Records an attempt of a runner that is here: a new one, or one that it brings from an earlier leader.
+pub(crate) fn begin(state: &mut State, job: &Job, task: TaskId, duty: Duty, runner: NodeId, id: AttemptId) {
+    let on = state.fleet.get(runner).expect("only a runner that is here has attempts");
+    let attempt = Attempt {
+        id,
+        job: job.id,
+        task,
+        duty,
+        pool: Pool::of(job, task, duty),
+        runner,
+        account: on.account,
+        root: job.task(task).root(),
+        recomputed: job.progress.recomputed,
+        started: state.now,
+        fetched: None,
+        ticket_expires: state.date() + Ticket::LIFETIME_SECONDS,
+        cost: estimate::cost(state, job, task, duty),
+        reading: claims::reading(state, job, task, duty, on),
+        reads_from_workers: true,
+        has_waited_for_repair: false,
+        overtaken_at: None,
+        is_late: false,
+        is_reported: false,
+    };
+    let soft = state.job_mut(job.id);
+    if attempt.is_making() && job.feeds_a_shuffle(task.stage) {
+        *soft.stage_mut(task.stage).unsent.entry(runner).or_default() += 1;
+    }
+    if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == Pool::Gather) {
+        soft.shuffle_group.insert(runner);
+    }
+    state.begin_attempt(attempt);
+}
+
+/// The runner's own attempt, if it still owes an outcome. Nobody gets a say on a task that was not theirs.
+pub(crate) fn open(state: &mut State, runner: NodeId, id: AttemptId) -> Option<&Attempt> {
+    if !state.attempts.contains_key(&id) {
+        state.send(vec![runner], ToRunner::End(id));
+    }
+    state.attempts.get(&id).filter(|attempt| attempt.runner == runner && !attempt.is_reported)
+}
+
+/// Ends an attempt that will give no outcome by its runner's own doing.
+pub(crate) fn fail(state: &mut State, ledger: &Ledger, id: AttemptId) {
+    end_unanswered(state, ledger, id, Silence::Unanswered);
+}
+
+/// Ends an attempt whose runner is here, and ran late or gave up. The workers that it reads from may be the cause.
+pub(crate) fn break_off(state: &mut State, ledger: &Ledger, id: AttemptId) {
+    let Some(attempt) = state.attempts.get(&id) else { return };
+    let silence = if attempt.reads_from_workers { Silence::Starved } else { Silence::Unanswered };
+    end_unanswered(state, ledger, id, silence);
+}
+
+/// Ends all of a runner's attempts, but for those whose outcome is on its way into the log.
+pub(crate) fn recall(state: &mut State, ledger: &Ledger, runner: NodeId) {
+    state.attempts_of(runner).into_iter().for_each(|attempt| fail(state, ledger, attempt));
+}
+
+fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Silence) {
+    let Some(attempt) = state.attempts.get(&id).filter(|attempt| !attempt.is_reported) else { return };
+    let Attempt { task, runner, started, is_late, .. } = *attempt;
+    match (ledger.running_job(attempt.job), attempt.account, attempt.duty) {
+        (Some(job), Some(account), Duty::Audit) => end_audit(state, job, task, account, silence),
+        (Some(job), Some(_), _) if !is_late => state.count_failure(job.id, task, runner),
+        _ => {}
+    }
+    state.fleet.penalize(runner, state.now, state.now - started);
+    state.end_attempt(id);
+}
+
+pub(super) fn end_audit(state: &mut State, job: &Job, task: TaskId, auditor: AccountId, why: Silence) {
+    let why = if job.is_sealed(task) { Silence::Overdue } else { why };
+    let command = Command::EndAudit { job: job.id, task, auditor, why };
+    state.propose_once(Proposal::EndAudit(job.id, task, auditor), command);
+}

@@ -1,0 +1,213 @@
+//! From the readers' reports to what each holder owes, and how fast it delivers.
+//!
+//! Readers say what they lack, and not who sent the rest. So an output with several holders is shared among them in
+//! proportion to their rates. One that a notary holds is nobody's debt, since its readers can always turn there.
+
+use std::collections::BTreeMap;
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::Duty;
+
+use crate::{
+    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
+    policy::estimate,
+    state::{JobState, Pool, Runner, State, Turns, Uplink, Uplinks},
+};
+
+/// One worker's bytes, for one job or for all.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    claimed: f64,
+    owed: f64,
+    /// The part of `owed` that no other holder could serve.
+    owed_alone: f64,
+    unsent: f64,
+    delivered: f64,
+}
+
+impl Sums {
+    fn add(&mut self, other: Self) {
+        self.claimed += other.claimed;
+        self.owed += other.owed;
+        self.owed_alone += other.owed_alone;
+        self.unsent += other.unsent;
+        self.delivered += other.delivered;
+    }
+}
+
+/// Returns how many outputs it looked at.
+pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
+    let (mut sums, mut outputs) = (BTreeMap::<NodeId, Sums>::new(), 0);
+    for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+        let mut of_job = BTreeMap::new();
+        for stage in 0..job.stages.len() as u8 {
+            outputs += measure_stage(state, job, stage, &mut of_job);
+            count_unsent_mappers(state, job, stage);
+            state.stage_mut(job.id, stage).demand.settle();
+        }
+        measure_debts(state, job, &of_job);
+        of_job.into_iter().for_each(|(worker, part)| sums.entry(worker).or_default().add(part));
+    }
+    let measured =
+        |worker: &Runner| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
+    for (worker, uplink) in workers(state).filter_map(measured).collect::<Vec<_>>() {
+        state.fleet.set_uplink(worker, uplink);
+    }
+    state.fleet.uplinks = summarize_uplinks(state);
+    divide_turns(state);
+    outputs
+}
+
+fn divide_turns(state: &mut State) {
+    let unsent = |job: &JobState| job.stages.iter().map(|stage| stage.traffic.unsent_bytes).sum();
+    let all: Vec<f64> = state.jobs.values().map(unsent).collect();
+    state.jobs.values_mut().zip(&all).for_each(|(job, &own)| job.turns = Turns::among(own, &all));
+}
+
+fn workers(state: &State) -> impl Iterator<Item = &Runner> {
+    state.fleet.iter().filter(|runner| !runner.is_notary())
+}
+
+fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, Sums>) -> usize {
+    let soft = state.stage(job.id, stage);
+    let unstarted = estimate::unstarted_share(state, job, stage);
+    let outputs: Vec<_> = if unstarted > 0.0 {
+        (0..job.pipeline.stage(stage).tasks).collect()
+    } else {
+        soft.demand.active().collect()
+    };
+    let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
+    for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
+        let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
+        // A notary that has only just become a holder got its last bytes from the others.
+        let is_settled = state.task(job.id, id).held_since < state.last_tick;
+        if is_settled && holders.clone().any(Runner::is_notary) {
+            continue;
+        }
+        let holders = holders.filter(|holder| !holder.is_notary());
+        if holders.clone().next().is_none() {
+            continue;
+        }
+        let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
+        let (believed, credible_bytes) =
+            (demand.believed(job.is_cleared(id)), estimate::credible_bytes(state, job, id) as f64);
+        let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
+        // A copy that is being made will take its share of what is owed.
+        let with_copy =
+            rates + if state.task(job.id, id).wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
+        for holder in holders {
+            let (sums, rate) = (sums.entry(holder.id()).or_default(), holder.uplink.rate);
+            sums.claimed += demand.claimed() * bytes * rate / with_copy;
+            sums.owed_alone += if rate == with_copy { believed * bytes } else { 0.0 };
+            sums.owed += believed * bytes * rate / with_copy;
+            sums.unsent += (demand.claimed() + unstarted) * bytes * rate / with_copy;
+            sums.delivered += demand.delivered() * bytes * rate / rates;
+        }
+        owed += believed * credible_bytes;
+        unsent += (demand.claimed() + unstarted) * credible_bytes;
+        delivered += if demand.was_believed() { demand.delivered() * credible_bytes } else { 0.0 };
+    }
+
+    let (now, window, half_a_line) = (state.now, state.rate_window(), estimate::fresh_uplink(state) / 2.0);
+    let soft = state.job_mut(job.id);
+    let traffic = &mut soft.stage_mut(stage).traffic;
+    traffic.unsent_bytes = unsent;
+    if let Some(sample) = traffic.meter.observe(now, window, delivered, owed) {
+        traffic.rate = Some(sample.bytes_per_second);
+        traffic.peak_rate = traffic.peak_rate.max(sample.bytes_per_second);
+        if sample.bytes_per_second >= half_a_line && owed > 0.0 {
+            soft.flowing_at = now;
+        }
+    }
+    outputs.len()
+}
+
+/// Meters each worker's service of this job alone, which is what decides whether it is too slow for the job.
+fn measure_debts(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, Sums>) {
+    let (now, window) = (state.now, state.rate_window());
+    let debts = &mut state.job_mut(job.id).debts;
+    sums.keys().for_each(|&worker| _ = debts.entry(worker).or_default());
+    debts.retain(|worker, debt| {
+        let Sums { owed, unsent, delivered, .. } = sums.get(worker).copied().unwrap_or_default();
+        (debt.owed_bytes, debt.unsent_bytes) = (owed, unsent);
+        if let Some(sample) = debt.meter.observe(now, window, delivered, owed) {
+            debt.latest = sample.is_backlogged.then_some(sample);
+        }
+        sums.contains_key(worker) || !debt.meter.is_idle()
+    });
+}
+
+/// Counts, for each worker, the mappers that it is making or that most running reducers still lack.
+fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
+    let soft = state.stage(job.id, stage);
+    if !job.feeds_a_shuffle(stage) || soft.queued == 0 {
+        return;
+    }
+    let mut unsent = BTreeMap::new();
+    for id in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
+        let is_unsent = 2 * soft.demand.of(id.index).readers > soft.demand.readers && soft.demand.readers > 0;
+        let holders = state.holders(job, id).filter(|_| is_unsent).map(Runner::id);
+        let makers = state
+            .attempts_at(job.id, id)
+            .filter(|it| it.cost.uplink > 0 && !it.is_reported)
+            .map(|it| it.runner);
+        holders.chain(makers).for_each(|worker| *unsent.entry(worker).or_default() += 1);
+    }
+    state.stage_mut(job.id, stage).unsent = unsent;
+}
+
+/// A worker's new figures, or `None` if they are as they were.
+fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option<Uplink> {
+    let (before, Sums { claimed, owed, owed_alone, unsent, delivered }) =
+        (worker.uplink, sums.copied().unwrap_or_default());
+    let (mut uplink, fleet) =
+        (Uplink { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
+    if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
+        // What a shared output yields is only attributed by the records, and says nothing new about them.
+        if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
+            let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);
+            uplink.record = Some((record + RATE_SMOOTHING * (sample.bytes_per_second - record), state.now));
+        }
+    }
+    uplink.rate = match uplink.record {
+        Some((rate, measured)) if state.now < measured + MEASUREMENT_LIFETIME => rate.max(1.0),
+        Some((rate, _)) => rate.max(fleet.typical_rate / 2.0),
+        None => fleet.typical_rate,
+    };
+    uplink.slowness = (2.0 * (fleet.fast_rate / uplink.rate).log2()).ceil() as u8;
+    let is_at_rest = sums.is_none() && before.meter.is_idle() && before.unsent_bytes == 0.0;
+    (!is_at_rest || (uplink.rate, uplink.slowness) != (before.rate, before.slowness)).then_some(uplink)
+}
+
+fn summarize_uplinks(state: &State) -> Uplinks {
+    let working = || workers(state).filter(|worker| worker.serves(Pool::Narrow));
+    if working().next().is_none() {
+        return Uplinks::default();
+    }
+    // A few workers of the assumed rate stand beside the measured, so that the first to be measured do not set the norm.
+    let measured = working().filter(|worker| worker.uplink.record.is_some() && !worker.is_on_probation);
+    let mut rates: Vec<_> = measured.map(|worker| worker.uplink.rate).collect();
+    let unmeasured = working().filter(|worker| worker.uplink.record.is_none()).count();
+    rates.extend(std::iter::repeat_n(UPLINK_ASSUMED, unmeasured.clamp(1, UPLINKS_ASSUMED_MAX)));
+    let quantile = |values: &mut [f64], share: f64| {
+        *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
+    };
+    let is_copying = |worker: &Runner| {
+        worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.duty == Duty::Restore && !it.is_late)
+    };
+    let load_s = |worker: &Runner| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
+    // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
+    let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
+    let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
+    Uplinks {
+        typical_rate,
+        fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
+        total_rate,
+        unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
+        typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
+        idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()
+            as u32,
+    }
+}

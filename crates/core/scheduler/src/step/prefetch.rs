@@ -1,0 +1,166 @@
+//! Starting and ending prefetches. `policy::prefetch` says what they are for.
+
+use std::time::Duration;
+
+use assay_commitment::{NodeId, PieceRef};
+use assay_dataflow::JobId;
+use assay_ledger::{Job, Ledger, Upload};
+use assay_protocol::{AttemptId, Grant, Prefetch, PrefetchItem, Ticket, ToRunner};
+
+use crate::{
+    Effect,
+    params::{PREFETCH_IDLE_MAX, PREFETCHES_PER_WORKER, SCANNED_MAX},
+    policy::prefetch::{self, Wanted},
+    state::{Lease, Pool, Runner, State},
+};
+
+pub(super) fn tick(state: &mut State, ledger: &Ledger) {
+    let has_expired = |lease: &Lease| (state.now - lease.started).as_secs() > Ticket::LIFETIME_SECONDS;
+    let expired = state.prefetches.under_way().filter(|(_, lease)| has_expired(lease));
+    expired.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| fail(state, id));
+
+    let mut uploads: Vec<_> = state.prefetches.inputs.keys().filter_map(|&id| ledger.upload(id)).collect();
+    // A submitter who has gone away must not keep volunteers' disks.
+    for idle in uploads.extract_if(.., |it| is_idle(state, it.job)).collect::<Vec<_>>() {
+        for (id, lease) in state.prefetches.forget_job(idle.job) {
+            state.send(vec![lease.worker], ToRunner::End(id));
+        }
+    }
+    if uploads.is_empty() {
+        return;
+    }
+    // Uploads take turns, for as long as there is room and any of them can start one.
+    let (mut room, workers) = (prefetch::room(state), prefetch::serving(state, Pool::Narrow));
+    while room > 0 && !uploads.is_empty() {
+        uploads.retain(|upload| {
+            let has_started = room > 0 && start_one(state, upload, workers);
+            room -= usize::from(has_started);
+            has_started
+        });
+    }
+}
+
+fn is_idle(state: &State, job: JobId) -> bool {
+    state.now > state.prefetches.inputs[&job].last_saved + PREFETCH_IDLE_MAX
+}
+
+fn start_one(state: &mut State, upload: &Upload, workers: usize) -> bool {
+    prefetch::next_attachments(state, upload).is_some_and(|wanted| offer(state, upload, wanted))
+        || prefetch::next_part(state, upload, workers).is_some_and(|wanted| offer(state, upload, wanted))
+}
+
+/// Offers a prefetch to the accounts in turn, so that neither speed nor many workers get an account more than its share.
+fn offer(state: &mut State, upload: &Upload, wanted: Wanted) -> bool {
+    let job = upload.job;
+    let (accounts, first) = (state.fleet.answering(), state.prefetches.inputs[&job].next_account);
+    let turns = first..first + accounts.len().min(SCANNED_MAX);
+    let taker = |turn: usize| {
+        let workers = state.fleet.of_account(accounts[turn % accounts.len()]);
+        let workers = workers.filter(|worker| worker.build.runs(&upload.draft.program));
+        let able = workers.filter(|worker| prefetch::may_take(state, job, &wanted, worker)).map(Runner::id);
+        Some((turn, able.min_by_key(|&worker| state.prefetches.of_worker(worker).count())?))
+    };
+    let found = turns.clone().find_map(taker);
+    state.prefetches.input_mut(job, state.now).next_account = found.map_or(turns.end, |(turn, _)| turn + 1);
+    found.map(|(_, worker)| order(state, job, wanted, worker)).is_some()
+}
+
+fn order(state: &mut State, job: JobId, wanted: Wanted, worker: NodeId) {
+    let (bytes, Wanted { item, names, source }) = (wanted.bytes(), wanted);
+    if item != PrefetchItem::Attachments {
+        state.prefetches.input_mut(job, state.now).waiting.pop_front();
+    }
+    state.last_attempt.0 += 1;
+    let attempt = state.last_attempt;
+    state.prefetches.begin(attempt, Lease { job, item, bytes, worker, source, started: state.now });
+    let holders = source.and_then(|id| state.fleet.get(id)).map(|it| it.peer.clone()).into_iter().collect();
+    let prefetch = Prefetch { job, attempt, item, names, holders };
+    state.effects.push(Effect::Prefetch { to: worker, prefetch });
+}
+
+/// A notary has saved a part.
+pub(crate) fn note_saved(state: &mut State, ledger: &Ledger, job: JobId, part: PieceRef) {
+    if ledger.upload(job).is_some() {
+        let input = state.prefetches.input_mut(job, state.now);
+        // A job may have no more parts than this, but an upload can be sent any number.
+        if !input.parts.contains_key(&part) && input.parts.len() < assay_dataflow::PARTS_MAX as usize {
+            input.parts.insert(part, None);
+            input.waiting.push_back(part);
+            input.last_saved = state.now;
+        }
+    }
+}
+
+/// The upload has become a job. Its tasks will fetch what has not arrived yet, so that is not fetched twice.
+pub(crate) fn note_acknowledged(state: &mut State, job: &Job) {
+    let unfinished = state.prefetches.under_way().filter(|(_, lease)| lease.job == job.id);
+    unfinished.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| end(state, id));
+    state.prefetches.inputs.entry(job.id).and_modify(|input| input.learn_readers(job));
+}
+
+/// A worker has run one of the job's tasks, so it has the attachments.
+pub(crate) fn note_ran(state: &mut State, job: &Job, worker: NodeId) {
+    if !prefetch::shared_attachments(&job.pipeline).is_empty() {
+        state.prefetches.input_mut(job.id, state.now).attachment_holders.insert(worker);
+    }
+}
+
+/// Whether the prefetch is open, and is this worker's.
+pub(crate) fn is_of(state: &State, id: AttemptId, worker: NodeId) -> bool {
+    state.prefetches.get(id).is_some_and(|lease| lease.worker == worker)
+}
+
+/// Compares the prefetches in a worker's inventory with those on record. It takes on an earlier leader's, whose tickets
+/// prove that they were ordered. Whether each is complete follows in a report.
+pub(crate) fn take_inventory(state: &mut State, ledger: &Ledger, worker: NodeId, tickets: &[Ticket]) {
+    let recorded: Vec<_> = state.prefetches.of_worker(worker).map(|(id, _)| id).collect();
+    let is_lost = |id: &AttemptId| tickets.iter().all(|ticket| ticket.attempt != *id);
+    recorded.iter().copied().filter(is_lost).for_each(|id| fail(state, id));
+    for ticket in tickets.iter().filter(|ticket| !recorded.contains(&ticket.attempt)) {
+        if adopt(state, ledger, worker, ticket).is_none() {
+            state.send(vec![worker], ToRunner::End(ticket.attempt));
+        }
+    }
+}
+
+fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, ticket: &Ticket) -> Option<()> {
+    let (Grant::Prefetch(item), running) = (&ticket.grant, ledger.running_job(ticket.job)) else {
+        return None;
+    };
+    let pipeline =
+        running.map(|job| &job.pipeline).or(ledger.upload(ticket.job).map(|upload| &upload.draft))?;
+    let has_room = state.prefetches.of_worker(worker).count() < PREFETCHES_PER_WORKER;
+    (has_room && state.takeover.adopt(ticket.attempt)).then_some(())?;
+    let bytes = match item {
+        PrefetchItem::Part(part) => part.bytes,
+        PrefetchItem::Attachments => prefetch::total_bytes(&prefetch::shared_attachments(pipeline)),
+    };
+    let lease = Lease { job: ticket.job, item: *item, bytes, worker, source: None, started: state.now };
+    state.prefetches.begin(ticket.attempt, lease);
+    let input = state.prefetches.input_mut(ticket.job, state.now);
+    // The accounts' turns go on from about where the earlier leader left them.
+    input.next_account += 1;
+    running.into_iter().for_each(|job| input.learn_readers(job));
+    Some(())
+}
+
+/// Forgets all that a departed worker had prefetched.
+pub(crate) fn remove_worker(state: &mut State, worker: NodeId) {
+    let leases: Vec<_> = state.prefetches.of_worker(worker).map(|(id, _)| id).collect();
+    leases.into_iter().for_each(|id| fail(state, id));
+    state.prefetches.inputs.values_mut().for_each(|input| _ = input.attachment_holders.remove(&worker));
+}
+
+/// Ends a prefetch that its worker has lost or given up. The probation keeps it from having a part sent again and again.
+pub(crate) fn fail(state: &mut State, id: AttemptId) {
+    if let Some(&Lease { worker, .. }) = state.prefetches.get(id) {
+        state.fleet.penalize(worker, state.now, Duration::ZERO);
+        end(state, id);
+    }
+}
+
+fn end(state: &mut State, id: AttemptId) {
+    if let Some(lease) = state.prefetches.end(id) {
+        state.send(vec![lease.worker], ToRunner::End(id));
+    }
+}

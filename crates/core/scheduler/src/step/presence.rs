@@ -1,0 +1,29 @@
+//! The end of a runner's stay.
+
+use std::time::Duration;
+
+use assay_commitment::NodeId;
+use assay_ledger::Ledger;
+
+use super::{attempts, prefetch};
+use crate::state::State;
+
+/// Forgets a runner, with all that it runs and holds.
+pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
+    // What it had reported stands or falls in the log. It has failed either way, as the output went with it.
+    // Were that not counted, it could answer and hang up for ever, and always be first in line for the retry.
+    for attempt in state.attempts_of(id) {
+        state.attempts.entry(attempt).and_modify(|attempt| attempt.is_reported = false);
+    }
+    attempts::recall(state, ledger, id);
+    for (job, task) in state.holdings_of(id) {
+        state.fleet.penalize(id, state.now, Duration::ZERO);
+        state.remove_holder(job, task, id);
+    }
+    for job in state.jobs.values_mut() {
+        job.shuffle_workers_lost += usize::from(job.shuffle_group.remove(&id));
+        job.debts.remove(&id);
+    }
+    prefetch::remove_worker(state, id);
+    state.fleet.remove(id);
+}

@@ -1,0 +1,147 @@
+//! All that happens because time passes.
+
+use std::time::Duration;
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::{AttemptId, Duty, Ticket, ToRunner};
+
+use super::{attempts, measure, presence};
+use crate::{
+    Effect,
+    params::{TICK_EACH, TICK_MIN},
+    policy::{disk, estimate, needs, retry, speculation, sybils},
+    state::{Attempt, Pool, Reading, Runner, State},
+};
+
+pub(super) fn run(state: &mut State, ledger: &Ledger) {
+    review_runners(state, ledger);
+    state.dirty.append(&mut state.parked);
+    let outputs = measure::run(state, ledger);
+    for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+        if retry::are_notaries_out(state, job.id) {
+            state.job_mut(job.id).notaries_out_at = state.now;
+        } else {
+            (0..job.stages.len() as u8).for_each(|stage| copy_slow_outputs(state, job, stage));
+        }
+    }
+    // Oldest first, so that those get the rivals when the budget is short.
+    for id in state.attempts.keys().copied().collect::<Vec<_>>() {
+        review_attempt(state, ledger, id);
+    }
+    let visited = state.fleet.iter().len() + state.attempts.len() + outputs / 10;
+    state.last_tick = state.now;
+    state.next_tick = state.now + TICK_MIN.max(TICK_EACH * visited as u32);
+}
+
+fn review_runners(state: &mut State, ledger: &Ledger) {
+    let those = |state: &State, test: &dyn Fn(&Runner) -> bool| -> Vec<NodeId> {
+        state.fleet.iter().filter(|runner| test(runner)).map(Runner::id).collect()
+    };
+    for id in those(state, &|runner| runner.away_until.is_some_and(|until| until <= state.now)) {
+        presence::remove(state, ledger, id);
+    }
+    let is_needed =
+        |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
+    let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));
+    state.send(released, ToRunner::Released);
+    for id in those(state, &disk::is_short) {
+        discard_spares(state, ledger, id);
+    }
+    state.fleet.end_probations(state.now);
+    for (id, is_surplus) in sybils::changes(state, ledger) {
+        state.fleet.update(id, |worker| worker.is_surplus = is_surplus);
+    }
+}
+
+fn discard_spares(state: &mut State, ledger: &Ledger, id: NodeId) {
+    for (job, task) in state.holdings_of(id) {
+        let (Some(worker), Some(running)) = (state.fleet.get(id), ledger.running_job(job)) else { continue };
+        if disk::is_short(worker) && disk::is_spare(state, running, task, worker) {
+            state.remove_holder(job, task, id);
+            state.send(vec![id], ToRunner::Discard { job, task });
+        }
+    }
+}
+
+fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
+    for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
+        let id = TaskId::new(stage, index);
+        let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
+        let is_slow = is_candidate && speculation::are_holders_slow(state, job, id);
+        let (step, window) = (state.now - state.last_tick, state.rate_window());
+        let slow_for = &mut state.task_mut(job.id, id).slow_for;
+        // The first sign of slowness comes at the end of a whole window of it.
+        *slow_for = if is_slow { window.max(*slow_for + step) } else { slow_for.saturating_sub(step) };
+        let waited = *slow_for;
+        if is_slow && speculation::has_waited_enough(state, job, stage, waited) {
+            ask_for_copy(state, job, id, waited);
+        }
+    }
+}
+
+fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
+    let share = state.stage(job.id, id.stage).demand.of(id.index).believed(job.is_cleared(id));
+    let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
+    let unsent = state.stage(job.id, id.stage).demand.of(id.index).claimed()
+        + estimate::unstarted_share(state, job, id.stage);
+    for holder in state.holders(job, id).map(Runner::id).collect::<Vec<_>>() {
+        state.avoid(job.id, id, holder);
+        state.fleet.penalize(holder, state.now, waited);
+        // Its other outputs are judged by what it still owes, so that no more of them are copied than it takes.
+        state.job_mut(job.id).debts.entry(holder).and_modify(|debt| {
+            debt.owed_bytes = (debt.owed_bytes - share * bytes).max(0.0);
+            debt.unsent_bytes = (debt.unsent_bytes - unsent * bytes).max(0.0);
+        });
+        state.fleet.update(holder, |Runner { uplink, .. }| {
+            uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
+        });
+    }
+    // A notary that gets nowhere may be the one that is cut off, so another tries, and measures the holders afresh.
+    let is_starved = |it: &&Attempt| {
+        it.pool == Pool::Notary
+            && !it.duty.runs_kernel()
+            && it.reading.as_ref().is_some_and(Reading::is_getting_nowhere)
+    };
+    for (attempt, notary) in
+        state.attempts_at(job.id, id).filter(is_starved).map(|it| (it.id, it.runner)).collect::<Vec<_>>()
+    {
+        state.avoid(job.id, id, notary);
+        state.end_attempt(attempt);
+    }
+    state.fleet.uplinks.idle -= 1;
+    state.stage_mut(job.id, id.stage).speculated += 1;
+    state.task_mut(job.id, id).wants_copy = true;
+    state.dirty.insert((job.id, id));
+}
+
+fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
+    let Some(attempt) = state.attempts.get(&id) else { return };
+    let Some(job) = ledger.running_job(attempt.job) else { return };
+    let Attempt { task, duty, runner, ticket_expires, .. } = *attempt;
+    let has_waited_for_repair = attempt.has_waited_for_repair
+        || speculation::unhindered_since(state, job, attempt).is_some()
+            && !needs::can_fetch(state, job, task, duty);
+    let overtaken_at =
+        attempt.overtaken_at.or_else(|| speculation::is_overtaken(state, attempt).then_some(state.now));
+    state.attempts.entry(id).and_modify(|attempt| {
+        (attempt.has_waited_for_repair, attempt.overtaken_at) = (has_waited_for_repair, overtaken_at);
+    });
+    if ticket_expires < state.date() + Ticket::LIFETIME_SECONDS * 2 / 3 {
+        let ticket = Ticket::new(&job.pipeline, (job.id, task), id, duty, runner, state.date());
+        state.attempts.entry(id).and_modify(|attempt| attempt.ticket_expires = ticket.expires);
+        state.effects.push(Effect::Renew(ticket));
+    }
+    let Some(waited) = speculation::lateness(state, job, &state.attempts[&id]) else { return };
+    state.stage_mut(job.id, task.stage).speculated += 1;
+    if duty == Duty::Audit {
+        // An auditor can have no rival, because only the ledger's draw may name one.
+        return attempts::break_off(state, ledger, id);
+    }
+    state.count_failure(job.id, task, runner);
+    state.fleet.penalize(runner, state.now, waited);
+    let soft = state.task_mut(job.id, task);
+    soft.late_attempts = soft.late_attempts.saturating_add(1);
+    state.write_off(id);
+}

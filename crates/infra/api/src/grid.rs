@@ -1,0 +1,182 @@
+//! The grid as a whole: its own machines, its volunteers, and those who lied.
+
+use assay_commitment::{NodeId, Signed};
+use assay_dataflow::JobId;
+use assay_protocol::{Build, Commitment};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// In every reply of a coordinator: the revision of the roster that it runs.
+pub const REVISION_HEADER: &str = "assay-revision";
+/// Likewise, once the grid has been changed: the URLs of all its coordinators, comma-separated.
+pub const COORDINATORS_HEADER: &str = "assay-coordinators";
+
+/// Who is online, by the leader's latest word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fleet {
+    pub workers: u64,
+    pub cores: u64,
+    pub accounts: u64,
+    pub notaries: u64,
+}
+
+/// One coordinator's own view. It needs no majority, since it is wanted most when there is none.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cluster {
+    /// Receipts are signed with this key.
+    #[schema(value_type = String)]
+    pub grid_key: NodeId,
+    pub coordinators: Vec<NodeHealth>,
+    pub notaries: Vec<NodeHealth>,
+    pub fleet: Fleet,
+    /// The grid's active format, as far as this coordinator has heard.
+    #[serde(default)]
+    pub format: u32,
+    /// The notaries' shares, added up. A coordinator leaves it out, and the client asks each notary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreHealth>,
+}
+
+/// A format to activate, or the one that is active afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activation {
+    /// Its number.
+    pub format: u32,
+}
+
+/// Whether the store, or one notary's share of it, holds what it should.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreHealth {
+    /// True only if it is known that every object that is not lost has all its copies. A disk may be taken away
+    /// only while this holds of the whole store.
+    pub all_copies: bool,
+    /// How many copies are known to be missing, and can still be restored from another.
+    pub missing_objects: u64,
+    /// Their size in all.
+    pub missing_bytes: u64,
+    /// How many jobs have input or result files of which no copy is left.
+    pub lost_jobs: u64,
+    /// The oldest format that any of it is still in, or 0 if that is unknown.
+    #[serde(default)]
+    pub format: u32,
+}
+
+impl StoreHealth {
+    /// The whole store, from each notary's share. `None` stands for a notary that did not answer.
+    pub fn sum(shares: impl IntoIterator<Item = Option<Self>>) -> Self {
+        let add = |sum: Self, share: Self| Self {
+            all_copies: sum.all_copies && share.all_copies,
+            missing_objects: sum.missing_objects + share.missing_objects,
+            missing_bytes: sum.missing_bytes + share.missing_bytes,
+            // Each notary that should hold a lost object reports the same job.
+            lost_jobs: sum.lost_jobs.max(share.lost_jobs),
+            format: sum.format.min(share.format),
+        };
+        shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeHealth {
+    pub name: String,
+    pub url: String,
+    pub state: NodeState,
+    /// What a node that is not ready is waiting for.
+    pub detail: Option<String>,
+    /// Its release and the versions that it supports, if the leader is in touch with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub build: Option<Build>,
+    /// A notary's share of the store, if it was asked and has answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreHealth>,
+    /// The revision of the grid's settings that it runs, if it was asked and has answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+    /// It is on its way out of the grid.
+    #[serde(default)]
+    pub draining: bool,
+    /// Whether a coordinator counts toward a majority. A new one does once it has caught up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub votes: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    Leader,
+    Ready,
+    NotReady,
+    Unreachable,
+    /// The coordinator that answered cannot tell. Ask the node's own `/healthz`.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub name: String,
+    /// How many workers have ever joined under it.
+    pub workers: u64,
+    pub suspended: bool,
+    /// Credit: runs whose output went into a finalized result.
+    pub tasks: u64,
+    pub bytes: u64,
+    #[serde(default)]
+    pub team: Option<String>,
+    /// Whether the public page leaves out its name.
+    #[serde(default)]
+    pub anonymous: bool,
+}
+
+/// A worker that is online. Its release, platform and cores are its own claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OnlineWorker {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub account: String,
+    /// The release of assay that it runs, such as `0.2.0`.
+    pub release: String,
+    /// Such as `linux-x86_64`.
+    pub platform: String,
+    /// The version of the protocol that its session uses.
+    pub protocol: u32,
+    /// 0 while it is paused.
+    pub cores: u32,
+    /// The name of the coordinator that it is connected to.
+    pub coordinator: String,
+    /// When its session began, in Unix time.
+    pub connected_at: u64,
+}
+
+/// Two signed answers for the same program and inputs: the worker's, and a notary's that differs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Conviction {
+    #[schema(value_type = String)]
+    pub worker: NodeId,
+    pub account: String,
+    #[schema(value_type = String)]
+    pub job: JobId,
+    pub stage: String,
+    pub task: u32,
+    /// What brought the task before a notary: `audit`, `spot-check`, `seal` or `notary-run`.
+    pub caught_by: String,
+    /// Unix time.
+    pub at: u64,
+    #[schema(value_type = Object)]
+    pub lie: Signed<Commitment>,
+    #[schema(value_type = Object)]
+    pub truth: Signed<Commitment>,
+}
+
+impl Conviction {
+    /// Whether the two signatures are genuine, and contradict each other about one task. Their manifests
+    /// may differ, if a producer was redone in between and changed only pieces that this task does not read.
+    pub fn is_evident(&self) -> bool {
+        let (Ok(lie), Ok(truth)) = (self.lie.verify(self.worker), self.truth.verify(self.truth.signer))
+        else {
+            return false;
+        };
+        let subject = |signed: &Commitment| (signed.job, signed.task, signed.program);
+        subject(lie) == subject(truth) && lie.root != truth.root
+    }
+}

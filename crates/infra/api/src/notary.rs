@@ -1,0 +1,132 @@
+//! A notary's HTTP API: where a client puts a job's input, and gets its result.
+//!
+//! Every route under `/v1/jobs` takes a [`Pass`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
+//! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
+//! final, except that 401 asks for a fresh pass. Failures carry a [`Problem`](crate::Problem).
+//!
+//! | Request | Pass | Answer |
+//! |---|---|---|
+//! | `GET` [`part_path`] | upload | `Signed<Saved>`, or 404 if it has to be sent |
+//! | `PUT` [`part_path`], the bytes | upload | `Signed<Saved>` |
+//! | `PUT` [`attachment_path`], the bytes | upload | `Signed<Saved>`. Send these before any part |
+//! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
+//! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
+//! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
+//! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
+//! | `GET` [`TRAFFIC_PATH`] | none | [`Traffic`] |
+//! | `GET` [`HEALTH_PATH`] | none | [`Health`] |
+//! | `GET /metrics`, `GET /healthz` | none | |
+
+use assay_commitment::{PieceRef, Signed};
+use assay_dataflow::JobId;
+use assay_program::{InputSummary, PartPlace, Share};
+use assay_protocol::{Pass, Saved};
+use data_encoding::BASE64URL_NOPAD;
+use serde::{Deserialize, Serialize};
+
+use crate::StoreHealth;
+
+/// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
+pub const PART_BYTES_MAX: u64 = 128 << 20;
+/// The most files in one batch. A result of 400,000 shards takes 100 requests.
+pub const BATCH_FILES_MAX: usize = 4096;
+/// Where a notary tells its [`Health`], with status 200 whatever that is.
+pub const HEALTH_PATH: &str = "/v1/health";
+pub const TRAFFIC_PATH: &str = "/v1/traffic";
+
+pub fn part_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/parts/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn attachment_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/attachments/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn import_path(job: JobId) -> String {
+    format!("/v1/jobs/{job}/import")
+}
+
+pub fn file_path(job: JobId, piece: PieceRef) -> String {
+    format!("/v1/jobs/{job}/files/{}/{}", piece.hash, piece.bytes)
+}
+
+pub fn files_path(job: JobId) -> String {
+    format!("/v1/jobs/{job}/files")
+}
+
+/// A pass as one word, for an `Authorization` header.
+pub fn bearer(pass: &Signed<Pass>) -> String {
+    BASE64URL_NOPAD.encode(&postcard::to_stdvec(pass).expect("a pass always serializes"))
+}
+
+/// The inverse of [`bearer`]. The signature is still to be checked.
+pub fn parse_bearer(word: &str) -> Option<Signed<Pass>> {
+    postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
+}
+
+/// Asks a notary to cut files that lie in a bucket, so that they need not pass through the client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key, and so
+    /// does one with `*` or `?` for every object that it matches.
+    pub urls: Vec<String>,
+    pub part_bytes: u64,
+    /// This notary's share of the work. Without one, it only says how large the input is.
+    pub share: Option<Share>,
+}
+
+/// News of an import. It stops if the client hangs up or does not read, and a repeat skips the parts already saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Imported {
+    /// Sent first, and then about once a second.
+    Progress { read_bytes: u64, total_bytes: u64 },
+    /// A part that is saved, and its place among those of the share. They come in any order.
+    Part(PartPlace, Signed<Saved>),
+    /// Something in a file is legal, but probably not what the user meant.
+    Warning(String),
+    /// The last line of a success: every file, and how much of it the share held.
+    Done(Vec<InputSummary>),
+    /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
+    Failed { error: String, retry: bool },
+}
+
+/// What `/healthz` says, with the figures behind it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Why the notary is not ready, if it is not.
+    pub not_ready: Option<String>,
+    /// Its own share of the store.
+    pub store: StoreHealth,
+    /// The revision of the grid's settings that it runs.
+    #[serde(default)]
+    pub revision: u64,
+}
+
+/// Payload bytes between this notary and workers, since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub to_workers_bytes: u64,
+    pub from_workers_bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::SecretKey;
+    use assay_protocol::Access;
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_altered_pass_is_refused_without_panic(at: Index, other in "[-_0-9A-Za-z=\u{e9}]{0,2}") {
+            let (key, pass) = (SecretKey::from_bytes([1; 32]), Pass { job: JobId(1), access: Access::Upload, submitter: "lab".into(), expires: 9 });
+            let mut word = bearer(&key.sign(pass.clone()));
+            let at = at.index(word.len());
+            word.replace_range(at..=at, &other);
+            let accepted = parse_bearer(&word).filter(|signed| signed.verify(key.id()).is_ok());
+            prop_assert!(accepted.is_none_or(|signed| signed.body == pass));
+        }
+    }
+}

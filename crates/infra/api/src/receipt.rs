@@ -1,0 +1,211 @@
+//! The grid's signed word on a finalized job.
+//!
+//! A receipt is a function of the ledger's frozen record, and Ed25519 signs deterministically, so every
+//! coordinator gives the same bytes for as long as the grid keeps its key. There is one way to write it, so no byte of the file can change
+//! unnoticed: not even white space.
+
+use assay_commitment::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
+use assay_dataflow::{Cover, JobId, Listing, Pipeline, ProgramRef, ResultFile};
+use assay_program::InputSummary;
+use assay_protocol::KeyChain;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Conviction;
+
+pub const RECEIPT_FILE: &str = "receipt.json";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    #[schema(value_type = String)]
+    pub root: Hash,
+    /// Names the list of every file of the result, each with its hash and size.
+    #[schema(value_type = Object)]
+    pub listing: PieceRef,
+    #[schema(value_type = Object)]
+    pub program: ProgramRef,
+    /// The files, as the submitter described them.
+    #[schema(value_type = Vec<Object>)]
+    pub inputs: Vec<InputSummary>,
+    /// Pins the input that the grid really read: the root of the table of its parts.
+    #[schema(value_type = String)]
+    pub input_root: Hash,
+    pub stages: Vec<StageProof>,
+    pub risk: RemainingRisk,
+    pub convictions: Vec<Conviction>,
+}
+
+impl Statement for Receipt {
+    const DOMAIN: &'static str = "assay receipt";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageProof {
+    pub name: String,
+    pub tasks: u32,
+    #[schema(value_type = Object)]
+    pub cover: Cover,
+    pub proven_by: String,
+}
+
+impl StageProof {
+    pub fn of(pipeline: &Pipeline) -> Vec<Self> {
+        let proof = |stage: &assay_dataflow::Stage| Self {
+            name: stage.name.clone(),
+            tasks: stage.tasks,
+            cover: stage.cover,
+            proven_by: match stage.cover {
+                Cover::Seal if pipeline.has_user_seals() => {
+                    "the submitter's own seal, run by a notary on every output".into()
+                }
+                cover => Self::describe(cover),
+            },
+        };
+        pipeline.stages.iter().map(proof).collect()
+    }
+
+    pub fn describe(cover: Cover) -> String {
+        match cover {
+            Cover::NextSeal => {
+                "the grid's own servers, which check the next stage's output against the input".into()
+            }
+            Cover::Seal => "the grid's own servers, which check every output".into(),
+            Cover::NotaryRun => "the grid's own servers, which run every task again".into(),
+            Cover::FullAudit(0) => "nothing: the workers were taken at their word".into(),
+            Cover::FullAudit(1) => "1 audit of every task".into(),
+            Cover::FullAudit(auditors) => format!("{auditors} agreeing audits of every task"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RemainingRisk {
+    /// A bound on the chance that colluders filled every seat in some task's audit. 0 if no proof rests on a worker.
+    pub collusion: f64,
+    /// The chance that one forged output passes a seal. 0 if nothing is sealed, and null if the seals are the
+    /// submitter's own, since the grid cannot know how strong those are.
+    pub forgery_per_try: Option<f64>,
+    pub assumptions: Vec<String>,
+}
+
+impl RemainingRisk {
+    pub fn of(pipeline: &Pipeline) -> Self {
+        const TWO_TO_THE_MINUS_64: f64 = 1.0 / u64::MAX as f64;
+        let covers = || pipeline.stages.iter().map(|stage| stage.cover);
+        let sealed = covers().any(|cover| cover == Cover::Seal);
+        let unproven = covers().any(|cover| cover == Cover::FullAudit(0));
+        let collusion = if unproven { 1.0 } else { pipeline.collusion_risk() };
+        let mut assumptions = vec![
+            "The grid's coordinators and notaries are honest, and their keys are secret.".into(),
+            "BLAKE3 and Ed25519 are sound.".into(),
+        ];
+        if sealed && pipeline.has_user_seals() {
+            assumptions.push("No worker learned the job's secret keys or tallies.".into());
+            assumptions.extend(pipeline.program.seals.iter().map(|module| {
+                format!(
+                    "The submitter's own seal, in module {module}, admits exactly one output of each task."
+                )
+            }));
+        } else if sealed {
+            assumptions.push("AES is sound, and no worker learned the job's tally key or tallies.".into());
+        }
+        if unproven {
+            assumptions.push("No worker lied. Some stages were not proven at all.".into());
+        } else if collusion > 0.0 {
+            let percent = pipeline.risk.hostile_share * 100.0;
+            assumptions.push(format!("At most {percent:.1}% of the accounts that answer audits collude."));
+        }
+        let forgery_per_try =
+            if sealed { (!pipeline.has_user_seals()).then_some(TWO_TO_THE_MINUS_64) } else { Some(0.0) };
+        Self { collusion, forgery_per_try, assumptions }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignedReceipt {
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    #[schema(value_type = String)]
+    pub grid_key: NodeId,
+    #[schema(value_type = Vec<String>)]
+    pub signature: [Hash; 2],
+    /// How `grid_key` follows from the grid's earlier keys, for those who have pinned one of them.
+    #[serde(default, skip_serializing_if = "KeyChain::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub key_changes: KeyChain,
+    /// The listing spelled out, so that a check can name the file at fault. Coordinators never see it, so
+    /// they leave this empty; it is signed through its hash.
+    #[schema(value_type = Vec<Object>)]
+    pub files: Vec<ResultFile>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadReceipt {
+    #[error("it is not a receipt ({0})")]
+    Malformed(#[from] serde_json::Error),
+    #[error("it is in receipt format {0}, which this release of assay lacks; check it with a later one")]
+    LaterFormat(u64),
+    #[error("it was edited after it was fetched")]
+    Rewritten,
+    #[error("its signature does not match its contents")]
+    Forged,
+    #[error("it is signed by grid key {signer}, not by the pinned key {pinned} or a successor of it")]
+    OtherGrid { signer: NodeId, pinned: NodeId },
+}
+
+impl SignedReceipt {
+    pub fn sign(receipt: Receipt, grid: &SecretKey) -> Self {
+        let Signed { body, signer, signature } = grid.sign(receipt);
+        Self {
+            receipt: body,
+            grid_key: signer,
+            signature,
+            key_changes: KeyChain::default(),
+            files: Vec::new(),
+        }
+    }
+
+    /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key
+    /// accepts its own receipts and those of its successors, but not those of the keys before it.
+    pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
+        let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
+        signed.verify(self.grid_key).map_err(|_| BadReceipt::Forged)?;
+        let first = self.key_changes.0.first().map_or(self.grid_key, |change| change.signer);
+        let is_whole = self.key_changes.up_to(self.grid_key) == self.key_changes
+            && self.key_changes.leads(first, self.grid_key);
+        match pinned {
+            _ if !is_whole => Err(BadReceipt::Forged),
+            Some(pinned) if !self.key_changes.leads(pinned, self.grid_key) => {
+                Err(BadReceipt::OtherGrid { signer: self.grid_key, pinned })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The contents of `receipt.json`.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = serde_json::to_vec_pretty(self).expect("a receipt always serializes");
+        bytes.push(b'\n');
+        bytes
+    }
+
+    /// Accepts exactly what [`Self::encode`] writes, genuinely signed.
+    pub fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<Self, BadReceipt> {
+        /// The first format has no such field. Any later one must, so that it is not taken for a forgery here.
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u64,
+        }
+        if let Ok(Versioned { format }) = serde_json::from_slice(bytes) {
+            return Err(BadReceipt::LaterFormat(format));
+        }
+        let signed: Self = serde_json::from_slice(bytes)?;
+        signed.verify(pinned)?;
+        let listing = Listing::new(signed.files.clone());
+        let is_listed =
+            listing.files() == signed.files && PieceRef::of(&listing.encode()) == signed.receipt.listing;
+        if is_listed && signed.encode() == bytes { Ok(signed) } else { Err(BadReceipt::Rewritten) }
+    }
+}

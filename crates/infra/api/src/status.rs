@@ -1,0 +1,217 @@
+//! How a job stands.
+//!
+//! All but [`Activity`] is read linearizably from the ledger and only ever moves forward.
+
+use std::collections::BTreeMap;
+
+use assay_commitment::{Hash, NodeId};
+use assay_dataflow::{JobId, ProgramRef};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    #[schema(value_type = String)]
+    pub id: JobId,
+    /// What its submitter calls it, if anything.
+    #[serde(default)]
+    pub name: Option<String>,
+    /// The name of the token that submitted it.
+    #[serde(default)]
+    pub owner: String,
+    pub phase: Phase,
+    /// Null until the job is finalized, and then fixed.
+    #[schema(value_type = Option<String>)]
+    pub root: Option<Hash>,
+    pub failure: Option<String>,
+    /// Whether the job's data and receipt have been deleted, by request or by age. The rest of its status stays.
+    #[serde(default)]
+    pub deleted: bool,
+    pub program: String,
+    /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
+    #[serde(default)]
+    pub params: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub input: JobInput,
+    /// Unix time.
+    pub submitted_at: u64,
+    pub progress: Progress,
+    pub stages: Vec<StageStatus>,
+    /// The workers convicted of a lie in this job, in the order of their convictions.
+    #[schema(value_type = Vec<String>)]
+    pub convicted: Vec<NodeId>,
+    pub activity: Activity,
+}
+
+impl JobStatus {
+    /// The `failure` of a job that its owner or an operator stopped.
+    pub const CANCELLED: &str = "cancelled";
+}
+
+/// Enough about a job's input to recognise it. The receipt lists every file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JobInput {
+    /// How many files there were.
+    pub files: u64,
+    /// The name of the first one.
+    pub first_file: Option<String>,
+}
+
+/// The parameters of a program that are whole numbers. They are short enough to show beside a job's name.
+pub fn numeric_params(program: &ProgramRef) -> BTreeMap<String, u64> {
+    let all: BTreeMap<String, serde_json::Value> = serde_json::from_str(&program.params).unwrap_or_default();
+    all.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
+}
+
+/// A job only moves down this list, and stops at either of the last two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    Accepted,
+    Running,
+    Verifying,
+    Finalized,
+    Failed,
+}
+
+impl Phase {
+    pub fn is_final(self) -> bool {
+        self >= Self::Finalized
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Accepted => "accepted",
+            Self::Running => "running",
+            Self::Verifying => "verifying",
+            Self::Finalized => "finalized",
+            Self::Failed => "failed",
+        }
+    }
+}
+
+/// None of these ever falls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    pub tasks: u64,
+    /// Tasks that have ever had a commitment.
+    pub committed: u64,
+    /// Runs of any kind whose answer was recorded.
+    pub runs: u64,
+    pub audits: u64,
+    /// Tasks run again because a lie tainted them.
+    pub recomputed: u64,
+    /// Tasks run again because their output was lost.
+    pub regenerated: u64,
+    pub notary_runs: u64,
+}
+
+/// None of these ever falls, either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageStatus {
+    pub name: String,
+    pub tasks: u32,
+    /// Tasks that have ever had a commitment.
+    pub committed: u32,
+    pub recomputed: u32,
+    pub convictions: u32,
+}
+
+/// Figures that rise and fall.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    /// The notaries say that no copy is left of some file of this job's input or result. A backup may bring it back.
+    #[serde(default)]
+    pub data_lost: bool,
+    /// The names of the roster's notaries that are offline or not ready. It is empty once the job has ended.
+    #[serde(default)]
+    pub notaries_absent: Vec<String>,
+    /// Set while workers or notaries are online, and none of them has the version of the program that the job needs.
+    #[serde(default)]
+    pub missing_program: Option<MissingProgram>,
+    /// By the leader's latest word, like the figures for attempts.
+    pub workers_online: u64,
+    /// Attempts at this job's tasks that are under way.
+    pub running: u64,
+    /// Attempts that wait for a free worker, or for a free notary.
+    pub queued_for_workers: u32,
+    pub queued_for_notaries: u32,
+    /// An estimate of the seconds until the job is finalized. It is null once the job has ended, and while it makes no progress.
+    #[serde(default)]
+    pub eta_s: Option<u64>,
+    /// An estimate of how much of the job's transfers and computing is done. It is 100 exactly when the job is finalized,
+    /// and null if the job failed or a new leader has yet to measure it.
+    #[serde(default)]
+    pub work_done_percent: Option<u8>,
+    pub stages: Vec<StageActivity>,
+    /// What the job counts for in its owner's quota.
+    #[serde(default)]
+    pub stored_bytes: u64,
+    /// The Unix time at which the grid's retention period will delete the result, if it has one.
+    #[serde(default)]
+    pub expires_at: Option<u64>,
+}
+
+/// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingProgram {
+    /// Its name and version, such as `tidewater 5`.
+    pub program: String,
+    /// `worker` or `notary`.
+    pub role: String,
+}
+
+impl Activity {
+    /// What is wrong with the grid under a running job, and what to do about it, the gravest first.
+    ///
+    /// These rest on the state of the notaries, not on failed attempts: a worker that cannot get its input keeps
+    /// trying for minutes before it reports anything.
+    pub fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.data_lost {
+            warnings.push(
+                "DATA IS LOST: no notary has a copy of some of this job's files, and it will wait for any that it \
+                 still needs. Restore a notary from a backup, or cancel the job and submit it again under a new key."
+                    .into(),
+            );
+        }
+        if !self.notaries_absent.is_empty() {
+            warnings.push(format!(
+                "Notaries are offline or not ready: {}. Work that needs them waits, and the job will not fail. \
+                 `assay cluster status` says more.",
+                self.notaries_absent.join(", ")
+            ));
+        }
+        if let Some(MissingProgram { program, role }) = &self.missing_program {
+            warnings.push(format!(
+                "The job was submitted with {program}, and no {role} online has that version. It waits for one, and \
+                 will not fail. Start one from a release that has it, or cancel the job and submit it again."
+            ));
+        }
+        warnings
+    }
+}
+
+/// How many of a stage's tasks are in each state just now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageActivity {
+    /// Attempts under way, of every kind.
+    pub running: u32,
+    /// Committed, and not tainted.
+    pub standing: u32,
+    pub proven: u32,
+    /// Its result files are in the store.
+    pub stored: u32,
+    pub auditing: u32,
+    pub disputed: u32,
+    pub broken_seals: u32,
+    /// The size of the standing outputs.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct StatusQuery {
+    /// Hold the reply until the job ends, but no longer than this (at most 30,000).
+    #[serde(default)]
+    pub wait_ms: u64,
+}

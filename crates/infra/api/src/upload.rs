@@ -1,0 +1,81 @@
+//! From files to a job: open an upload, send its parts to notaries, submit their slips.
+
+use assay_commitment::{Hash, NodeId, Signed};
+use assay_dataflow::{JobId, Pipeline};
+use assay_program::InputSummary;
+use assay_protocol::Saved;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewUpload {
+    /// The same key names the same upload, and later the same job.
+    pub key: String,
+    /// Any hash of the request. The same key with another fingerprint, or another program, is refused.
+    #[schema(value_type = String)]
+    pub fingerprint: Hash,
+    /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width. The rest may
+    /// change at submission.
+    #[schema(value_type = Object)]
+    pub draft: Pipeline,
+    /// The least that the upload will store, if that is known. It is refused at once if this does not fit in the quota.
+    #[serde(default)]
+    pub expected_bytes: u64,
+}
+
+/// An upload is not a job: it has no status, and no list shows it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Upload {
+    /// The id that the job will have.
+    #[schema(value_type = String)]
+    pub id: JobId,
+    /// The first draft opened under this key, so that a resumed upload is cut as before.
+    #[schema(value_type = Object)]
+    pub draft: Pipeline,
+    /// If the key already made a job: the root of the table of its input parts.
+    #[schema(value_type = Option<String>)]
+    pub submitted_input: Option<Hash>,
+    pub admission: Admission,
+}
+
+/// Where the notaries are, and a short-lived pass that they accept for one job.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Admission {
+    pub notaries: Vec<String>,
+    /// Their ids, in the same order, from which a client can tell which of them will hold a part.
+    #[schema(value_type = Vec<String>)]
+    pub notary_ids: Vec<NodeId>,
+    pub pass: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    #[schema(value_type = String)]
+    pub id: JobId,
+    #[schema(value_type = Object)]
+    pub pipeline: Pipeline,
+    /// A notary's slip for each input part, in order.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<Signed<Saved>>,
+    /// A notary's slip for each of the program's attachments, in order.
+    #[schema(value_type = Vec<Object>)]
+    pub attachments: Vec<Signed<Saved>>,
+    /// The files that the parts were cut from, for the receipt.
+    #[schema(value_type = Vec<Object>)]
+    pub inputs: Vec<InputSummary>,
+    /// What to call the job. Everybody with a token sees it, and so do the volunteers who work on the job.
+    #[serde(default)]
+    pub name: Option<String>,
+}
+
+impl Submission {
+    /// The longest name of a job.
+    pub const NAME_BYTES_MAX: usize = 100;
+}
+
+/// The job and its input now outlive the client, and any minority of the grid's own machines.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledged {
+    #[schema(value_type = String)]
+    pub id: JobId,
+}

@@ -1,0 +1,105 @@
+//! One connection, and the streams on it.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
+
+use assay_commitment::NodeId;
+use iroh::{
+    TransportAddr,
+    endpoint::{RecvStream, SendStream},
+};
+use tokio::sync::watch;
+
+use crate::Error;
+
+/// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// All that a peer can make us buffer on one connection, or that we buffer for it.
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
+const DEAFNESS_CHECKS: u32 = 20;
+const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
+
+/// A connection to a peer that has proven its key. It closes when its last clone and stream are dropped.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    pub(crate) quic: iroh::endpoint::Connection,
+    pub(crate) accounted: Arc<Accounted>,
+    /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
+    pub(crate) _loan: Option<watch::Receiver<()>>,
+}
+
+/// The bytes that the application accounts for. The clones of a connection share it.
+#[derive(Debug, Default)]
+pub(crate) struct Accounted {
+    pub read: AtomicU64,
+    pub awaited: AtomicU64,
+}
+
+impl Connection {
+    pub(crate) fn new(quic: iroh::endpoint::Connection) -> Self {
+        Self { quic, accounted: Arc::default(), _loan: None }
+    }
+
+    pub fn remote(&self) -> NodeId {
+        NodeId::from_bytes(*self.quic.remote_id().as_bytes())
+    }
+
+    /// Opens a stream. The peer learns of it with the first bytes written.
+    pub async fn open(&self) -> Result<(SendStream, RecvStream), Error> {
+        Ok(self.quic.open_bi().await.map_err(io::Error::from)?)
+    }
+
+    pub async fn accept(&self) -> Result<(SendStream, RecvStream), Error> {
+        Ok(self.quic.accept_bi().await.map_err(io::Error::from)?)
+    }
+
+    /// Bounds what the peer may send ahead of our reading, once it has used up its present allowance.
+    pub fn set_receive_window(&self, bytes: u32) {
+        self.quic.set_receive_window(bytes.into());
+    }
+
+    pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
+        let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));
+        self.quic.paths().iter().any(|path| is_listed(path.remote_addr()))
+    }
+
+    /// Closes at once. Whatever is not yet delivered is lost.
+    pub fn close(&self, reason: &str) {
+        self.quic.close(0u32.into(), reason.as_bytes());
+    }
+
+    /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
+    /// peer acknowledges a packet however busy its application is. Works once for each connection.
+    pub(crate) async fn close_if_deaf(self) {
+        let heard = || self.quic.stats().udp_rx.datagrams;
+        let before = heard();
+        // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
+        self.quic.set_max_concurrent_uni_streams(1u32.into());
+        for _ in 0..DEAFNESS_CHECKS {
+            tokio::time::sleep(DEAFNESS_CHECK_PERIOD).await;
+            if heard() > before {
+                return;
+            }
+        }
+        self.close("the peer acknowledges nothing");
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.quic.close_reason().is_some()
+    }
+
+    pub async fn closed(&self) {
+        self.quic.closed().await;
+    }
+}
+
+impl PartialEq for Connection {
+    fn eq(&self, other: &Self) -> bool {
+        self.quic.stable_id() == other.quic.stable_id()
+    }
+}

@@ -1,0 +1,251 @@
+//! One node's socket: dialling, listening, and how QUIC is tuned.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_protocol::Peer;
+use iroh::{
+    EndpointAddr, NetReportConfig, RelayMode,
+    dns::DnsResolver,
+    endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
+};
+use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Connection, Error, Listener, Relay, Wire, congestion,
+    connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
+    door::Door,
+    error::with_causes,
+    listen::{self, Routes},
+    moved::OpenConnections,
+};
+
+/// The most addresses that a node advertises, or is dialled at.
+pub const ADDRESSES_MAX: usize = 4;
+
+/// The most streams that a peer may have open on one connection. Opening another waits.
+const STREAMS_MAX: u32 = 128;
+/// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
+const LIMITED_WINDOW: Duration = Duration::from_millis(200);
+const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
+/// All that a peer who could be anybody can make us buffer.
+/// A window can grow but never shrink, so all begin with this one.
+const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
+/// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
+const HANDSHAKES_MAX: usize = 2048;
+/// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
+/// takes four full packets each way, which is more than most connections of a small job carry.
+const PACKET_BYTES_MIN: u16 = 1200;
+const PACKET_BYTES_MAX: u16 = 1452;
+/// A node with an upload limit under this, 10 Mbit/s, does not try at all. The one probe is a fifth of a dial, and its
+/// small jobs are mostly dials, while larger packets save only a hundredth.
+const PROBING_UPLOAD_MIN: u64 = 1_250_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The UDP address to use. Port 0 picks any.
+    pub bind: SocketAddr,
+    /// The grid's [`Relay`], which carries traffic until a direct path is found.
+    pub relay: Option<String>,
+    /// Open no UDP socket, and send everything through the relay.
+    pub relay_only: bool,
+    /// A worker's invitation secret, which gets it through the relay before it has enrolled.
+    pub invitation: Option<Hash>,
+    /// What the limiters of [`Endpoint::wire`] keep to, in bytes a second.
+    pub upload: Option<u64>,
+    pub download: Option<u64>,
+    /// How many callers' handshakes may be under way at once. Further dials are put off.
+    pub handshakes_max: usize,
+}
+
+impl Config {
+    pub fn at(bind: SocketAddr) -> Self {
+        Self {
+            bind,
+            relay: None,
+            relay_only: false,
+            invitation: None,
+            upload: None,
+            download: None,
+            handshakes_max: HANDSHAKES_MAX,
+        }
+    }
+
+    pub fn loopback() -> Self {
+        Self::at((Ipv4Addr::LOCALHOST, 0).into())
+    }
+
+    fn stream_window_bytes(&self) -> u32 {
+        let limited =
+            self.download.map_or(u32::MAX, |rate| (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32);
+        limited.clamp(STREAM_WINDOW_BYTES_MIN, STREAM_WINDOW_BYTES)
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::at((Ipv4Addr::UNSPECIFIED, 0).into())
+    }
+}
+
+/// Clones share the socket. Dropping the last is like a crash: peers learn of it only by silence.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Inner>);
+
+struct Inner {
+    iroh: iroh::Endpoint,
+    relay: Option<Relay>,
+    routes: Arc<Routes>,
+    open: Arc<OpenConnections>,
+    rates: (Option<u64>, Option<u64>),
+    _accepting: AbortOnDropHandle<()>,
+}
+
+impl Endpoint {
+    pub async fn bind(config: &Config, key: &SecretKey) -> Result<Self, Error> {
+        let relay = config.relay.as_deref().map(str::parse::<Relay>).transpose()?;
+        if config.relay_only && relay.is_none() {
+            return Err(Error::Config("relay_only is set, but the grid has no relay".into()));
+        }
+        let mut builder = private_builder(config).secret_key(iroh::SecretKey::from_bytes(&key.to_bytes()));
+        if !config.relay_only {
+            builder = builder.bind_addr(config.bind).map_err(|why| Error::Config(why.to_string()))?;
+        }
+        if let Some(relay) = &relay {
+            builder = relay.configure(builder, config);
+        }
+        let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
+        let iroh = builder.bind().await.map_err(failed)?;
+        let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
+        let door = Door::new(config.handshakes_max);
+        let accepting = tokio::spawn(listen::accept(iroh.clone(), door, routes.clone(), open.clone()));
+        let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
+        Ok(Self(Arc::new(Inner { iroh, relay, routes, open, rates, _accepting })))
+    }
+
+    pub fn id(&self) -> NodeId {
+        NodeId::from_bytes(*self.0.iroh.id().as_bytes())
+    }
+
+    /// Begins to count the endpoint's traffic, against the rates that it was configured with.
+    pub fn wire(&self) -> Wire {
+        let (up, down) = self.0.rates;
+        Wire::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), up, down)
+    }
+
+    /// How others may reach this node, as far as it knows now.
+    pub fn peer(&self) -> Peer {
+        let addresses = self.0.iroh.addr().ip_addrs().copied().take(ADDRESSES_MAX).collect();
+        Peer { id: self.id(), addresses }
+    }
+
+    /// Dials a peer, giving up after ten seconds. A node cannot dial itself.
+    pub async fn connect(&self, peer: &Peer, alpn: &[u8]) -> Result<Connection, Error> {
+        let unreachable = |why| Error::Unreachable { peer: peer.id, why };
+        let id = iroh::EndpointId::from_bytes(peer.id.as_bytes());
+        let mut address = EndpointAddr::new(id.map_err(|why| unreachable(why.to_string()))?);
+        for &socket in peer.addresses.iter().take(ADDRESSES_MAX) {
+            address = address.with_ip_addr(socket);
+        }
+        if let Some(relay) = &self.0.relay {
+            address = address.with_relay_url(relay.url.clone());
+        }
+        let mut dial = pin!(tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)));
+        let dialled = tokio::select! {
+            biased;
+            dialled = &mut dial => dialled,
+            () = self.0.open.clear_the_way(peer) => dial.await,
+        };
+        match dialled {
+            Ok(Ok(connection)) => {
+                let connection = Connection::new(connection);
+                connection.set_receive_window(CONNECTION_WINDOW_BYTES);
+                tokio::spawn(self.0.open.clone().track(&connection));
+                Ok(connection)
+            }
+            Ok(Err(why)) => Err(unreachable(with_causes(&why))),
+            Err(_) => Err(unreachable(format!("no answer within {DIAL_TIMEOUT:?}"))),
+        }
+    }
+
+    /// Accepts connections for one protocol from anybody, and closes those beyond `connections_max` at once.
+    /// Keys cost nothing, so the caller must not let a stranger keep a connection for long.
+    pub fn listen(&self, alpn: &[u8], connections_max: usize) -> Listener {
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, None)
+    }
+
+    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts. They may send faster.
+    pub fn listen_to(
+        &self,
+        alpn: &[u8],
+        connections_max: usize,
+        admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
+    ) -> Listener {
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, Some(Box::new(admits)))
+    }
+
+    /// How often a caller has found no room for its handshake, and was left to try again.
+    pub fn dials_put_off(&self) -> u64 {
+        self.0.routes.dials_put_off.load(Relaxed)
+    }
+
+    /// Closes every connection, and tells the peers so.
+    pub async fn close(&self) {
+        // A dead peer would keep us waiting for its acknowledgement.
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.0.iroh.close()).await;
+    }
+}
+
+pub(crate) fn cryptography() -> rustls::crypto::CryptoProvider {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
+    let mut tls = rustls::crypto::ring::default_provider();
+    // The provider's first choice, P-384, halves the handshake rate.
+    tls.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    tls
+}
+
+/// An endpoint with no sockets, and with all of iroh's ways to call out switched off.
+fn private_builder(config: &Config) -> iroh::endpoint::Builder {
+    iroh::Endpoint::builder(presets::Minimal)
+        .crypto_provider(Arc::new(cryptography()))
+        .transport_config(transport(config))
+        .relay_mode(RelayMode::Disabled)
+        .clear_address_lookup()
+        .portmapper_config(PortmapperConfig::Disabled)
+        .net_report_config(NetReportConfig::minimal())
+        .dns_resolver(DnsResolver::builder().disable_fallback().build())
+        .clear_ip_transports()
+}
+
+fn transport(config: &Config) -> QuicTransportConfig {
+    let mut one_probe = MtuDiscoveryConfig::default();
+    one_probe.upper_bound(PACKET_BYTES_MAX).minimum_change(PACKET_BYTES_MAX - PACKET_BYTES_MIN);
+    // Do not ask peers to acknowledge less often (`ack_frequency_config`): noq 1.6 panics if that frame meets a full packet.
+    QuicTransportConfig::builder()
+        .max_concurrent_bidi_streams(STREAMS_MAX.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window(config.stream_window_bytes().into())
+        .receive_window(STRANGER_WINDOW_BYTES.into())
+        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        .mtu_discovery_config(
+            config.upload.is_none_or(|rate| rate >= PROBING_UPLOAD_MIN).then_some(one_probe),
+        )
+        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .build()
+}

@@ -1,0 +1,104 @@
+//! How an endpoint finds and recognises the grid's relay.
+//!
+//! The relay is named `https://HOST:PORT#KEY`. It must prove that key in the TLS handshake, so it needs no
+//! certificate authority and no domain name, and an invitation's secret is shown to nobody else. On the same
+//! port over UDP it tells each endpoint its public address, which is what hole punching starts from.
+
+use std::{str::FromStr, sync::Arc};
+
+use assay_commitment::NodeId;
+use iroh::{NetReportConfig, RelayConfig, RelayMode, RelayUrl, dns::DnsResolver, endpoint::Builder};
+use iroh_relay::{RelayQuicConfig, tls::CaTlsConfig};
+use rustls::{
+    DigitallySignedStruct, SignatureScheme,
+    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key},
+    pki_types::{CertificateDer, ServerName, UnixTime, alg_id},
+    sign::public_key_to_spki,
+};
+
+use crate::{Config, Error};
+
+/// The name of the relay at `HOST:PORT` that has this key.
+pub fn relay_url(host_and_port: &str, id: NodeId) -> String {
+    format!("https://{host_and_port}#{id}")
+}
+
+#[derive(Clone, Debug)]
+pub struct Relay {
+    pub id: NodeId,
+    pub(crate) url: RelayUrl,
+}
+
+impl FromStr for Relay {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parts = text.split_once('#').filter(|_| text.starts_with("https://"));
+        parts.and_then(|(url, id)| Some(Self { id: id.parse().ok()?, url: url.parse().ok()? })).ok_or_else(
+            || Error::Config(format!("the relay {text:?} should look like https://HOST:PORT#KEY")),
+        )
+    }
+}
+
+impl Relay {
+    pub(crate) fn configure(&self, builder: Builder, config: &Config) -> Builder {
+        let discovery = self.url.port_or_known_default().filter(|_| !config.relay_only);
+        let mut relay = RelayConfig::new(self.url.clone(), discovery.map(RelayQuicConfig::new));
+        relay.auth_token = config.invitation.map(|secret| secret.to_string());
+        let mut probes = NetReportConfig::minimal();
+        // An endpoint settles on a relay only once a probe has reached it, and UDP may be blocked.
+        probes.https_probes = true;
+        let id = self.id;
+        builder
+            .relay_mode(RelayMode::Custom(relay.into()))
+            .net_report_config(probes)
+            .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
+            .ca_tls_config(CaTlsConfig::custom_server_cert_verifier(Arc::new(move |provider| {
+                Ok(Arc::new(PinnedKey { id, algorithms: provider.signature_verification_algorithms }))
+            })))
+    }
+}
+
+/// Ignores the certificate, and checks the handshake's signature against the one key that may make it.
+#[derive(Debug)]
+struct PinnedKey {
+    id: NodeId,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for PinnedKey {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        _: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let key = public_key_to_spki(&alg_id::ED25519, self.id.as_bytes());
+        verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}

@@ -1,0 +1,71 @@
+//! The real transport, on loopback.
+
+use assay_commitment::SecretKey;
+use assay_net::Endpoint;
+use assay_protocol::Peer;
+use tempfile::TempDir;
+
+use super::harness::{Diary, eventually, values};
+use crate::{Config, Health, Replica, StartError, format};
+
+struct Host {
+    endpoint: Endpoint,
+    dir: TempDir,
+}
+
+impl Host {
+    async fn new() -> Self {
+        let key = SecretKey::from_bytes(rand::random());
+        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
+        Self { endpoint, dir: TempDir::new().unwrap() }
+    }
+
+    async fn start(&self, members: &[Peer]) -> Result<Replica<Diary>, StartError> {
+        Replica::start(
+            Config { dir: self.dir.path().into(), members: crate::Member::founders(members.to_vec()) },
+            &self.endpoint,
+        )
+        .await
+    }
+}
+
+async fn start_all(hosts: &[Host]) -> Vec<Replica<Diary>> {
+    let members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
+    let replicas =
+        futures::future::try_join_all(hosts.iter().map(|host| host.start(&members))).await.unwrap();
+    eventually("all are ready", || replicas.iter().all(|replica| replica.health().is_ready())).await;
+    replicas
+}
+
+/// A busy machine may make any one attempt time out.
+async fn read(replica: &Replica<Diary>) -> Vec<u64> {
+    for _ in 0..20 {
+        if let Ok(diary) = replica.read(values).await {
+            return diary;
+        }
+    }
+    panic!("cannot read: {}", replica.health());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_host_takes_over_a_seat_and_the_old_key_is_locked_out() {
+    let mut hosts = vec![Host::new().await, Host::new().await, Host::new().await];
+    let old_members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
+    hosts.iter().for_each(|host| format(host.dir.path(), 3).unwrap());
+    let replicas = start_all(&hosts).await;
+    while read(&replicas[2]).await.is_empty() {
+        let _ = replicas[1].propose(7).await;
+    }
+    for replica in replicas {
+        replica.shutdown().await;
+    }
+
+    let old = std::mem::replace(&mut hosts[2], Host::new().await);
+    assert!(matches!(hosts[2].start(&old_members).await, Err(StartError::NotAMember(_))));
+    let replicas = start_all(&hosts).await;
+    assert_eq!(read(&replicas[2]).await[0], 7);
+
+    let ghost = old.start(&old_members).await.unwrap();
+    let alone = Health::Waiting { absent: vec![0, 1], can_force: false };
+    eventually("nobody answers the old key", || ghost.health() == alone).await;
+}

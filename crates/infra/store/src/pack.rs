@@ -1,0 +1,316 @@
+//! A pack: the small objects of one job and kind, end to end in one file, so that one sync saves many.
+//!
+//! A record is a marker, a length, a name and the object. It counts only if the object matches the name, so the
+//! file needs no index or checksum of its own: a torn tail, a stretch that has rotted and a bad sector are all
+//! passed over, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+};
+
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::JobId;
+use bytes::Bytes;
+
+use crate::{
+    Key, Kind,
+    folders::{remove_empty_folders, sync_folders},
+    object::is_sound,
+};
+
+/// Opening a pack reads all of it: for 400,000 objects, 6.6 GB at the very most.
+pub(crate) const PACKED_BYTES_MAX: usize = 16 << 10;
+const FILE_NAME: &str = "pack";
+const MARKER: [u8; 4] = *b"\xF5obj";
+const HEADER_BYTES: usize = MARKER.len() + size_of::<u32>() + size_of::<Hash>();
+const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;
+const SCAN_BYTES: u64 = 256 << 10;
+const SECTOR_BYTES: usize = 4096;
+
+/// All its methods block. The file is open only during one of them.
+pub(crate) struct Pack {
+    job: JobId,
+    kind: Kind,
+    path: PathBuf,
+    /// Only of records that are synced.
+    places: BTreeMap<Hash, Place>,
+    /// A read failed while it was scanned. The fault may pass, so the file is not rewritten from what was seen.
+    has_unread: bool,
+}
+
+/// Where an object's bytes lie.
+#[derive(Clone, Copy)]
+struct Place {
+    offset: u64,
+    bytes: u32,
+}
+
+impl Pack {
+    /// Reads the pack of a job and kind under the volume's `dir`. One that does not exist is empty.
+    pub fn read(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
+        let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
+        let mut pack = Self { job, kind, path, places: BTreeMap::new(), has_unread: false };
+        match File::open(&pack.path) {
+            Ok(file) => pack.scan(file.metadata()?.len(), file),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(pack)
+    }
+
+    /// Like [`read`](Self::read), and syncs what a writer that crashed may have left only in the system's cache.
+    pub fn open(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
+        let pack = Self::read(dir, job, kind)?;
+        if !pack.places.is_empty() {
+            File::options().append(true).open(&pack.path)?.sync_data()?;
+            sync_folders(&pack.path)?;
+        }
+        Ok(pack)
+    }
+
+    fn scan(&mut self, length: u64, mut file: impl Read + Seek) {
+        let (mut window, mut window_offset) = (Vec::new(), 0);
+        for offset in (0..length).step_by(SCAN_BYTES as usize) {
+            let (carried, is_last) = (window.len(), length - offset <= SCAN_BYTES);
+            window.resize(carried + SCAN_BYTES.min(length - offset) as usize, 0);
+            self.has_unread |= !salvage(&mut file, offset, &mut window[carried..]);
+            let mut at = 0;
+            while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= window.len() {
+                match parse(&window[at..]).filter(|&(name, object)| is_sound(self.key(name), object)) {
+                    Some((name, object)) => {
+                        self.places.insert(name, Place::of(object, window_offset + at as u64));
+                        at += HEADER_BYTES + object.len();
+                    }
+                    None => at += 1,
+                }
+            }
+            window.drain(..at);
+            window_offset += at as u64;
+        }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Hash> {
+        self.places.keys().copied()
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = PieceRef> {
+        self.places.iter().map(|(&hash, place)| PieceRef { hash, bytes: place.bytes.into() })
+    }
+
+    /// The bytes that now lie where the object was put. The caller checks them.
+    pub fn get(&self, name: Hash) -> Option<io::Result<Bytes>> {
+        let place = self.places.get(&name)?;
+        Some(File::open(&self.path).and_then(|file| place.read(&file)))
+    }
+
+    /// Adds objects with one sync. Those that are here already, and still good, take no more room.
+    pub fn add(&mut self, mut objects: BTreeMap<Hash, Bytes>) -> io::Result<()> {
+        objects.retain(|&name, _| !self.holds(name));
+        if objects.is_empty() {
+            return Ok(());
+        }
+        let file = self.create()?;
+        let start = file.metadata()?.len();
+        let appended = append(&file, start, objects.into_iter().map(Ok)).and_then(|places| {
+            if start == 0 || self.places.is_empty() {
+                sync_folders(&self.path)?;
+            }
+            Ok(places)
+        });
+        // After a failed sync the system may show bytes that it will never write, so they must go.
+        self.places.extend(appended.inspect_err(|_| drop(file.set_len(start)))?);
+        Ok(())
+    }
+
+    /// Drops all other objects. A crash leaves the old file or the new one.
+    pub fn retain(&mut self, keep: impl Fn(Hash) -> bool) -> io::Result<()> {
+        if self.has_unread {
+            self.places.retain(|&name, _| keep(name));
+            return Ok(());
+        }
+        if !self.names().any(&keep) {
+            self.places.clear();
+            return self.remove();
+        }
+        if self.names().all(&keep) {
+            return Ok(());
+        }
+        let (old, unfinished) = (File::open(&self.path)?, self.path.with_file_name(format!("{FILE_NAME}#1")));
+        let kept = self.places.iter().filter(|&(&name, _)| keep(name));
+        let copied = File::create(&unfinished)
+            .and_then(|new| append(&new, 0, kept.map(|(&name, place)| Ok((name, place.read(&old)?)))))
+            .and_then(|places| fs::rename(&unfinished, &self.path).map(|()| places));
+        self.places = copied.inspect_err(|_| drop(fs::remove_file(&unfinished)))?.into_iter().collect();
+        sync_folders(&self.path)
+    }
+
+    fn holds(&self, name: Hash) -> bool {
+        self.get(name).is_some_and(|read| read.is_ok_and(|object| is_sound(self.key(name), &object)))
+    }
+
+    fn key(&self, name: Hash) -> Key {
+        self.kind.key(self.job, name)
+    }
+
+    fn create(&self) -> io::Result<File> {
+        let open = || File::options().append(true).create(true).open(&self.path);
+        open().or_else(|_| fs::create_dir_all(self.path.with_file_name("")).and_then(|()| open()))
+    }
+
+    fn remove(&self) -> io::Result<()> {
+        match fs::remove_file(&self.path) {
+            Ok(()) => remove_empty_folders(&self.path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+impl Place {
+    fn of(object: &[u8], record_offset: u64) -> Self {
+        Self { offset: record_offset + HEADER_BYTES as u64, bytes: object.len() as u32 }
+    }
+
+    fn read(self, mut file: &File) -> io::Result<Bytes> {
+        let mut object = vec![0; self.bytes as usize];
+        file.seek(SeekFrom::Start(self.offset))?;
+        file.read_exact(&mut object)?;
+        Ok(object.into())
+    }
+}
+
+/// Fills `into` from `offset` on, with zeros for the sectors that cannot be read. Says whether all went well.
+fn salvage(file: &mut (impl Read + Seek), offset: u64, into: &mut [u8]) -> bool {
+    let mut read =
+        |offset, into: &mut [u8]| file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(into));
+    let Err(error) = read(offset, into) else { return true };
+    tracing::warn!(%error, "part of a pack cannot be read");
+    for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(into.chunks_mut(SECTOR_BYTES)) {
+        read(offset, sector).unwrap_or_else(|_| sector.fill(0));
+    }
+    false
+}
+
+/// Writes records to a file that is `offset` bytes long, and syncs it.
+fn append(
+    file: &File,
+    mut offset: u64,
+    objects: impl Iterator<Item = io::Result<(Hash, Bytes)>>,
+) -> io::Result<Vec<(Hash, Place)>> {
+    let (mut to, mut places) = (BufWriter::with_capacity(4 * RECORD_BYTES_MAX, file), Vec::new());
+    for object in objects {
+        let (name, object) = object?;
+        for field in [&MARKER[..], &(object.len() as u32).to_le_bytes(), &name.0, &object] {
+            to.write_all(field)?;
+        }
+        places.push((name, Place::of(&object, offset)));
+        offset += (HEADER_BYTES + object.len()) as u64;
+    }
+    to.flush()?;
+    file.sync_data()?;
+    Ok(places)
+}
+
+fn parse(record: &[u8]) -> Option<(Hash, &[u8])> {
+    let (bytes, rest) = record.strip_prefix(&MARKER)?.split_first_chunk()?;
+    let (name, rest) = rest.split_first_chunk()?;
+    let object = rest.get(..u32::from_le_bytes(*bytes) as usize)?;
+    (object.len() <= PACKED_BYTES_MAX).then_some((Hash(*name), object))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use proptest::{collection::vec, prelude::*, sample::Index};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn open(dir: &TempDir) -> Pack {
+        Pack::open(dir.path(), JobId(1), Kind::Result).unwrap()
+    }
+
+    fn add(pack: &mut Pack, object: &[u8]) -> Range<usize> {
+        let length = |pack: &Pack| fs::metadata(&pack.path).map_or(0, |file| file.len() as usize);
+        let start = length(pack);
+        pack.add([(Hash::of(object), Bytes::copy_from_slice(object))].into()).unwrap();
+        start..length(pack)
+    }
+
+    #[test]
+    fn saving_again_takes_no_room_unless_the_copy_has_rotted() {
+        let dir = TempDir::new().unwrap();
+        let mut pack = open(&dir);
+        let record = add(&mut pack, b"shard");
+        assert!(add(&mut pack, b"shard").is_empty());
+        fs::write(&pack.path, vec![0; record.len()]).unwrap();
+        assert!(!add(&mut pack, b"shard").is_empty());
+        assert!(pack.holds(Hash::of(b"shard")) && open(&dir).holds(Hash::of(b"shard")));
+    }
+
+    /// A file whose second sector cannot be read.
+    struct Scratched(io::Cursor<Vec<u8>>);
+
+    impl Read for Scratched {
+        fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+            let start = self.0.position() as usize;
+            let is_bad = start < 2 * SECTOR_BYTES && start + into.len() > SECTOR_BYTES;
+            if is_bad { Err(io::Error::other("a bad sector")) } else { self.0.read(into) }
+        }
+    }
+
+    impl Seek for Scratched {
+        fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+            self.0.seek(to)
+        }
+    }
+
+    #[test]
+    fn a_bad_sector_costs_only_the_objects_in_it() {
+        let dir = TempDir::new().unwrap();
+        let mut pack = open(&dir);
+        let objects = [1, 2, 3].map(|byte| [byte; SECTOR_BYTES - HEADER_BYTES]);
+        objects.iter().for_each(|object| _ = add(&mut pack, object));
+        let file = fs::read(&pack.path).unwrap();
+        pack.places.clear();
+        pack.scan(file.len() as u64, Scratched(io::Cursor::new(file)));
+        assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
+        pack.retain(|name| name != Hash::of(&objects[0])).unwrap();
+        assert!(open(&dir).holds(Hash::of(&objects[1])), "it was lost although the fault has passed");
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn a_torn_tail_or_rot_costs_only_the_objects_that_lay_there(
+            sizes in vec(prop_oneof![0..100usize, Just(PACKED_BYTES_MAX - 1)], 1..60),
+            torn_at: Index,
+            rot_at: Index,
+            rot in vec(prop_oneof![Just(MARKER), any::<[u8; 4]>(), Just([0; 4])], 0..50),
+        ) {
+            let dir = TempDir::new().unwrap();
+            let mut pack = open(&dir);
+            let objects: Vec<_> = (0..).zip(sizes).map(|(at, bytes)| vec![at; bytes + 1]).collect();
+            let records: Vec<_> = objects.iter().map(|object| add(&mut pack, object)).collect();
+
+            let whole = fs::read(&pack.path).unwrap();
+            let mut harmed = whole[..=torn_at.index(whole.len())].to_vec();
+            let rot_at = rot_at.index(harmed.len());
+            harmed[rot_at..].iter_mut().zip(rot.as_flattened()).for_each(|(byte, rot)| *byte = *rot);
+            fs::write(&pack.path, &harmed).unwrap();
+            add(&mut open(&dir), b"after the restart");
+
+            let pack = open(&dir);
+            prop_assert!(pack.holds(Hash::of(b"after the restart")) && pack.names().all(|name| pack.holds(name)));
+            for (object, record) in objects.iter().zip(records) {
+                let is_intact = harmed.get(record.clone()) == Some(&whole[record]);
+                prop_assert_eq!(pack.holds(Hash::of(object)), is_intact);
+            }
+        }
+    }
+}

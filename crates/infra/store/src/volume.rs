@@ -1,0 +1,290 @@
+//! One place that holds one copy of each object: this notary's disk, or the grid's bucket.
+//!
+//! On a disk, small objects lie in [packs](crate::pack), and each of the others is a file.
+
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::{
+    GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
+};
+use tokio::sync::Semaphore;
+
+use crate::{
+    Error, Key, Kind, Object,
+    folders::{remove_unfinished, sync_folders},
+    health::Damage,
+    object::CHUNK_BYTES,
+    pack::PACKED_BYTES_MAX,
+    packs::Packs,
+};
+
+/// Larger objects go to a bucket in parts of this size, or in 10,000 parts, which is as many as S3 takes.
+const UPLOAD_PART_BYTES: u64 = 8 << 20;
+const UPLOAD_PARTS_MAX: u64 = 10_000;
+const UPLOAD_PARTS_AT_ONCE: usize = 2;
+/// Creating a file locks its folder. More writers than this only spin on that lock, each on a thread of its own.
+const DISK_WRITES_AT_ONCE: usize = 8;
+const BUCKET_WRITES_AT_ONCE: usize = 256;
+
+pub(crate) struct Volume {
+    pub objects: Arc<dyn ObjectStore>,
+    /// These two are `None` for a bucket.
+    dir: Option<PathBuf>,
+    packs: Option<Packs>,
+    writes: Semaphore,
+    /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
+    rotten: Mutex<BTreeSet<Key>>,
+    /// Ended jobs with no garbage here. A late write takes its job out again.
+    tidy: Mutex<BTreeSet<JobId>>,
+    /// Prefixes whose own directory entries are known to be on disk.
+    synced: Mutex<BTreeSet<(JobId, Kind)>>,
+    pub damage: Damage,
+}
+
+impl Volume {
+    pub fn on_disk(dir: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(dir)?;
+        let dir = dir.canonicalize()?;
+        sync_folders(&dir.join("JOB"))?;
+        remove_unfinished(&dir)?;
+        // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
+        let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
+        Ok(Self {
+            packs: Some(Packs::new(&dir)),
+            dir: Some(dir),
+            writes: Semaphore::new(DISK_WRITES_AT_ONCE),
+            ..Self::in_bucket(Arc::new(objects))
+        })
+    }
+
+    pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
+        let (rotten, tidy, synced, damage) = Default::default();
+        Self {
+            objects,
+            dir: None,
+            packs: None,
+            writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
+            rotten,
+            tidy,
+            synced,
+            damage,
+        }
+    }
+
+    /// Stores an object durably. If its stream fails, nothing is left.
+    pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+        match self.packs_for(object.bytes) {
+            Some(packs) => packs.add(key, object.gather().await?).await?,
+            None => self.put_alone(key, object).await?,
+        }
+        self.rotten.lock().unwrap().remove(&key);
+        self.tidy.lock().unwrap().remove(&key.job);
+        Ok(())
+    }
+
+    fn packs_for(&self, bytes: u64) -> Option<&Packs> {
+        self.packs.as_ref().filter(|_| bytes <= PACKED_BYTES_MAX as u64)
+    }
+
+    async fn put_alone(&self, key: Key, object: Object) -> Result<(), Error> {
+        // A disk takes each chunk as it comes, while it is still in the processor's cache, and its memory is used again.
+        let part_bytes = match self.dir {
+            Some(_) => CHUNK_BYTES,
+            None => UPLOAD_PART_BYTES.max(object.bytes.div_ceil(UPLOAD_PARTS_MAX)),
+        };
+        if object.bytes <= part_bytes {
+            let payload: PutPayload = object.chunks.try_collect::<Vec<_>>().await?.into_iter().collect();
+            let _turn = self.writes.acquire().await;
+            self.objects.put(&key.path(), payload).await?;
+        } else {
+            self.put_in_parts(key, object, part_bytes).await?;
+        }
+        // A concurrent writer may have made the folders, and not yet synced them.
+        if !self.synced.lock().unwrap().contains(&(key.job, key.kind)) {
+            self.sync_folders(key).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_in_parts(&self, key: Key, mut object: Object, part_bytes: u64) -> Result<(), Error> {
+        // Opening an upload makes its folders, and a mere claim of a size should leave no trace.
+        let first = object.chunks.try_next().await?;
+        let upload = self.objects.put_multipart(&key.path()).await?;
+        let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
+        upload.put(first.unwrap_or_default());
+        let sent = async {
+            while let Some(chunk) = object.chunks.try_next().await? {
+                upload.wait_for_capacity(UPLOAD_PARTS_AT_ONCE).await?;
+                upload.put(chunk);
+            }
+            Ok(())
+        };
+        match sent.await {
+            Ok(()) => Ok(upload.finish().await.map(drop)?),
+            Err(error) => {
+                upload.abort().await.ok();
+                Err(error)
+            }
+        }
+    }
+
+    async fn sync_folders(&self, key: Key) -> Result<(), Error> {
+        let Some(file) = self.file(key) else { return Ok(()) };
+        tokio::task::spawn_blocking(move || sync_folders(&file)).await.map_err(io::Error::other)??;
+        self.synced.lock().unwrap().insert((key.job, key.kind));
+        Ok(())
+    }
+
+    pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        // A copy that failed once proves itself before it is sent, so that no reader trips over it twice.
+        if self.is_rotten(key) {
+            self.open(key).await?.drain().await?;
+            self.rotten.lock().unwrap().remove(&key);
+        }
+        self.open(key).await
+    }
+
+    async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
+        let packed = match &self.packs {
+            Some(packs) => packs.get(key).await,
+            None => Ok(None),
+        };
+        let object = match packed {
+            Ok(Some(read)) => Object::from_chunk(read.inspect_err(|error| self.distrust(key, error))?),
+            Ok(None) => self.open_alone(key).await?,
+            Err(unopened) => self.open_alone(key).await.map_err(|error| error.worse(unopened))?,
+        };
+        let (volume, bytes) = (self.clone(), object.bytes);
+        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
+        Ok(Object { bytes, chunks: chunks.boxed() })
+    }
+
+    async fn open_alone(&self, key: Key) -> Result<Object, Error> {
+        let found = match self.objects.get(&key.path()).await {
+            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
+            found => found?,
+        };
+        let bytes = found.meta.size;
+        Ok(match found.payload {
+            // The library would read it 8 KiB at a time, with a trip to another thread for each.
+            GetResultPayload::File(file, _) => Object::from_reader(bytes, file),
+            GetResultPayload::Stream(chunks) => Object { bytes, chunks: chunks.err_into().boxed() },
+        })
+    }
+
+    /// Succeeds if a good copy of this size is here, and would outlast a power cut.
+    pub async fn confirm(self: &Arc<Self>, key: Key, bytes: u64) -> Result<(), Error> {
+        let object = self.get(key).await?;
+        if object.bytes != bytes {
+            return Err(Error::Missing(key));
+        }
+        match self.packs_for(bytes) {
+            Some(packs) => packs.add(key, object.gather().await?).await,
+            None => {
+                object.drain().await?;
+                self.sync_folders(key).await
+            }
+        }
+    }
+
+    pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
+        if self.rotten.lock().unwrap().insert(key) {
+            tracing::warn!(%key, %cause, "a stored copy is bad");
+            self.damage.report();
+        }
+    }
+
+    pub fn is_rotten(&self, key: Key) -> bool {
+        self.rotten.lock().unwrap().contains(&key)
+    }
+
+    pub fn file(&self, key: Key) -> Option<PathBuf> {
+        self.dir.as_ref().map(|dir| dir.join(key.path().as_ref()))
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
+        let prefixes = self.objects.list_with_delimiter(None).await?.common_prefixes;
+        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+    }
+
+    pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        let mut names = self.names_alone(job, kind).await?;
+        if let Some(packs) = &self.packs {
+            names.extend(packs.names(job, kind).await?);
+        }
+        Ok(names)
+    }
+
+    /// Like [`names`](Self::names), without the copies that are known to be rotten.
+    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        let mut names = self.names(job, kind).await?;
+        let rotten = self.rotten.lock().unwrap();
+        names.retain(|name| !rotten.contains(&kind.key(job, name.hash)));
+        Ok(names)
+    }
+
+    async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
+        let listed = self.objects.list(Some(&kind.prefix(job)));
+        let names = listed.try_filter_map(|meta| {
+            let hash = meta.location.filename().and_then(|name| name.parse().ok());
+            future::ok(hash.map(|hash| PieceRef { hash, bytes: meta.size }))
+        });
+        Ok(names.try_collect().await?)
+    }
+
+    /// Deletes the job's objects but for those that `keep` picks, and notes it as tidy.
+    pub async fn prune(&self, job: JobId, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+        // First, so that a write which the listing misses undoes it.
+        self.tidy.lock().unwrap().insert(job);
+        for kind in Kind::ALL {
+            if let Err(error) = self.prune_kind(job, kind, &keep).await {
+                self.tidy.lock().unwrap().remove(&job);
+                return Err(error);
+            }
+            self.synced.lock().unwrap().remove(&(job, kind));
+        }
+        self.rotten.lock().unwrap().retain(|&key| key.job != job || keep(key));
+        Ok(())
+    }
+
+    /// Deletes all that is here of a job, even a pack that is too damaged to be listed.
+    pub async fn erase(&self, job: JobId) -> Result<(), Error> {
+        self.prune(job, |_| false).await?;
+        self.tidy.lock().unwrap().remove(&job);
+        let Some(folder) = self.dir.as_ref().map(|dir| dir.join(job.to_string())) else { return Ok(()) };
+        match tokio::task::spawn_blocking(|| fs::remove_dir_all(folder)).await.map_err(io::Error::other)? {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+        let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash));
+        let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
+        let mut deletions =
+            self.objects.delete_stream(stream::iter(garbage).map(|key| Ok(key.path())).boxed());
+        while let Some(deletion) = deletions.next().await {
+            match deletion {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if let Some(packs) = &self.packs {
+            let names = packs.names(job, kind).await?.into_iter().map(|name| name.hash);
+            packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
+        }
+        Ok(())
+    }
+
+    pub fn is_tidy(&self, job: JobId) -> bool {
+        self.tidy.lock().unwrap().contains(&job)
+    }
+}

@@ -1,0 +1,151 @@
+//! The one binary. Every role and every tool is a subcommand, and lives in its own crate.
+//!
+//! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage,
+//! and 3 a wait that timed out.
+
+mod catalog;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
+mod logging;
+mod self_test;
+mod version;
+
+use std::{env, io, path::Path, process::ExitCode, sync::Arc};
+
+use assay_client::cli::{TimedOut, Usage};
+use assay_program::Catalog;
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A volunteer compute grid whose answers can be trusted, though its machines cannot.
+#[derive(Parser)]
+#[command(name = "assay", version, long_version = version::long())]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How to write logs. ASSAY_LOG says which, as in `debug` or `assay_notary=trace`
+    #[arg(long, global = true, env = "ASSAY_LOG_FORMAT", default_value = "text", hide_short_help = true)]
+    log_format: logging::Format,
+    /// Where a lab's process leaves its pid, so that `lab down` finds it whoever started it
+    #[cfg(feature = "lab")]
+    #[arg(long, global = true, hide = true)]
+    lab_pids: Option<std::path::PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(Box<assay_client::cli::Command>),
+    /// Lend this PC to a grid. By itself, this opens the worker's page in your browser
+    Worker(assay_worker::cli::Cli),
+    #[command(flatten)]
+    Setup(assay_deploy::cli::Command),
+    /// Run a coordinator, which keeps the ledger and hands out work
+    #[command(subcommand)]
+    Coordinator(assay_coordinator::cli::Command),
+    /// Run a notary: it takes in input, checks seals, settles disputes and keeps results
+    #[command(subcommand)]
+    Notary(assay_notary::cli::Command),
+    /// Run the relay that joins up nodes behind NAT
+    #[command(subcommand)]
+    Relay(assay_relay::cli::Command),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(Box<assay_lab::cli::Command>),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+async fn run(command: Command) -> anyhow::Result<()> {
+    let catalog = catalog::Programs::default();
+    #[cfg(feature = "lab")]
+    let catalog = assay_lab::WithEmpty(catalog);
+    let catalog: Arc<dyn Catalog> = Arc::new(catalog);
+    match command {
+        Command::Client(command) => assay_client::cli::run(*command, catalog).await,
+        Command::Worker(command) => assay_worker::cli::run(command, catalog, self_test::known_answers).await,
+        Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
+        Command::Setup(command) => assay_deploy::cli::run(command).await,
+        Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
+        Command::Relay(command) => assay_relay::cli::run(command).await,
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => assay_lab::cli::run(*command, catalog).await,
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    // The generator panics on a closed pipe, so it writes to memory first.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "assay", &mut script);
+    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+}
+
+impl Command {
+    fn worker(&self) -> Option<&assay_worker::cli::Run> {
+        match self {
+            Self::Worker(assay_worker::cli::Cli {
+                command: Some(assay_worker::cli::Command::Run(worker)),
+                ..
+            }) => Some(worker),
+            #[cfg(feature = "lab")]
+            Self::Lab(command) => command.worker(),
+            _ => None,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = if was_double_clicked() { Cli::parse_from(["assay", "worker"]) } else { Cli::parse() };
+    #[cfg(feature = "lab")]
+    if let Some(Err(error)) = cli.lab_pids.as_deref().map(assay_lab::register) {
+        return report(error.into());
+    }
+    logging::start(cli.log_format);
+    choose_tls_provider();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if matches!(cli.command, Command::Notary(_)) {
+        heap::limit_arenas();
+    }
+    let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
+    let runtime = runtime.expect("the system lets us start threads");
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_) | Command::Coordinator(_)) {
+        runtime.spawn(heap::keep_releasing());
+    }
+    let outcome = runtime.block_on(run(cli.command));
+    // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
+    runtime.shutdown_background();
+    outcome.map_or_else(report, |()| ExitCode::SUCCESS)
+}
+
+/// Whether a file manager started the program, which only a volunteer would do. It gives the whole path and no
+/// arguments, while somebody who types `assay` in a shell gets the help.
+fn was_double_clicked() -> bool {
+    let has_desktop = !cfg!(target_os = "linux")
+        || ["DISPLAY", "WAYLAND_DISPLAY"].iter().any(|name| env::var_os(name).is_some());
+    has_desktop
+        && matches!(&env::args_os().collect::<Vec<_>>()[..], [program] if Path::new(program).is_absolute())
+}
+
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake")]
+fn choose_tls_provider() {
+    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
+}
+
+fn report(error: anyhow::Error) -> ExitCode {
+    // `assay result export kmers DIR | head` is a success.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    if cfg!(windows) && was_double_clicked() {
+        // The window closes when the program ends.
+        eprintln!("Press Enter to close this window.");
+        let _ = io::stdin().read_line(&mut String::new());
+    }
+    match error {
+        error if error.is::<Usage>() => ExitCode::from(2),
+        error if error.is::<TimedOut>() => ExitCode::from(3),
+        _ => ExitCode::FAILURE,
+    }
+}

@@ -1,0 +1,89 @@
+//! What a worker must get right before it may join: a small job of each program, to the last byte of every task.
+//!
+//! Two builds that differ in any such byte would convict each other. So if a change moves a fingerprint, first
+//! raise that program's `VERSION`, and only then pin the new one.
+
+use assay_commitment::Piece;
+use assay_program::{Cutting, InputFile, collect_parts};
+use assay_sandbox::Sample;
+use assay_tidewater::{
+    Params,
+    plan::{self, Fleet, Overrides},
+};
+use assay_worker::KnownAnswer;
+
+const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
+const SANDBOX_V4: &str = "7b4e1875c0e15ed7b88f6fdfa3156eb73539a69c80b0c504fca310720e13b0c6";
+
+macro_rules! vector {
+    ($name:literal) => {
+        ($name, include_bytes!(concat!("../../../../tests/vectors/small-genome/", $name)))
+    };
+}
+
+const READS: [(&str, &[u8]); 2] = [vector!("reads-1.fq"), vector!("reads-2.fq.gz")];
+const WIDTHS: Overrides = Overrides { mappers: Some(1), reducers: Some(2), graph_tasks: Some(2) };
+
+pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
+    Ok(vec![tidewater()?, sandbox()?])
+}
+
+fn tidewater() -> anyhow::Result<KnownAnswer> {
+    let draft = plan::draft(Params::new(31, 3)?, 0, Fleet::default(), WIDTHS);
+    let reads = READS.map(|(name, bytes)| InputFile::in_memory(name, bytes));
+    let program = assay_tidewater::load(&draft.pipeline)?;
+    let parts = collect_parts(|emit| program.cut(&reads, &Cutting::new(draft.part_bytes), emit))?;
+    let parts: Vec<_> = parts.into_iter().map(Piece::from_bytes).collect();
+    let sizes: Vec<_> = parts.iter().map(|part| part.name().bytes).collect();
+    let pipeline = plan::finish(&draft.pipeline, WIDTHS, &sizes);
+    Ok(KnownAnswer {
+        pipeline,
+        attachments: Vec::new(),
+        parts,
+        fingerprint: TIDEWATER_V5.parse()?,
+        is_optional: false,
+    })
+}
+
+fn sandbox() -> anyhow::Result<KnownAnswer> {
+    let Sample { pipeline, module, part } = assay_sandbox::sample();
+    Ok(KnownAnswer {
+        pipeline,
+        attachments: vec![module],
+        parts: vec![part],
+        fingerprint: SANDBOX_V4.parse()?,
+        // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
+        is_optional: true,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use assay_worker::SelfTestError;
+
+    use super::*;
+    use crate::catalog::Programs;
+
+    async fn check(known: KnownAnswer) -> Result<(), SelfTestError> {
+        known.check(Arc::new(Programs::default()), std::env::temp_dir()).await
+    }
+
+    #[tokio::test]
+    async fn tidewater_writes_the_bytes_that_its_version_always_has() {
+        check(tidewater().unwrap()).await.expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn the_sandbox_writes_the_bytes_that_its_version_always_has() {
+        check(sandbox().unwrap()).await.expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn other_intermediate_bytes_fail_though_the_result_is_the_same() {
+        let mut known = tidewater().unwrap();
+        known.pipeline.stages[0].tasks += 1;
+        assert!(check(known).await.unwrap_err().to_string().contains("its outputs hash to"));
+    }
+}

@@ -1,0 +1,107 @@
+//! Whole grids of real processes, driven through the command line.
+//!
+//! Set `ASSAY_LAB_KEEP=1` to keep the nodes' logs.
+
+#![cfg(feature = "lab")]
+
+#[cfg(target_os = "linux")]
+mod acme;
+mod alerts;
+mod changes;
+mod client;
+mod coordinators;
+mod dashboard;
+mod input;
+mod intake;
+mod jobs;
+mod kinship;
+mod lab;
+mod liars;
+mod lineage;
+mod machines;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod memory;
+mod outages;
+mod pipelines;
+mod prefetch;
+mod public;
+mod scientist;
+mod screen;
+mod self_update;
+mod snakemake;
+mod storage;
+mod upgrade;
+mod user_seals;
+mod volunteer;
+#[cfg(target_os = "linux")]
+mod worker_install;
+mod worker_page;
+
+use std::{
+    ffi::OsString,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use assay_api::{JobStatus, Phase};
+use assay_commitment::Hash;
+use assay_dataflow::JobId;
+use assay_lab::{Assay, Cluster, Run};
+use tempfile::TempDir;
+
+fn assay() -> Assay {
+    Assay::at(env!("CARGO_BIN_EXE_assay"))
+}
+
+/// `flags` are those of `lab up`.
+fn cluster(flags: &str) -> Cluster {
+    Cluster::start(&assay(), &flags.parse().unwrap()).unwrap()
+}
+
+/// Synthetic reads, and the root that they must give.
+struct Reads {
+    file: PathBuf,
+    root: Hash,
+    _dir: TempDir,
+}
+
+impl Reads {
+    fn new(bases: &str, seed: u64) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("reads.fq");
+        assay().reads(bases, "genome", seed, &file).unwrap();
+        Self { root: assay().reference([&file]).unwrap(), file, _dir: dir }
+    }
+
+    fn args(&self, flags: &str) -> Vec<OsString> {
+        flags.split_whitespace().map(OsString::from).chain([self.file.clone().into()]).collect()
+    }
+
+    fn submit(&self, cluster: &Cluster, flags: &str) -> JobId {
+        cluster.submit(self.args(flags)).unwrap()
+    }
+
+    /// Waits for the job, and holds it to the promises that every job must keep.
+    #[track_caller]
+    fn expect_result(&self, cluster: &Cluster, job: JobId) -> JobStatus {
+        let status = cluster.wait(job).unwrap();
+        assert_eq!((status.phase, status.root), (Phase::Finalized, Some(self.root)), "{status:?}");
+        assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
+        assert_eq!(cluster.panicked(), [""; 0]);
+        status
+    }
+}
+
+/// Fetches a result, and verifies it offline.
+fn fetch(cluster: &Cluster, job: JobId) -> PathBuf {
+    let out = tempfile::tempdir_in(cluster.dir()).unwrap().keep().join("result");
+    cluster.command(["job", "fetch", &job.to_string(), "--out"]).arg(&out).succeed().unwrap();
+    assay().command(["result", "verify"]).arg(&out).succeed().unwrap();
+    out
+}
+
+/// Every file below `dir`. Those of a running node may be gone by the time they are used.
+fn files_in(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}

@@ -1,0 +1,115 @@
+//! Workers take the input while it is being uploaded, and pass it to each other.
+
+use std::{
+    io::Write,
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use assay_api::Acknowledged;
+use assay_lab::{Metrics, Role, waiting::until};
+
+use super::*;
+use crate::pipelines::{BUILD, EXAMPLE};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A counter of bytes, summed over the notaries.
+fn notary_bytes(cluster: &Cluster, name: &str) -> u64 {
+    let counter =
+        |url| Metrics::scrape(url).unwrap().get(&format!("assay_notary_{name}_bytes_total")).unwrap();
+    cluster.roster().notaries.iter().map(|notary| counter(&notary.url) as u64).sum()
+}
+
+/// The bytes of fetched pieces on each worker's disk.
+fn fetched_bytes(cluster: &Cluster) -> Vec<u64> {
+    let is_fetched = |file: &PathBuf| file.parent().is_some_and(|dir| dir.ends_with("scratch"));
+    let of_worker = |worker: &assay_lab::Node| {
+        let files = files_in(&worker.dir).into_iter().filter(is_fetched);
+        files.flat_map(fs::metadata).map(|file| file.len()).sum()
+    };
+    cluster.nodes(Role::Worker).map(of_worker).collect()
+}
+
+/// An upload through a pipe, which goes on until it is finished here.
+struct OpenUpload(Child);
+
+impl OpenUpload {
+    fn begin(cluster: &Cluster, flags: &[&str], input: &Path) -> Self {
+        let mut submit = cluster.command(["job", "submit", "--json", "-"]);
+        let mut submit = submit.args(flags).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        submit.stdin.as_mut().unwrap().write_all(&fs::read(input).unwrap()).unwrap();
+        Self(submit)
+    }
+
+    fn finish(mut self) -> JobId {
+        drop(self.0.stdin.take());
+        serde_json::from_reader::<_, Acknowledged>(self.0.stdout.take().unwrap()).unwrap().id
+    }
+}
+
+/// A client waits out any outage, so it would outlive a failed test's grid.
+impl Drop for OpenUpload {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Waits until the workers hold all that the notaries have saved, which is most of the reads.
+fn await_prefetch(cluster: &Cluster, bases: u64) -> u64 {
+    until("the workers to hold the input", PATIENCE, || {
+        let (held, saved) = (fetched_bytes(cluster).iter().sum::<u64>(), notary_bytes(cluster, "input"));
+        Ok((held >= saved && saved > bases / 4 * 3 / 4).then_some(held))
+    })
+    .unwrap()
+}
+
+#[test]
+fn the_input_leaves_the_notaries_during_the_upload_and_a_new_leader_finds_it() {
+    let (mut cluster, reads) = (cluster("--workers 6"), Reads::new("24M", 1));
+    let upload = OpenUpload::begin(&cluster, &["--mappers", "24", "--reducers", "2"], &reads.file);
+    let held = await_prefetch(&cluster, 24_000_000);
+    cluster.kill(&cluster.leader().unwrap());
+    cluster.await_workers(6).unwrap();
+
+    let before = notary_bytes(&cluster, "to_workers");
+    reads.expect_result(&cluster, upload.finish());
+    let sent = notary_bytes(&cluster, "to_workers") - before;
+    assert!(sent < held / 2, "the notaries sent {sent} bytes, although the workers held {held}");
+    until("the workers to delete it", PATIENCE, || Ok((fetched_bytes(&cluster) == [0; 6]).then_some(())))
+        .unwrap();
+}
+
+/// There are more parts than workers, and only two mappers. So most of what the liars hold is read by others.
+#[test]
+fn holders_that_withhold_corrupt_stall_or_trickle_parts_cost_only_time() {
+    let cluster = cluster("--workers 16 --liars withhold=1,corrupt=1,stall=1,slow=1");
+    let reads = Reads::new("24M", 2);
+    let upload = OpenUpload::begin(&cluster, &["--mappers", "2", "--reducers", "2"], &reads.file);
+    await_prefetch(&cluster, 24_000_000);
+    reads.expect_result(&cluster, upload.finish());
+}
+
+#[test]
+fn a_side_input_leaves_the_notaries_once_and_is_passed_from_worker_to_worker() {
+    const SIDE_BYTES: u64 = 8 << 20;
+    let (cluster, dir) = (cluster("--workers 6"), tempfile::tempdir().unwrap());
+    let [source, pipeline, text] = ["words.c", "words.toml", "text"].map(|name| dir.path().join(name));
+    fs::copy(Path::new(EXAMPLE).join("words.c"), &source).unwrap();
+    Command::new(BUILD).arg(&source).succeed().unwrap();
+    let stages = fs::read_to_string(Path::new(EXAMPLE).join("words.toml")).unwrap();
+    fs::write(&pipeline, stages.replace("tasks = 8", "tasks = 8\nside_inputs = [\"side\"]")).unwrap();
+    fs::write(dir.path().join("side"), vec![b'x'; SIDE_BYTES as usize]).unwrap();
+    fs::write(&text, include_str!("../../../../../Cargo.lock").repeat(4)).unwrap();
+    let flags = ["--pipeline", pipeline.to_str().unwrap()];
+
+    let upload = OpenUpload::begin(&cluster, &flags, &text);
+    let have_it = || fetched_bytes(&cluster).iter().all(|&bytes| bytes >= SIDE_BYTES);
+    until("every worker to hold it", PATIENCE, || Ok(have_it().then_some(()))).unwrap();
+    let status = cluster.wait(upload.finish()).unwrap();
+    let reference = assay().reference(flags.into_iter().chain(text.to_str())).unwrap();
+    assert_eq!((status.failure.as_deref(), status.root), (None, Some(reference)));
+    // A holder that takes over a second to answer is passed over, so a busy machine may add a copy or two to the one.
+    let sent = notary_bytes(&cluster, "to_workers");
+    assert!(sent < 4 * SIDE_BYTES, "the notaries sent {sent} bytes to six workers");
+}

@@ -1,0 +1,36 @@
+//! The screening example, held against the count that its `sample.py` makes in Python.
+
+use std::{collections::BTreeSet, process::Command};
+
+use super::*;
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/screen");
+/// Which worker gets which task is not ours to choose, so one job may pass a liar by.
+const JOBS_MAX: usize = 50;
+
+#[test]
+fn the_screening_example_gives_pythons_counts_with_liars_in_each_stage_and_no_audits() {
+    let dir = tempfile::tempdir().unwrap();
+    let (example, here) = (Path::new(EXAMPLE), |name: &str| dir.path().join(name));
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--release", "--target-dir"]).arg(here("target"));
+    cargo.env_remove("RUSTFLAGS").current_dir(example).succeed().unwrap();
+    fs::copy(example.join("pipeline.toml"), here("pipeline.toml")).unwrap();
+    Command::new(example.join("sample.py")).args(["100000", "500"]).current_dir(&dir).succeed().unwrap();
+    Command::new(example.join("index.py")).arg("reference.fa.gz").current_dir(&dir).succeed().unwrap();
+    let args = ["--pipeline".into(), here("pipeline.toml"), here("reads.fq.gz")];
+    assay().command(["pipeline", "check"]).args(&args[1..]).succeed().unwrap();
+
+    let cluster = cluster("--workers 5 --audit-rate 0 --liars always@screen=2,always@total=2");
+    for _ in 0..JOBS_MAX {
+        let job = cluster.wait(cluster.submit(&args).unwrap()).unwrap().id;
+        let table = fs::read_to_string(fetch(&cluster, job).join("reads.tsv")).unwrap();
+        assert_eq!(table, fs::read_to_string(here("expected.tsv")).unwrap());
+        assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
+        let stages_lied_in: BTreeSet<_> = cluster.lies().unwrap().into_iter().map(|lie| lie.stage).collect();
+        if stages_lied_in.len() == 2 {
+            return;
+        }
+    }
+    panic!("the liars of one stage were never given a task");
+}

@@ -1,0 +1,36 @@
+//! The Snakemake workflow in `examples/`, on a real grid.
+
+use std::{env, process::Command};
+
+use super::*;
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/snakemake");
+
+#[test]
+fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice() {
+    let (cluster, dir) = (cluster("--coordinators 1 --workers 2"), tempfile::tempdir().unwrap());
+    let path = format!("{}:{}", assay().path().parent().unwrap().display(), env::var("PATH").unwrap());
+    let shell = |line: &str| {
+        let mut shell = Command::new("bash");
+        shell.args(["-c", line]).current_dir(&dir).env("PATH", &path).env("EXAMPLE", EXAMPLE);
+        shell
+            .env("ASSAY_API", cluster.manifest().api.join(","))
+            .env("ASSAY_TOKEN", &cluster.manifest().token);
+        shell.env("XDG_CACHE_HOME", dir.path()).succeed().unwrap()
+    };
+    shell(r#"cp "$EXAMPLE"/{Snakefile,config.yaml} . && "$EXAMPLE"/make-sample-data"#);
+    shell("snakemake --cores 2 all results/k31-min2/harbour/graph.gfa");
+
+    let table = shell("cat results/k31-min2/markers.tsv");
+    for (sample, column) in [("estuary", 2), ("harbour", 3)] {
+        shell(&format!("assay reference --out {sample} reads/{sample}*"));
+        shell(&format!("cmp {sample}/spectrum.histo results/k31-min2/{sample}/spectrum/spectrum.histo"));
+        let counts = shell(&format!("tail -n +2 results/k31-min2/markers.tsv | cut -f 1,{column}"));
+        assert_eq!(counts, shell(&format!("assay result query {sample} - < markers.txt")));
+        assert!(counts.lines().any(|line| !line.ends_with("\t0")), "{table}");
+    }
+    shell("assay result export gfa harbour | cmp - results/k31-min2/harbour/graph.gfa");
+
+    assert_eq!(shell("rm -r results && snakemake --cores 2 >&2 && cat results/k31-min2/markers.tsv"), table);
+    assert_eq!(shell("assay job list | tail -n +2 | wc -l").trim(), "2");
+}

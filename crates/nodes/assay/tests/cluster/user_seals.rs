@@ -1,0 +1,300 @@
+//! Seals that users write: sound ones against liars, and unsound and hostile ones against the grid.
+
+use std::{process::Command, time::Duration};
+
+use assay_lab::{
+    Role,
+    waiting::{block_on, until},
+};
+
+use super::{
+    pipelines::{BUILD, EXAMPLE},
+    *,
+};
+
+const SDK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/c");
+
+/// More stages for the word count, so that every kind of seal can follow every kind of stage.
+const MORE_PARTS: &str = r#"
+// Passes its lines on. Its check holds that they are the same lines, in the same places.
+KERNEL(copy) {
+    static char bytes[4096];
+    for (uint32_t input = 0; input < inputs; input++)
+        for (uint32_t n; (n = assay_read(input, bytes, sizeof bytes));) assay_write(0, bytes, n);
+}
+
+static uint64_t number_lines(uint32_t account, uint32_t input, uint64_t number) {
+    static char item[8 + LINE_BYTES_MAX];
+    Lines *lines = open_lines(input, 0);
+    for (Text line; next_line(lines, &line); number++) {
+        __builtin_memcpy(item, &number, 8), __builtin_memcpy(item + 8, line.at, line.bytes);
+        assay_item(account, item, 8 + line.bytes, 1);
+    }
+    return number;
+}
+
+CHECK(copy) {
+    for (uint64_t input = 0, number = 0; input < inputs; input++) number = number_lines(0, input, number);
+    number_lines(1, OUTPUT(0), 0);
+}
+"#;
+
+/// The sealed word count, built in a folder of its own.
+struct Words(TempDir);
+
+impl Words {
+    fn new() -> Self {
+        Self::with(&[])
+    }
+
+    /// With some text of the reusable parts, or of the pipeline file, replaced.
+    fn with(edits: &[(&str, &str)]) -> Self {
+        let words = Self(tempfile::tempdir().unwrap());
+        let read = |folder, name| fs::read_to_string(Path::new(folder).join(name)).unwrap();
+        let mut texts = [read(SDK, "parts.c") + MORE_PARTS, read(EXAMPLE, "sealed.toml")];
+        for (old, new) in edits {
+            let text = texts.iter_mut().find(|text| text.contains(old)).expect(old);
+            *text = text.replace(old, new);
+        }
+        let [parts, stages] = texts;
+        let text = include_str!("../../../../../Cargo.lock").into();
+        for (name, text) in [
+            ("parts.c", parts),
+            ("sealed.c", read(EXAMPLE, "sealed.c")),
+            ("sealed.toml", stages),
+            ("text", text),
+        ] {
+            fs::write(words.path(name), text).unwrap();
+        }
+        for source in ["parts.c", "sealed.c"] {
+            Command::new(BUILD).arg(words.path(source)).succeed().unwrap();
+        }
+        words
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn args(&self) -> [OsString; 3] {
+        ["--pipeline".into(), self.path("sealed.toml").into(), self.path("text").into()]
+    }
+
+    fn run(&self, cluster: &Cluster) -> JobStatus {
+        let status = cluster.wait(cluster.submit(self.args()).unwrap()).unwrap();
+        assert_eq!((cluster.wrongly_convicted().unwrap(), cluster.panicked()), ([].into(), vec![]));
+        status
+    }
+
+    #[track_caller]
+    fn expect_result(&self, cluster: &Cluster) -> JobStatus {
+        let status = self.run(cluster);
+        assert_eq!(
+            (status.failure.as_deref(), status.root),
+            (None, Some(assay().reference(self.args()).unwrap()))
+        );
+        status
+    }
+
+    /// What `pipeline check` finds wrong, if anything.
+    fn flaw(&self) -> Option<String> {
+        let mut check = assay().command(["pipeline", "check", "--mutations", "300"]);
+        let output = check.args(&self.args()[1..]).output().unwrap();
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    }
+}
+
+#[test]
+fn a_sealed_pipeline_costs_one_run_a_task_and_its_receipt_names_the_seals() {
+    let (cluster, words) = (cluster("--workers 2 --audit-rate 0"), Words::new());
+    let status = words.expect_result(&cluster);
+    assert_eq!((status.progress.audits, status.progress.notary_runs), (0, 0), "{status:?}");
+    assert!(status.progress.runs < 2 * status.progress.tasks, "{status:?}");
+
+    let risk = block_on(cluster.client().receipt(status.id)).unwrap().receipt.risk;
+    assert_eq!((risk.collusion, risk.forgery_per_try), (0.0, None));
+    for module in ["sealed.wasm", "parts.wasm"] {
+        let hash = Hash::of(&fs::read(words.path(module)).unwrap());
+        assert!(
+            risk.assumptions.concat().contains(&format!("{hash}, admits exactly one output")),
+            "{risk:?}"
+        );
+    }
+
+    let text = fs::read_to_string(words.path("text")).unwrap().to_lowercase();
+    let count =
+        text.split(|letter: char| !letter.is_ascii_alphabetic()).filter(|&word| word == "checksum").count();
+    let ranking = fs::read_to_string(fetch(&cluster, status.id).join("top.tsv")).unwrap();
+    assert!(ranking.contains(&format!("\nchecksum\t{count}\n")));
+}
+
+#[test]
+fn seals_alone_catch_colluders_in_every_stage_of_a_users_pipeline() {
+    let words = Words::new();
+    for stage in ["count", "merge", "rank"] {
+        // The one honest worker may be given every task of the stage.
+        let cluster = cluster(&format!("--workers 6 --liars always@{stage}=5 --audit-rate 0"));
+        assert!((0..50).any(|_| !words.expect_result(&cluster).convicted.is_empty()), "{stage}");
+    }
+}
+
+#[test]
+fn checks_tallies_and_full_audits_follow_one_another_in_any_order() {
+    let stage = |name: &str, function: &str, seal: &str| {
+        let seal = if seal.is_empty() { String::new() } else { format!("seal = '{seal}'") };
+        format!(
+            "[[stage]]\nname = '{name}'\nmodule = 'parts.wasm'\nfunction = '{function}'\ntasks = 2\n{seal}\n"
+        )
+    };
+    for chain in [["tally", "check", "tally", "", "check"], ["check", "", "tally", "tally", ""]] {
+        let function = |seal| if seal == "check" { "copy" } else { "sort" };
+        let stages =
+            chain.iter().enumerate().map(|(at, &seal)| stage(&format!("s{at}"), function(seal), seal));
+        let words = Words::new();
+        let input = "input = { split = 'lines', part_bytes = 20000 }\n";
+        let last = stage("last", "sort", "tally").replace("tasks = 2", "tasks = 1\nfiles = ['sorted']");
+        fs::write(words.path("sealed.toml"), format!("{input}{}{last}", stages.collect::<String>())).unwrap();
+        assert_eq!(words.flaw(), None);
+
+        // One liar cannot fill a full audit, so each must be caught by its stage's own cover.
+        let liars = (0..5).map(|at| format!("always@s{at}=1")).collect::<Vec<_>>().join(",");
+        let cluster = cluster(&format!("--workers 14 --liars {liars} --audit-rate 0"));
+        assert!((0..50).any(|_| !words.expect_result(&cluster).convicted.is_empty()));
+    }
+}
+
+const RANK_TALLY: &str = "TALLY(sort) {";
+const RANK_IMPLIES: &str = "IMPLIES(sort) {";
+
+#[test]
+fn a_seal_that_accepts_a_lie_fails_its_job_once_an_audit_finds_the_lie() {
+    let lax =
+        |function| format!("{function} static char all[1 << 20]; assay_read(0, all, sizeof all); return;");
+    let slow = "KERNEL(sort) { for (volatile int spin = 0; spin < 300000000; spin++) {}";
+    let words = Words::with(&[
+        (RANK_TALLY, &lax(RANK_TALLY)),
+        (RANK_IMPLIES, &lax(RANK_IMPLIES)),
+        ("KERNEL(sort) {", slow),
+    ]);
+    assert!(words.flaw().unwrap().contains("stage \"rank\": the seal accepts a false output"));
+
+    // The liar may be passed over, or be caught by the audit before the seal has spoken. The job then succeeds.
+    let failed = (0..30).find_map(|seed| {
+        let cluster = cluster(&format!("--workers 2 --liars always@rank=1 --audit-rate 1 --seed {seed}"));
+        words.run(&cluster).failure
+    });
+    assert!(
+        failed.unwrap().starts_with("this pipeline's check is unsound: it accepts two different outputs")
+    );
+}
+
+#[test]
+fn a_hostile_seal_fails_only_its_own_job_convicts_nobody_and_tells_nothing() {
+    let cluster = cluster("--workers 3");
+    let tell = "char told[] = \"SECRES\"; ++*(volatile char *)&told[5]; assay_log(told, 6);";
+    for (function, mischief) in [
+        (RANK_TALLY, "assay_reject(told, 6);"),
+        (RANK_TALLY, "for (volatile int ever = 1; ever;) {}"),
+        ("IMPLIES(sum_by_key) {", "assay_item(0, told, 6, 1);"),
+    ] {
+        let words = Words::with(&[(function, &format!("{function} {tell} {mischief}"))]);
+        assert!(words.flaw().unwrap().contains("SECRET"), "its author is told");
+        let status = words.run(&cluster);
+        let failure = status.failure.unwrap();
+        assert!(
+            failure.starts_with("this pipeline's check is unsound: it refuses")
+                && !failure.contains("SECRET"),
+            "{failure}"
+        );
+    }
+    let tells =
+        |file: &PathBuf| fs::read(file).is_ok_and(|bytes| bytes.windows(6).any(|word| word == b"SECRET"));
+    assert_eq!(files_in(cluster.dir()).into_iter().find(tells), None);
+    assert_eq!(block_on(cluster.client().convictions()).unwrap(), []);
+    Words::new().expect_result(&cluster);
+}
+
+/// Whether the nodes of this role together use a tenth of a core or more.
+fn is_spinning(cluster: &Cluster, role: Role) -> bool {
+    let ticks = || -> u64 {
+        let of = |pid| {
+            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+            stat.rsplit(')').next().unwrap().split(' ').nth(12).unwrap().parse::<u64>().unwrap()
+        };
+        cluster.nodes(role).map(|node| of(node.pid)).sum()
+    };
+    let before = ticks();
+    std::thread::sleep(Duration::from_secs(2));
+    ticks() - before >= 20
+}
+
+/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins.
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it() {
+    let cluster = cluster("--notaries 1 --notary-cores 2 --workers 2 --audit-rate 0");
+    // Division is the slowest that a unit of fuel can be.
+    let spin = "for (volatile uint64_t n = -1, d = 1;;) n = n / d / d / d / d / d / d / d / d;";
+    let bulk =
+        "static char zeros[1 << 20]; for (int i = 0; i < 60; i++) assay_write(0, zeros, sizeof zeros);";
+    for (role, kernel) in [(Role::Notary, bulk), (Role::Worker, spin)] {
+        let stage = format!("KERNEL(hog) {{ {kernel} }} CHECK(hog) {{ {spin} }} KERNEL(copy) {{");
+        let hostile = Words::with(&[("KERNEL(copy) {", &stage)]);
+        let stage = "name = 'hog', module = 'parts.wasm', tasks = 1, fuel = 2_000_000_000_000, files = ['out'], seal = 'check'";
+        fs::write(
+            hostile.path("sealed.toml"),
+            format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"),
+        )
+        .unwrap();
+        let job = cluster.submit(hostile.args()).unwrap();
+        until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, role).then_some(())))
+            .unwrap();
+
+        Words::new().expect_result(&cluster);
+        assert!(is_spinning(&cluster, role) && !cluster.status(job).unwrap().phase.is_final());
+
+        cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+        assert!((0..5).any(|_| !is_spinning(&cluster, role)), "a {role:?} still works on a cancelled job");
+    }
+}
+
+#[test]
+fn pipeline_check_finds_each_hole_that_is_cut_into_the_reusable_seals() {
+    assert_eq!(Words::new().flaw(), None);
+    for (guard, weaker, found) in [
+        ("if (!pair.value) REJECT", "if (0) REJECT", "a value of zero"),
+        ("by_key(previous, pair) >= 0", "by_key(previous, pair) > 0", "a count was split"),
+        ("by_rank(previous, pair) > 0", "0", "stage \"rank\": the seal accepts a false output"),
+        (
+            "pair.key.bytes, pair.value);\n        previous",
+            "pair.key.bytes, 1);\n        previous",
+            "refuses the kernel's own",
+        ),
+    ] {
+        let flaw = Words::with(&[(guard, weaker)]).flaw().expect(guard);
+        assert!(flaw.contains(found), "{flaw}");
+    }
+}
+
+#[test]
+fn an_earlier_jobs_result_is_the_input_of_the_next() {
+    let (cluster, words) = (cluster("--workers 2"), Words::new());
+    let first = words.expect_result(&cluster).id;
+    let ranking = |job| fs::read(fetch(&cluster, job).join("top.tsv")).unwrap();
+    let first_ranking = ranking(first);
+    let stage =
+        "name = 'sort', module = 'parts.wasm', params = 'largest-first', tasks = 1, files = ['top.tsv']";
+    let stages = format!("input = {{ split = 'lines' }}\nstage = [{{ {stage}, seal = 'tally' }}]");
+    fs::write(words.path("sealed.toml"), stages).unwrap();
+    let submit =
+        |path| cluster.submit([&words.args()[..2], &[format!("job:{first}/{path}").into()]].concat());
+
+    assert!(submit("count").unwrap_err().to_string().contains("has no file or folder count"));
+    let second = submit("counts").unwrap();
+    // The new job has a copy of its own.
+    cluster.command(["job", "delete", &first.to_string()]).succeed().unwrap();
+    assert!(ranking(cluster.wait(second).unwrap().id) == first_ranking);
+    let inputs = block_on(cluster.client().receipt(second)).unwrap().receipt.inputs;
+    assert_eq!(inputs[3].name, format!("job:{first}/counts/0000003.tsv"));
+    assert!(submit("counts").unwrap_err().to_string().contains("was deleted"));
+}

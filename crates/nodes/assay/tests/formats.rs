@@ -1,0 +1,229 @@
+//! This build against what earlier releases really wrote, as `tests/formats/record` kept it.
+//!
+//! Each release's folder has `grid.tar.gz`: the configuration and disks of a small grid that was killed in the middle
+//! of its second job, the result of its first, an invitation, a token, and what its API answered. Its keys guard nothing.
+
+#![cfg(feature = "lab")]
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use anyhow::Result;
+use assay_api::{JobStatus, Receipt};
+use assay_commitment::Signed;
+use assay_dataflow::Listing;
+use assay_deploy::Node;
+use assay_lab::{Assay, Process, Run, waiting::until};
+use assay_protocol::{Ask, Invitation, Pass, RELEASE, Reply, Roster, Saved, ToCoordinator, ToRunner};
+use assay_schema::{FIXTURES, Schema, VersionedBy, is_recording, recorded_releases};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(300);
+/// Addresses are part of what is recorded, so they are fixed. No other test uses this one.
+const HOST: [u8; 4] = [127, 0, 0, 77];
+const COORDINATOR_PORT: u16 = 7400;
+const NOTARY_PORT: u16 = 7401;
+/// Whoever listens here has the other ports.
+const LOCK_PORT: u16 = 7409;
+const ARCHIVE: &str = "grid.tar.gz";
+const SUBMIT: &str = "job submit --mappers 4 --reducers 6 --graph-tasks 6";
+const ANY_PC: &str = "--cores 1 --pause-on-battery no";
+/// Commands that print what the API answers.
+const QUERIES: [&str; 7] = [
+    "job status first",
+    "job explain first",
+    "job list",
+    "cluster status",
+    "account list",
+    "invitation list",
+    "token list",
+];
+
+#[test]
+fn sessions_keep_their_released_format() {
+    let session = Schema::default().with::<ToCoordinator>("up").with::<ToRunner>("down");
+    session.with::<Signed<Roster>>("roster-from-relay").check("session", VersionedBy::Protocol);
+    Schema::default().with::<Ask>("ask").with::<Reply>("reply").check("ask", VersionedBy::Either);
+}
+
+#[test]
+fn what_users_hold_keeps_its_released_format() {
+    let kept = Schema::default()
+        .with::<Invitation>("invitation")
+        .with::<Receipt>("receipt")
+        .with::<Listing>("listing");
+    kept.with::<Signed<Pass>>("pass").with::<Signed<Saved>>("slip").check("documents", VersionedBy::Format);
+}
+
+#[test]
+fn the_grid_that_each_release_left_behind_goes_on_under_this_one() -> Result<()> {
+    if is_recording() {
+        record(&Path::new(FIXTURES).join(RELEASE).join(ARCHIVE))?;
+    }
+    recorded_releases().iter().try_for_each(|release| resume(&release.join(ARCHIVE)))
+}
+
+fn resume(archive: &Path) -> Result<()> {
+    let mut grid = Grid::empty()?;
+    Command::new("tar").arg("-xzf").arg(archive).current_dir(&grid.dir).succeed()?;
+    grid.run("result verify result")?;
+    assert!(grid.run("result export kmers result")? == grid.read("kmers.tsv")?);
+    grid.run("reconfigure --dir founded")?;
+
+    grid.start_trusted_nodes()?;
+    grid.run("job fetch first --out again")?;
+    assert_eq!(grid.read("again/receipt.json")?, grid.read("result/receipt.json")?);
+    for (query, then) in QUERIES.iter().zip(grid.read("replies.jsonl")?.lines()) {
+        assert_has_every_field(&grid.json(query)?, &serde_json::from_str(then)?, query);
+    }
+    let first = grid.status("first")?;
+    let reused = grid.run(&format!("{SUBMIT} --k 21 --key first reads.fq")).unwrap_err();
+    assert!(reused.to_string().contains("this key was used"), "{reused}");
+
+    // The old worker has only its folder to go by, and the new one only the old invitation.
+    assert!(!grid.status("second")?.phase.is_final());
+    grid.start("worker run --dir worker")?;
+    grid.start(&format!("worker run --dir newcomer {ANY_PC} --invitation {}", grid.read("invitation")?))?;
+    grid.run("job wait second --timeout 5m")?;
+    let second = grid.status("second")?;
+    assert_eq!((second.root, second.convicted), (first.root, vec![]));
+    until("both workers to join", PATIENCE, || {
+        Ok((grid.json::<assay_api::Cluster>("cluster status")?.fleet.workers == 2).then_some(()))
+    })
+}
+
+fn record(archive: &Path) -> Result<()> {
+    let mut grid = Grid::empty()?;
+    let node = |name: &str, port| vec![Node::new(name.into(), (HOST, port).into(), name.into())];
+    let plan =
+        assay_deploy::Grid::new(node("coordinator", COORDINATOR_PORT), node("notary", NOTARY_PORT), None);
+    grid.write("coordinator.toml", toml::to_string(&plan.coordinator_config(&plan.coordinators[0]))?)?;
+    grid.write("notary.toml", toml::to_string(&plan.notary_config(&plan.notaries[0]))?)?;
+    grid.write("token", plan.root_token.clone())?;
+    grid.run("init --dir founded 192.0.2.1")?;
+    grid.run("coordinator format --config coordinator.toml")?;
+    grid.start_trusted_nodes()?;
+    grid.write("token", grid.run("token create operator --scope admin")?)?;
+    grid.write("invitation", grid.run("invitation create volunteer")?)?;
+
+    // Slow enough to be caught in the middle of a job.
+    grid.start(&format!(
+        "worker run --dir worker {ANY_PC} --upload 1 --invitation {}",
+        grid.read("invitation")?
+    ))?;
+    grid.run("lab reads --bases 100K --seed 1 --out reads.fq")?;
+    grid.run(&format!("{SUBMIT} --name first --key first reads.fq"))?;
+    grid.run("job wait first")?;
+    grid.run("job fetch first --out result")?;
+    grid.write("kmers.tsv", grid.run("result export kmers result")?)?;
+    let replies = QUERIES.iter().map(|query| Ok(format!("{}\n", grid.json::<Value>(query)?)));
+    grid.write("replies.jsonl", replies.collect::<Result<_>>()?)?;
+
+    // The first job goes into the snapshot, and the second stays in the log.
+    let snapshot = grid.dir.path().join("coordinator/snapshot");
+    until("a snapshot", PATIENCE, || Ok(snapshot.exists().then_some(())))?;
+    grid.run(&format!("{SUBMIT} --name second reads.fq"))?;
+    until("a commitment", PATIENCE, || Ok((grid.status("second")?.progress.committed > 4).then_some(())))?;
+    grid.nodes.clear();
+    let mut tar = Command::new("tar");
+    tar.args(["--owner=0", "--group=0", "-czf"])
+        .arg(archive)
+        .arg(".")
+        .current_dir(&grid.dir)
+        .succeed()
+        .map(drop)
+}
+
+/// An old client needs every field that it was built with, and ignores those that it does not know.
+fn assert_has_every_field(now: &Value, then: &Value, path: &str) {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => {
+            for (name, then) in then {
+                let path = format!("{path}.{name}");
+                assert_has_every_field(
+                    now.get(name).unwrap_or_else(|| panic!("{path} is gone")),
+                    then,
+                    &path,
+                );
+            }
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.last()
+                .zip(then.last())
+                .into_iter()
+                .for_each(|(now, then)| assert_has_every_field(now, then, path));
+        }
+        (Value::Null, _) | (_, Value::Null) => {}
+        _ => assert_eq!(std::mem::discriminant(now), std::mem::discriminant(then), "{path} has another type"),
+    }
+}
+
+/// One coordinator, one notary and some workers, with every path relative to one folder.
+struct Grid {
+    nodes: Vec<Process>,
+    dir: TempDir,
+    _lock: TcpListener,
+}
+
+impl Grid {
+    fn empty() -> Result<Self> {
+        let address = std::net::SocketAddr::from((HOST, LOCK_PORT));
+        let _lock =
+            until("another run of this test to end", PATIENCE, || Ok(TcpListener::bind(address).ok()))?;
+        Ok(Self { nodes: Vec::new(), dir: tempfile::tempdir()?, _lock })
+    }
+
+    fn start_trusted_nodes(&mut self) -> Result<()> {
+        self.start("coordinator run --config coordinator.toml")?;
+        self.start("notary run --config notary.toml")?;
+        until("the grid to be ready", PATIENCE, || {
+            anyhow::ensure!(self.nodes.iter_mut().all(|node| node.poll().is_none()), "a node has stopped");
+            let cluster = self.json::<assay_api::Cluster>("cluster status").ok();
+            Ok(cluster
+                .filter(|it| it.fleet.notaries == 1 && it.store.is_some_and(|store| store.all_copies))
+                .map(drop))
+        })
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Assay::at(env!("CARGO_BIN_EXE_assay")).command(line.split_whitespace());
+        let api = format!("http://{}", std::net::SocketAddr::from((HOST, COORDINATOR_PORT)));
+        command
+            .current_dir(&self.dir)
+            .env("ASSAY_API", api)
+            .envs(self.read("token").map(|token| ("ASSAY_TOKEN", token)));
+        command
+    }
+
+    fn start(&mut self, line: &str) -> Result<()> {
+        let node = Process::spawn(self.command(line).env("ASSAY_LOG", "error").stdout(Stdio::null()))?;
+        self.nodes.push(node);
+        Ok(())
+    }
+
+    fn run(&self, line: &str) -> Result<String> {
+        Ok(self.command(line).succeed()?.trim().to_owned())
+    }
+
+    fn json<T: serde::de::DeserializeOwned>(&self, line: &str) -> Result<T> {
+        self.command(line).arg("--json").json()
+    }
+
+    fn status(&self, job: &str) -> Result<JobStatus> {
+        self.json(&format!("job status {job}"))
+    }
+
+    fn read(&self, name: &str) -> Result<String> {
+        Ok(fs::read_to_string(self.dir.path().join(name))?)
+    }
+
+    fn write(&self, name: &str, text: String) -> Result<()> {
+        Ok(fs::write(self.dir.path().join(name), text)?)
+    }
+}

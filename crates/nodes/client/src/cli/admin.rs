@@ -1,0 +1,241 @@
+//! The operator's commands.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use assay_api::{AccountEdit, NodeState, Scope};
+use assay_commitment::Hash;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde_json::json;
+
+use super::{activate, output::Output, show};
+use crate::Client;
+
+#[derive(clap::Subcommand)]
+pub enum Cluster {
+    /// Ask every coordinator and notary how it is. Exit 1 if no majority of coordinators is ready
+    Status,
+    /// Finish an upgrade: migrate the ledger and the store to the newest format. It cannot be undone
+    ///
+    /// Until this is run, a new release stores and sends everything as the previous one did, and any host can go
+    /// back. It is refused unless every coordinator and notary is online and upgraded. Jobs go on meanwhile.
+    Activate,
+    /// List the workers that are online, with their accounts, releases and platforms
+    Workers {
+        /// Only this account's
+        #[arg(long)]
+        account: Option<String>,
+    },
+    /// After a restart, go on with a bare majority of coordinators rather than wait for the rest
+    ///
+    /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
+    /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
+    /// jobs may be lost, and the absent coordinators must come back on empty disks. It takes the root token.
+    Recover {
+        /// Accept that jobs, results and accounts may be forgotten, if the disk of a coordinator that is up was wiped or restored
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+}
+
+impl Cluster {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Status => cluster_status(client, output).await,
+            Self::Activate => activate::run(client, output).await,
+            Self::Workers { account } => list_workers(client, account, output).await,
+            Self::Recover { .. } => recover(client, output).await,
+        }
+    }
+}
+
+async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
+    let cluster = client.cluster().await?;
+    output.print(&cluster, show::cluster(&cluster))?;
+    let voters = cluster.coordinators.iter().filter(|node| node.votes != Some(false));
+    let states = voters.clone().map(|node| node.state);
+    let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
+    let all = voters.count();
+    ensure!(ready > all / 2, "{ready} of {all} coordinators are ready, and jobs are paused until most are");
+    Ok(())
+}
+
+async fn list_workers(client: &Client, account: Option<String>, output: Output) -> anyhow::Result<()> {
+    let (mut workers, silent) = client.workers().await?;
+    workers.retain(|worker| account.as_ref().is_none_or(|account| *account == worker.account));
+    for coordinator in silent {
+        eprintln!("The list lacks any workers that are connected to {coordinator}");
+    }
+    output.print(&workers, show::workers(&workers))
+}
+
+async fn recover(client: &Client, output: Output) -> anyhow::Result<()> {
+    let replies = client.force_recovery().await;
+    let json = replies.iter().map(|(url, reply)| json!({ "url": url, "error": reply.as_ref().err() }));
+    let text = replies.iter().map(|(url, reply)| match reply {
+        Ok(()) => format!("{url}\tforced\n"),
+        Err(why) => format!("{url}\t{why}\n"),
+    });
+    output.print(&json.collect::<Vec<_>>(), text.collect::<String>())?;
+    ensure!(replies.iter().any(|(_, reply)| reply.is_ok()), "no coordinator took the order");
+    eprintln!("See whether it worked with: assay cluster status");
+    Ok(())
+}
+
+#[derive(clap::Subcommand)]
+pub enum Invitation {
+    /// Print an invitation for each account. Auditors are drawn by account, so give each person just one
+    Create {
+        /// Created if new
+        #[arg(required = true, value_name = "ACCOUNT")]
+        accounts: Vec<String>,
+        /// Admit no new worker after this long, as in 14d or 2h. Those who joined stay
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
+    },
+    /// List invitations, without their secrets
+    List,
+    /// Turn away an invitation, and every worker that came with it
+    Revoke {
+        /// Its id, or the first few digits
+        id: String,
+    },
+}
+
+impl Invitation {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Create { accounts, expires_in } => {
+                let issued = client.invite(accounts, expires_in).await?;
+                eprintln!(
+                    "An invitation is shown only once. A volunteer opens the program, and pastes it into the page that appears."
+                );
+                output.print(&issued, show::issued_invitations(&issued))
+            }
+            Self::List => {
+                let invitations = client.invitations().await?;
+                output.print(&invitations, show::invitations(&invitations))
+            }
+            Self::Revoke { id } => {
+                let id = find("invitation", &id, client.invitations().await?.iter().map(|found| found.id))?;
+                client.revoke_invitation(id).await?;
+                output.print(&json!({ "id": id }), format!("Revoked invitation {id:.12}."))
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Account {
+    /// List accounts, those with the most proven work first
+    List,
+    /// Turn away every worker of an account, until you pardon it. Its credit and its finished work stand
+    Suspend { account: String },
+    /// Lift a suspension, whether it was yours or a conviction's. Convictions stay on record
+    #[command(visible_alias = "unsuspend")]
+    Pardon { account: String },
+    /// Change how an account appears on the public page
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+    Edit {
+        account: String,
+        /// Its team, or "" for none
+        #[arg(long, value_name = "NAME", group = "change")]
+        team: Option<String>,
+        /// Whether the page leaves out its name
+        #[arg(long, value_name = "BOOL", group = "change", num_args = 0..=1, default_missing_value = "true")]
+        anonymous: Option<bool>,
+    },
+}
+
+impl Account {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::List => {
+                let accounts = client.accounts().await?;
+                output.print(&accounts, show::accounts(&accounts))
+            }
+            Self::Suspend { account } => {
+                client.suspend(&account).await?;
+                output.print(&json!({ "account": account }), format!("Suspended {account}."))
+            }
+            Self::Edit { account, team, anonymous } => {
+                client.edit_account(&AccountEdit { account: account.clone(), team, anonymous }).await?;
+                output.print(&json!({ "account": account }), format!("Changed {account}."))
+            }
+            Self::Pardon { account } => {
+                client.pardon(&account).await?;
+                output.print(&json!({ "account": account }), format!("Pardoned {account}."))
+            }
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Conviction {
+    /// List every conviction, oldest first. With --json, each has its signed evidence
+    List,
+}
+
+impl Conviction {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let convictions = client.convictions().await?;
+        output.print(&convictions, show::convictions(&convictions))
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Token {
+    /// Print a new token
+    Create {
+        /// Who or what it is for
+        name: String,
+        /// Each scope allows all that those before it do
+        #[arg(long, default_value = "submit", value_parser = scope_parser())]
+        scope: Scope,
+    },
+    /// List tokens, without their secrets
+    List,
+    /// Refuse a token from now on, at every coordinator
+    Revoke {
+        /// Its id, or the first few digits
+        id: String,
+    },
+}
+
+fn scope_parser() -> impl TypedValueParser<Value = Scope> {
+    const SCOPES: [Scope; 3] = [Scope::Read, Scope::Submit, Scope::Admin];
+    PossibleValuesParser::new(SCOPES.map(Scope::name))
+        .try_map(|name| SCOPES.into_iter().find(|scope| scope.name() == name).ok_or("unknown scope"))
+}
+
+impl Token {
+    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Create { name, scope } => {
+                let issued = client.create_token(&name, scope).await?;
+                eprintln!("A token is shown only once. To revoke it: assay token revoke {:.12}", issued.id);
+                output.print(&issued, &issued.token)
+            }
+            Self::List => {
+                let tokens = client.tokens().await?;
+                output.print(&tokens, show::tokens(&tokens))
+            }
+            Self::Revoke { id } => {
+                let id = find("token", &id, client.tokens().await?.iter().map(|found| found.id))?;
+                client.revoke_token(id).await?;
+                output.print(&json!({ "id": id }), format!("Revoked token {id:.12}."))
+            }
+        }
+    }
+}
+
+/// The one id that starts with `prefix`.
+pub(super) fn find(kind: &str, prefix: &str, ids: impl Iterator<Item = Hash>) -> anyhow::Result<Hash> {
+    let matching: Vec<Hash> =
+        ids.filter(|id| !prefix.is_empty() && id.to_string().starts_with(prefix)).collect();
+    match matching[..] {
+        [id] => Ok(id),
+        [] => bail!("there is no {kind} with id \"{prefix}\"; `assay {kind} list` shows the ids"),
+        _ => bail!("more than one {kind} has an id that starts with \"{prefix}\"; give more digits"),
+    }
+}

@@ -1,0 +1,394 @@
+//! Replies as text for people. Tabs separate the cells of a table.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use assay_api::{
+    Account, Activity, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation,
+    JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest, SignedReceipt, StoreHealth,
+    TokenInfo, numeric_params,
+};
+use assay_program::InputSummary;
+use assay_protocol::Project;
+use indicatif::{HumanBytes, HumanCount};
+
+use crate::Verified;
+
+/// `result verify` names this many of a job's input files. The receipt has them all.
+const INPUTS_SHOWN_MAX: usize = 10;
+/// The last second that can be written as a date: the end of the year 9999.
+const UNIX_TIME_MAX: u64 = 253_402_300_799;
+
+pub fn count(amount: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(amount), if amount == 1 { "" } else { "s" })
+}
+
+fn time(unix: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix.min(UNIX_TIME_MAX))).to_string()
+}
+
+fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> String) -> String {
+    if rows.is_empty() {
+        return when_empty.into();
+    }
+    rows.iter().map(row).fold(heading.into(), |text: String, row| text + "\n" + &row)
+}
+
+pub fn headline(status: &JobStatus) -> String {
+    let JobStatus { id, phase, .. } = status;
+    match (status.root, &status.failure) {
+        (Some(root), _) if status.deleted => {
+            format!("Job {id} was finalized, and its result has been deleted.\nroot {root}")
+        }
+        (Some(root), _) if status.activity.data_lost => format!(
+            "Job {id} is finalized, but its DATA IS LOST: no notary has a copy of some of its files. Restore a \
+             notary from a backup, or submit the job again.\nroot {root}"
+        ),
+        (Some(root), _) => {
+            let expiry =
+                status.activity.expires_at.map(|due| format!(" Its result is kept until {}.", time(due)));
+            format!("Job {id} is finalized.{}\nroot {root}", expiry.unwrap_or_default())
+        }
+        (_, Some(why)) => format!("Job {id} {}", failure(why)),
+        _ => {
+            let state = format!(
+                "Job {id} is {}: {}; {}.",
+                phase.name(),
+                outlook(&status.activity),
+                fleet_at_work(status)
+            );
+            [vec![state], status.activity.warnings()].concat().join("\n")
+        }
+    }
+}
+
+/// What became of a job without a result, to follow its id in a sentence.
+pub fn failure(why: &str) -> String {
+    if why == JobStatus::CANCELLED { "was cancelled.".into() } else { format!("failed: {why}") }
+}
+
+/// A program as its users know it: "k-mer count, k=31 min_count=2".
+fn program(name: &str, params: &BTreeMap<String, u64>) -> String {
+    let params: Vec<_> = params.iter().map(|(name, value)| format!("{name}={value}")).collect();
+    match name {
+        assay_tidewater::NAME => format!("k-mer count, {}", params.join(" ")),
+        assay_sandbox::NAME => "own pipeline".into(),
+        other => other.into(),
+    }
+}
+
+/// "a.fq.gz and 7 more", without the folder.
+fn input(JobInput { files, first_file }: &JobInput) -> String {
+    let first = first_file.as_deref().and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or("-");
+    if *files > 1 { format!("{first} and {} more", HumanCount(files - 1)) } else { first.into() }
+}
+
+/// "73 files", or "1 of 73 files".
+pub fn share_of_files(files: usize, signed: &SignedReceipt) -> String {
+    let all = count(signed.files.len() as u64, "file");
+    if files < signed.files.len() { format!("{} of {all}", HumanCount(files as u64)) } else { all }
+}
+
+/// "42% done, about 3 min left".
+pub fn outlook(activity: &Activity) -> String {
+    let left = activity
+        .eta_s
+        .map_or("time left unknown".into(), |eta_s| format!("about {} left", rough_time(eta_s)));
+    activity.work_done_percent.map_or(left.clone(), |percent| format!("{percent}% done, {left}"))
+}
+
+/// An estimate, with no more digits than it deserves.
+fn rough_time(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7200 => format!("{:.0} min", seconds as f64 / 60.0),
+        _ => format!("{:.1} h", seconds as f64 / 3600.0),
+    }
+}
+
+pub fn fleet_at_work(JobStatus { activity, .. }: &JobStatus) -> String {
+    format!(
+        "{} under way, {} online",
+        count(activity.running, "run"),
+        count(activity.workers_online, "worker")
+    )
+}
+
+pub fn checks(JobStatus { progress, convicted, .. }: &JobStatus) -> String {
+    let (audits, recomputed) = (count(progress.audits, "audit"), HumanCount(progress.recomputed));
+    format!("{audits}, {} convicted, {recomputed} recomputed", convicted.len())
+}
+
+pub fn status(status: &JobStatus) -> String {
+    let stages: Vec<_> = status.stages.iter().zip(&status.activity.stages).collect();
+    let stages = table("STAGE\tTASKS\tDONE\tVERIFIED\tRECOMPUTED", &stages, "", |(stage, now)| {
+        let figures = [stage.tasks, stage.committed, now.proven, stage.recomputed];
+        format!("{}\t{}", stage.name, figures.map(|figure| HumanCount(figure.into()).to_string()).join("\t"))
+    });
+    let progress = status.progress;
+    let (runs, notary_runs) = (count(progress.runs, "run"), count(progress.notary_runs, "notary run"));
+    let (checks, regenerated) = (checks(status), HumanCount(progress.regenerated));
+    let about = format!(
+        "name\t{}\nowner\t{}\nprogram\t{}\ninput\t{}",
+        status.name.as_deref().unwrap_or("-"),
+        status.owner,
+        program(&status.program, &status.params),
+        input(&status.input)
+    );
+    format!(
+        "{}\n\n{about}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated",
+        headline(status)
+    )
+}
+
+pub fn jobs(jobs: &[JobStatus]) -> String {
+    let none = "There are no jobs yet. Start one with: assay job submit READS...";
+    table("JOB\tNAME\tOWNER\tSUBMITTED\tPROGRAM\tINPUT\tPHASE\tROOT", jobs, none, |job| {
+        let JobStatus { id, owner, .. } = job;
+        let root = job.root.map_or("-".into(), |root| format!("{root:.12}"));
+        let root = if job.activity.data_lost { root + " (DATA IS LOST)" } else { root };
+        let (name, when) = (job.name.as_deref().unwrap_or("-"), time(job.submitted_at));
+        let (program, input) = (program(&job.program, &job.params), input(&job.input));
+        format!("{id}\t{name}\t{owner}\t{when}\t{program}\t{input}\t{}\t{root}", phase(job))
+    })
+}
+
+fn phase(job: &JobStatus) -> String {
+    match job.failure.as_deref() {
+        _ if job.deleted => "deleted".into(),
+        Some(JobStatus::CANCELLED) => JobStatus::CANCELLED.into(),
+        _ => match job.activity.work_done_percent.filter(|_| !job.phase.is_final()) {
+            Some(percent) => format!("{} {percent}%", job.phase.name()),
+            None => job.phase.name().into(),
+        },
+    }
+}
+
+pub fn explanation(explanation: &Explanation) -> String {
+    let waiting = explanation.waiting_for.iter().map(|reason| format!("\n  - {reason}"));
+    let stories = explanation.convictions.iter().map(|taint| format!("\n\n{}", taint.story));
+    [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
+}
+
+/// It names the program and the risk, since a pipeline of one's own can write files that look like any other's.
+pub fn receipt(verified: &Verified) -> String {
+    let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
+    let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
+    let risk = &receipt.risk;
+    let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
+    format!(
+        "Verified: {}, exactly as job {} was finalized.\n\
+         root (result checksum)\t{}\nprogram\t{} version {}: {}\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
+         risk of collusion\t{}\nassuming that\n{}",
+        share_of_files(verified.files, &verified.receipt),
+        receipt.job,
+        receipt.root,
+        receipt.program.name,
+        receipt.program.version,
+        program(&receipt.program.name, &numeric_params(&receipt.program)),
+        input_files(&receipt.inputs),
+        receipt.convictions.len(),
+        stages.collect::<String>(),
+        if risk.collusion > 0.0 { format!("{:.1e}", risk.collusion) } else { "none".into() },
+        assumptions.collect::<String>(),
+    )
+}
+
+/// A line for each file. A path has no tab after it, so that a long one does not widen the table.
+fn input_files(inputs: &[InputSummary]) -> String {
+    let line = |file: &InputSummary| {
+        format!("  \t{}: {}, {}\n", file.name, count(file.bytes, "byte"), count(file.records, "record"))
+    };
+    let mut lines: String = inputs.iter().take(INPUTS_SHOWN_MAX).map(line).collect();
+    if inputs.len() > INPUTS_SHOWN_MAX {
+        lines += &format!(
+            "  \tand {}, named in receipt.json\n",
+            count((inputs.len() - INPUTS_SHOWN_MAX) as u64, "more file")
+        );
+    }
+    lines.trim_start().into()
+}
+
+pub fn cluster(cluster: &Cluster) -> String {
+    let Cluster { grid_key, coordinators, notaries, fleet, store, .. } = cluster;
+    let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
+    let newest = nodes.iter().filter_map(|node| node.revision).max();
+    let nodes = table("NODE\tURL\tRELEASE\tSTATE", &nodes, "", |node| {
+        let state = match node.state {
+            NodeState::Leader => "leader",
+            NodeState::Ready => "ready",
+            NodeState::NotReady => "not ready",
+            NodeState::Unreachable => "unreachable",
+            NodeState::Unknown => "unknown",
+        };
+        let detail = node.detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
+        let release = node.build.as_ref().map_or("?", |build| &build.release);
+        let draining = if node.draining { " (draining)" } else { "" };
+        let behind = if node.revision.is_some() && node.revision < newest { " (old settings)" } else { "" };
+        format!("{}\t{}\t{release}\t{state}{draining}{behind}{detail}", node.name, node.url)
+    });
+    let [workers, cores, accounts] =
+        [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
+    let store = store.map_or(String::new(), store_health);
+    let format = super::activate::describe(cluster);
+    format!(
+        "{nodes}\n\n{format}\n{store}{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}"
+    )
+}
+
+fn store_health(
+    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs, .. }: StoreHealth,
+) -> String {
+    let mut lines = String::new();
+    if lost_jobs > 0 {
+        let jobs = count(lost_jobs, "job");
+        lines += &format!(
+            "DATA IS LOST: no copy is left of some files of {jobs}. `assay job list` shows which.\n"
+        );
+    }
+    if all_copies {
+        lines += if lost_jobs > 0 {
+            "Every other object has all its copies.\n"
+        } else {
+            "Every object has all its copies.\n"
+        };
+    } else if missing_objects > 0 {
+        let (objects, bytes) = (count(missing_objects, "object"), HumanBytes(missing_bytes));
+        lines += &format!("Copies of {objects} ({bytes}) are missing. Take no disk away.\n");
+    } else {
+        lines += "Not every notary has confirmed its copies. Take no disk away.\n";
+    }
+    lines
+}
+
+/// A single invitation stands alone, so that a script can capture it.
+pub fn issued_invitations(issued: &[IssuedInvitation]) -> String {
+    match issued {
+        [only] => only.invitation.clone(),
+        _ => table("ACCOUNT\tINVITATION", issued, "", |one| format!("{}\t{}", one.account, one.invitation)),
+    }
+}
+
+pub fn invitations(invitations: &[InvitationInfo]) -> String {
+    let none = "There are no invitations yet. Make one with: assay invitation create ACCOUNT";
+    table("ID\tACCOUNT\tWORKERS\tEXPIRES", invitations, none, |invitation| {
+        let InvitationInfo { id, account, workers, revoked, expires_at } = invitation;
+        let end = if *revoked { "revoked".into() } else { expires_at.map_or("never".into(), time) };
+        format!("{id:.12}\t{account}\t{workers}\t{end}")
+    })
+}
+
+pub fn accounts(accounts: &[Account]) -> String {
+    let none = "There are no accounts yet. Make one with: assay invitation create ACCOUNT";
+    table("ACCOUNT\tTEAM\tWORKERS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
+        let Account { name, workers, suspended, tasks, bytes, team, anonymous } = account;
+        let (team, anonymous) =
+            (team.as_deref().unwrap_or("-"), if *anonymous { " (anonymous)" } else { "" });
+        let standing = if *suspended { "suspended" } else { "good" };
+        format!(
+            "{name}{anonymous}\t{team}\t{workers}\t{}\t{}\t{standing}",
+            HumanCount(*tasks),
+            HumanBytes(*bytes)
+        )
+    })
+}
+
+/// The count for each release comes last, where it is still on the screen after 25,000 rows.
+pub fn workers(workers: &[OnlineWorker]) -> String {
+    let heading = "WORKER\tACCOUNT\tRELEASE\tPLATFORM\tCORES\tCOORDINATOR\tCONNECTED";
+    let rows = table(heading, workers, "No worker is online.", |worker| {
+        let OnlineWorker { id, account, release, platform, cores, coordinator, connected_at, .. } = worker;
+        let cores = if *cores == 0 { "paused".into() } else { cores.to_string() };
+        format!("{id:.12}\t{account}\t{release}\t{platform}\t{cores}\t{coordinator}\t{}", time(*connected_at))
+    });
+    let mut releases = BTreeMap::<_, u64>::new();
+    workers.iter().for_each(|worker| *releases.entry(&worker.release).or_default() += 1);
+    let totals =
+        releases.iter().map(|(release, &on_it)| format!("\n{} on {release}", count(on_it, "worker")));
+    format!("{rows}\n{}", totals.collect::<String>())
+}
+
+pub fn project(Project { name, description, website, releases, sign_up_open }: &Project) -> String {
+    let [website, releases] = [website, releases].map(|url| url.as_deref().unwrap_or("-"));
+    let sign_up = if *sign_up_open { "open" } else { "closed" };
+    format!("name\t{name}\nwebsite\t{website}\nreleases\t{releases}\nsign-up\t{sign_up}\n\n{description}")
+}
+
+pub fn account_requests(requests: &[PendingRequest]) -> String {
+    let heading = "ID\tREQUESTED\tADDRESS\tITS ACCOUNTS\tNAME\tTEAM\tNOTE";
+    table(heading, requests, "No request is pending.", |request| {
+        let PendingRequest { id, name, team, note, address, approved_from_address, requested_at } = request;
+        let (when, team) = (time(*requested_at), team.as_deref().unwrap_or("-"));
+        format!("{id:.12}\t{when}\t{address}\t{approved_from_address}\t{name}\t{team}\t{note}")
+    })
+}
+
+pub fn approved_requests(approved: &[ApprovedRequest]) -> String {
+    table("APPROVED\tACCOUNT", approved, "No request was approved.", |one| {
+        format!("{:.12}\t{}", one.id, one.account)
+    })
+}
+
+pub fn convictions(convictions: &[Conviction]) -> String {
+    table("WHEN\tWORKER\tACCOUNT\tJOB\tTASK\tCAUGHT BY", convictions, "Nobody has been convicted.", |one| {
+        let Conviction { worker, account, job, stage, task, caught_by, .. } = one;
+        format!("{}\t{worker:.12}\t{account}\t{job}\t{stage} {task}\t{caught_by}", time(one.at))
+    })
+}
+
+pub fn tokens(tokens: &[TokenInfo]) -> String {
+    let none = "There is only the root token. Make another with: assay token create NAME";
+    table("ID\tNAME\tSCOPE", tokens, none, |TokenInfo { id, name, scope, revoked }| {
+        format!("{id:.12}\t{name}\t{}{}", scope.name(), if *revoked { " (revoked)" } else { "" })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn running_job() -> JobStatus {
+        let stage = |name, tasks, committed| json!({ "name": name, "tasks": tasks, "committed": committed, "recomputed": 3, "convictions": 0 });
+        let now = |proven| assay_api::StageActivity { proven, ..Default::default() };
+        let status = json!({
+            "name": "Estuary survey", "owner": "marine-lab", "params": { "k": 31, "min_count": 2 },
+            "input": { "files": 8, "first_file": "reads/run7-1.fq.gz" },
+            "id": "00000000000a55a7", "phase": "running", "program": "tidewater", "submitted_at": 1_800_000_000,
+            "progress": {
+                "tasks": 396_000, "committed": 123_456, "runs": 130_000, "audits": 6_538,
+                "recomputed": 6, "regenerated": 40, "notary_runs": 1,
+            },
+            "stages": [stage("shuffle", 2_000, 2_000), stage("graph", 394_000, 121_456)],
+            "convicted": ["ab".repeat(32)],
+            "activity": {
+                "workers_online": 25_000, "running": 1, "queued_for_workers": 0, "queued_for_notaries": 0,
+                "eta_s": 1_500, "work_done_percent": 71,
+                "stages": [now(1_990), now(100_000)],
+            },
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    fn aligned(text: String) -> String {
+        let mut table = tabwriter::TabWriter::new(Vec::new());
+        std::io::Write::write_all(&mut table, text.as_bytes()).unwrap();
+        String::from_utf8(table.into_inner().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_running_job() {
+        insta::assert_snapshot!(aligned(status(&running_job())));
+    }
+
+    #[test]
+    fn a_list_of_jobs() {
+        let root = Some(assay_commitment::Hash([0xf6; 32]));
+        let finalized =
+            JobStatus { phase: assay_api::Phase::Finalized, root, submitted_at: u64::MAX, ..running_job() };
+        insta::assert_snapshot!(aligned(jobs(&[running_job(), finalized])));
+    }
+}

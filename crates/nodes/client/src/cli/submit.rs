@@ -1,0 +1,149 @@
+//! `assay job submit`.
+
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use anyhow::anyhow;
+use assay_api::{Acknowledged, Submission};
+use assay_dataflow::JobId;
+use assay_program::Catalog;
+use assay_tidewater::{Params, plan::Overrides};
+use clap::value_parser;
+
+use super::{
+    Usage,
+    connect::Grid,
+    job,
+    output::{Output, bytes_bar, interruptible},
+    pipeline::{self, PipelineFile, Terms},
+    show,
+};
+use crate::{Client, Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
+
+const WIDTHS: &str =
+    "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
+
+#[derive(clap::Args)]
+#[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
+pub struct Submit {
+    /// FASTA, FASTQ (plain, gzip, zstd, xz or bzip2) or BAM, or a pipeline's input: files, pipes, - for the standard input,
+    /// @LIST for the names in a file, job:ID/PATH for an earlier result, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// What to call the job. Other users see it, and so do the volunteers who work on it
+    #[arg(long, value_name = "TEXT", value_parser = parse_name)]
+    name: Option<String>,
+    /// After printing the id, wait for the job to end: exit 0 if it is finalized, 1 if it failed. With --json, print its last status instead
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    counting: Counting,
+    #[command(flatten)]
+    pipeline: PipelineFile,
+    #[command(flatten)]
+    terms: Terms,
+    /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
+    #[arg(long, value_name = "IDEMPOTENCY-KEY")]
+    key: Option<String>,
+    /// How many threads read the files [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Tasks that cut reads into k-mers
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    mappers: Option<u32>,
+    /// Tasks that merge counts
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    reducers: Option<u32>,
+    /// Tasks that build the graph
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
+    graph_tasks: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Counting {
+    /// The length of a k-mer: odd, from 11 to 31
+    #[arg(short, long, default_value_t = Params::default().k)]
+    k: u32,
+    /// Leave k-mers seen less often than this out of the graph
+    #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
+    min_count: u64,
+}
+
+impl Counting {
+    pub fn params(&self) -> Result<Params, Usage> {
+        Params::new(self.k, self.min_count).map_err(|bad| Usage(bad.to_string()))
+    }
+}
+
+impl Submit {
+    pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
+        let (counting, user) = (self.counting_plan()?, self.pipeline.read(self.terms.risk()?)?);
+        let results = Input::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
+        let input = match &results {
+            Some(folder) => fetch_results(grid, &self.files, folder.path()).await?,
+            None => Input::inspect(&self.files)?,
+        };
+        let client = grid.connect()?;
+        let plan: Box<dyn Plan> = match user {
+            Some(user) => {
+                eprintln!("{}", pipeline::price(&user, client.fleet().await?.accounts));
+                Box::new(user)
+            }
+            None => Box::new(counting),
+        };
+        let key = self.key.unwrap_or_else(JobRequest::fresh_key);
+        let resume =
+            format!("To resume, with no risk of a second job, run the same command with --key {key}");
+        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let (request, bar) =
+            (JobRequest { plan, input, key, threads, name: self.name }, bytes_bar("uploading"));
+        let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
+        bar.finish_and_clear();
+        let id = submitted
+            .map_err(|error| if is_outage(&error) { anyhow!("{error:#}\n{resume}") } else { error })?;
+        if self.wait {
+            return wait_for(&client, id, output).await;
+        }
+        eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
+        output.print(&Acknowledged { id }, id.to_string())
+    }
+
+    fn counting_plan(&self) -> Result<TidewaterPlan, Usage> {
+        let widths =
+            Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
+        Ok(TidewaterPlan { params: self.counting.params()?, widths })
+    }
+}
+
+/// The grid would refuse a bad name too, but only after the whole upload.
+fn parse_name(text: &str) -> Result<String, String> {
+    let bytes_max = Submission::NAME_BYTES_MAX;
+    let is_fit = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
+    is_fit.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
+}
+
+/// As text, stdout gets the id alone, as it does without `--wait`, so that a script can capture it either way.
+async fn wait_for(client: &Client, id: JobId, output: Output) -> anyhow::Result<()> {
+    eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
+    if !output.json {
+        output.print(&id, id.to_string())?;
+    }
+    let status = job::wait(client, &id.to_string()).await?;
+    if output.json {
+        output.print(&status, "")?;
+    } else if status.failure.is_none() {
+        eprintln!("{}", show::headline(&status));
+    }
+    job::ensure_finalized(&status)
+}
+
+async fn fetch_results(grid: &Grid, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {
+    let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
+    let fetching = client.inspect_with_results(names, folder, grid.pin.grid_key()?, &bar);
+    let input = interruptible(fetching, "Nothing was submitted.").await;
+    bar.finish_and_clear();
+    input
+}

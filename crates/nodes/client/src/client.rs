@@ -1,0 +1,411 @@
+//! The coordinators' API, a method for each route.
+
+use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
+
+use assay_api::{
+    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
+    Cluster, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus,
+    NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest,
+    REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo, Upload,
+    notary::{HEALTH_PATH, Health},
+};
+use assay_commitment::Hash;
+use assay_dataflow::JobId;
+use assay_protocol::Project;
+use bytes::Bytes;
+use futures::future::join_all;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    error::{Error, Miss, send, successful},
+    failover::Failover,
+    known::KnownCoordinators,
+};
+
+/// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
+const PATIENCE: Duration = Duration::from_secs(7);
+/// Large bodies get extra time, as if the link were this slow: 4 Mbit/s.
+const SLOW_LINK_BYTES_PER_S: f64 = 500_000.0;
+/// The end of a job is reported at once. This only sets how often its progress is.
+const POLL: Duration = Duration::from_millis(400);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where the grid is, and who is asking.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The coordinators' URLs.
+    pub api: Vec<String>,
+    pub token: String,
+    /// A PEM file. If given, no other certificate authority is trusted.
+    pub ca: Option<PathBuf>,
+}
+
+/// Cheap to clone. Every call fails over by itself, and gives up after a few seconds.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) http: reqwest::Client,
+    coordinators: Arc<Failover>,
+    token: Arc<str>,
+}
+
+impl Client {
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        let urls = settings.api.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Settings("no coordinator is named".into()));
+        }
+        let token = settings.token.trim();
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(Error::Settings("the token has characters that no token has; paste it again".into()));
+        }
+        let http = http_client(settings.ca, urls.iter().any(|url| url.starts_with("https:")))?;
+        Ok(Self {
+            http,
+            coordinators: Arc::new(Failover::new(KnownCoordinators::new(urls, None))),
+            token: token.into(),
+        })
+    }
+
+    /// Keeps the coordinators that it learns of in a file in `folder`, and begins with those that are there.
+    pub fn remembering_in(self, folder: &std::path::Path) -> Self {
+        let urls = self.coordinators.known.configured().to_vec();
+        let grid = Hash::of_value("assay client settings", &(&urls, &*self.token));
+        let known = KnownCoordinators::new(urls, Some(folder.join(format!("coordinators-{grid:.16}"))));
+        Self { coordinators: Arc::new(Failover::new(known)), ..self }
+    }
+
+    pub async fn status(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.get(&format!("/v1/jobs/{job}")).await
+    }
+
+    /// The id of the job that `text` names: by its id, a unique prefix of its id, or a unique name.
+    pub async fn resolve(&self, text: &str) -> Result<JobId, Error> {
+        if let Some(id) = JobId::parse_whole(text) {
+            return Ok(id);
+        }
+        // A URL cannot have "", "." or ".." as a segment of its path.
+        if text.trim_matches('.').is_empty() {
+            return Err(Cause::NotFound.because(format!("there is no job \"{text}\"")).into());
+        }
+        let path = format!("/v1/jobs/{}", utf8_percent_encode(text, NON_ALPHANUMERIC));
+        Ok(self.get::<JobStatus>(&path).await?.id)
+    }
+
+    /// Every job, oldest first.
+    pub async fn jobs(&self) -> Result<Vec<JobStatus>, Error> {
+        self.get("/v1/jobs").await
+    }
+
+    /// Returns the job's last status, finalized or failed. `watch` sees each one before it, and each outage:
+    /// jobs outlast outages, and so does this, even one that began before it did.
+    pub async fn wait(
+        &self,
+        job: JobId,
+        mut watch: impl FnMut(Result<&JobStatus, &Error>),
+    ) -> Result<JobStatus, Error> {
+        let path = format!("/v1/jobs/{job}?wait_ms={}", POLL.as_millis());
+        loop {
+            match self.call::<JobStatus>(Method::GET, &path, Bytes::new(), POLL).await {
+                Ok(status) if status.phase.is_final() => return Ok(status),
+                Ok(status) => watch(Ok(&status)),
+                Err(outage @ Error::Unavailable(_)) => watch(Err(&outage)),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.post(&format!("/v1/jobs/{job}/cancel"), &()).await
+    }
+
+    /// Frees all that the grid stores for a job that has ended, and returns the status that stays.
+    pub async fn delete_job(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.call(Method::DELETE, &format!("/v1/jobs/{job}"), Bytes::new(), Duration::ZERO).await
+    }
+
+    /// Each submitter's limits and usage.
+    pub async fn quotas(&self) -> Result<Vec<assay_api::QuotaUsage>, Error> {
+        self.get("/v1/quotas").await
+    }
+
+    /// Replaces one submitter's limits.
+    pub async fn set_quota(&self, quota: &assay_api::Quota) -> Result<(), Error> {
+        self.post("/v1/quotas", quota).await
+    }
+
+    /// How long the grid keeps results.
+    pub async fn retention(&self) -> Result<assay_api::Retention, Error> {
+        self.get("/v1/retention").await
+    }
+
+    /// Sets how long the grid keeps results.
+    pub async fn set_retention(&self, retention: assay_api::NewRetention) -> Result<(), Error> {
+        self.post("/v1/retention", &retention).await
+    }
+
+    pub async fn explain(&self, job: JobId) -> Result<Explanation, Error> {
+        self.get(&format!("/v1/jobs/{job}/explanation")).await
+    }
+
+    /// The signature is still to be checked.
+    pub async fn receipt(&self, job: JobId) -> Result<SignedReceipt, Error> {
+        self.get(&format!("/v1/jobs/{job}/receipt")).await
+    }
+
+    pub async fn open_upload(&self, upload: &NewUpload) -> Result<Upload, Error> {
+        self.post("/v1/uploads", upload).await
+    }
+
+    pub async fn abandon_upload(&self, job: JobId) -> Result<(), Error> {
+        self.delete(&format!("/v1/uploads/{job}")).await
+    }
+
+    pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
+        self.post("/v1/jobs", submission).await
+    }
+
+    pub async fn upload_pass(&self, job: JobId) -> Result<Admission, Error> {
+        self.get(&format!("/v1/uploads/{job}/pass")).await
+    }
+
+    pub async fn download_pass(&self, job: JobId) -> Result<Admission, Error> {
+        self.get(&format!("/v1/jobs/{job}/pass")).await
+    }
+
+    pub async fn fleet(&self) -> Result<Fleet, Error> {
+        self.get("/v1/fleet").await
+    }
+
+    /// The grid's own machines, each asked how it is.
+    pub async fn cluster(&self) -> Result<Cluster, Error> {
+        let mut cluster: Cluster = self.get("/v1/cluster").await?;
+        tokio::join!(
+            join_all(cluster.coordinators.iter_mut().map(|node| self.check_coordinator(node))),
+            join_all(cluster.notaries.iter_mut().map(|node| self.check_notary(node))),
+        );
+        cluster.store = Some(StoreHealth::sum(cluster.notaries.iter().map(|node| node.store)));
+        Ok(cluster)
+    }
+
+    async fn check_notary(&self, node: &mut NodeHealth) {
+        let request = self.http.get(format!("{}{HEALTH_PATH}", node.url)).timeout(HEALTH_TIMEOUT);
+        let asking = async { Ok::<Health, Miss>(send(request).await?.json().await?) };
+        let answer = asking.await;
+        node.revision = answer.as_ref().ok().map(|health| health.revision);
+        (node.state, node.detail, node.store) = match answer {
+            Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
+            Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
+            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
+            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why), None),
+        };
+    }
+
+    async fn check_coordinator(&self, node: &mut NodeHealth) {
+        let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
+        let answer = send(request).await;
+        node.revision = answer.as_ref().ok().and_then(|answer| header(answer, REVISION_HEADER)?.parse().ok());
+        (node.state, node.detail) = match answer {
+            Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
+            Ok(_) => (NodeState::Ready, None),
+            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
+            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why)),
+        };
+    }
+
+    /// Raises the grid's format, unless some coordinator or notary is offline or lacks it.
+    pub async fn activate(&self, format: u32) -> Result<Activation, Error> {
+        self.post("/v1/cluster/format", &Activation { format }).await
+    }
+
+    /// The workers that are online, by account, and the coordinators that could not be asked for theirs.
+    pub async fn workers(&self) -> Result<(Vec<OnlineWorker>, Vec<String>), Error> {
+        let Cluster { coordinators, .. } = self.get("/v1/cluster").await?;
+        let ask = async |node: &NodeHealth| {
+            let request = self.http.get(format!("{}/v1/workers", node.url)).bearer_auth(&self.token);
+            Ok::<Vec<OnlineWorker>, Miss>(send(request.timeout(PATIENCE)).await?.json().await?)
+        };
+        let (mut workers, mut silent) = (Vec::new(), Vec::new());
+        for (node, reply) in coordinators.iter().zip(join_all(coordinators.iter().map(ask)).await) {
+            match reply {
+                Ok(found) => workers.extend(found),
+                Err(why) => silent.push(format!("{}: {why}", node.name)),
+            }
+        }
+        // A worker that has just moved may still be known to its old coordinator.
+        workers
+            .sort_by_cached_key(|worker| (worker.account.clone(), worker.id, Reverse(worker.connected_at)));
+        workers.dedup_by_key(|worker| worker.id);
+        Ok((workers, silent))
+    }
+
+    /// Forces recovery on every coordinator that can be reached, and says how each took it.
+    pub async fn force_recovery(&self) -> Vec<(String, Result<(), String>)> {
+        let force = async |url: &String| {
+            let request = self.http.post(format!("{url}/v1/admin/recover")).bearer_auth(&self.token);
+            send(request.timeout(PATIENCE)).await.map(drop).map_err(|miss| miss.to_string())
+        };
+        let urls = self.coordinators.known.urls();
+        urls.iter().cloned().zip(join_all(urls.iter().map(force)).await).collect()
+    }
+
+    pub async fn accounts(&self) -> Result<Vec<Account>, Error> {
+        self.get("/v1/accounts").await
+    }
+
+    pub async fn convictions(&self) -> Result<Vec<Conviction>, Error> {
+        self.get("/v1/convictions").await
+    }
+
+    pub async fn pardon(&self, account: &str) -> Result<(), Error> {
+        self.post("/v1/pardons", &Pardon { account: account.into() }).await
+    }
+
+    /// Turns away every worker of an account, until [`pardon`](Self::pardon).
+    pub async fn suspend(&self, account: &str) -> Result<(), Error> {
+        self.post("/v1/suspensions", &Suspension { account: account.into() }).await
+    }
+
+    /// Changes how an account appears on the public page.
+    pub async fn edit_account(&self, edit: &AccountEdit) -> Result<(), Error> {
+        self.post("/v1/accounts/edit", edit).await
+    }
+
+    /// How the project describes itself.
+    pub async fn project(&self) -> Result<Project, Error> {
+        self.get("/v1/project").await
+    }
+
+    /// Replaces the project's description.
+    pub async fn set_project(&self, project: &Project) -> Result<(), Error> {
+        self.post("/v1/project", project).await
+    }
+
+    /// The pending requests for accounts, oldest first.
+    pub async fn account_requests(&self) -> Result<Vec<PendingRequest>, Error> {
+        self.get("/v1/requests").await
+    }
+
+    /// Gives each request an account, unless it has been declined.
+    pub async fn approve_requests(&self, ids: &[Hash]) -> Result<Vec<ApprovedRequest>, Error> {
+        let mut approved = Vec::new();
+        for batch in ids.chunks(PendingRequest::BATCH_MAX) {
+            approved.append(&mut self.post("/v1/requests/approve", &batch).await?);
+        }
+        Ok(approved)
+    }
+
+    /// Forgets requests, unless they have been approved.
+    pub async fn decline_requests(&self, ids: &[Hash]) -> Result<(), Error> {
+        for batch in ids.chunks(PendingRequest::BATCH_MAX) {
+            let () = self.post("/v1/requests/decline", &batch).await?;
+        }
+        Ok(())
+    }
+
+    /// One invitation for each of `accounts`, in order.
+    pub async fn invite(
+        &self,
+        accounts: impl IntoIterator<Item = String>,
+        expires_in: Option<Duration>,
+    ) -> Result<Vec<IssuedInvitation>, Error> {
+        let expires_in_s = expires_in.map(|lifetime| lifetime.as_secs());
+        let invitation =
+            |account| NewInvitation { account, expires_in_s, secret: Some(Hash(rand::random())) };
+        let invitations: Vec<_> = accounts.into_iter().map(invitation).collect();
+        let mut issued = Vec::new();
+        for batch in invitations.chunks(NewInvitation::BATCH_MAX) {
+            issued.append(&mut self.post("/v1/invitations", &batch).await?);
+        }
+        Ok(issued)
+    }
+
+    pub async fn invitations(&self) -> Result<Vec<InvitationInfo>, Error> {
+        self.get("/v1/invitations").await
+    }
+
+    pub async fn revoke_invitation(&self, id: Hash) -> Result<(), Error> {
+        self.delete(&format!("/v1/invitations/{id}")).await
+    }
+
+    pub async fn create_token(&self, name: &str, scope: Scope) -> Result<IssuedToken, Error> {
+        let token = NewToken { name: name.into(), scope, secret: Some(Hash(rand::random())) };
+        self.post("/v1/tokens", &token).await
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.get("/v1/tokens").await
+    }
+
+    pub async fn revoke_token(&self, id: Hash) -> Result<(), Error> {
+        self.delete(&format!("/v1/tokens/{id}")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.call(Method::GET, path, Bytes::new(), Duration::ZERO).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), Error> {
+        self.call(Method::DELETE, path, Bytes::new(), Duration::ZERO).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).expect("our own types always serialize");
+        let expected = Duration::from_secs_f64(body.len() as f64 / SLOW_LINK_BYTES_PER_S);
+        self.call(Method::POST, path, body.into(), expected).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        expected: Duration,
+    ) -> Result<T, Error> {
+        let request = |url: &str| {
+            let request = self.http.request(method.clone(), format!("{url}{path}")).bearer_auth(&self.token);
+            let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+            async move {
+                let response = request.send().await?;
+                header(&response, COORDINATORS_HEADER).inspect(|list| self.coordinators.known.learn(list));
+                Ok(successful(response).await?.json().await?)
+            }
+        };
+        self.coordinators.ask(expected, PATIENCE, request).await
+    }
+}
+
+fn header<'a>(response: &'a reqwest::Response, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+fn parse_url(text: &str) -> Result<String, Error> {
+    match Url::parse(text.trim()) {
+        Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(url.as_str().trim_end_matches('/').into()),
+        _ => Err(Error::Settings(format!("\"{text}\" is not a URL like https://grid.example.org:7400"))),
+    }
+}
+
+fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
+    #[expect(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
+    )]
+    let _already_chosen = rustls::crypto::ring::default_provider().install_default();
+    let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+    let builder = match ca {
+        Some(path) => builder.tls_certs_only(read_certificates(&path)?),
+        None if uses_tls => builder,
+        // Reading the system's authorities is slow, and fails on a machine that has none.
+        None => builder.tls_certs_only([]),
+    };
+    builder.build().map_err(|error| Error::Settings(format!("cannot set up TLS ({error}); try --ca FILE")))
+}
+
+fn read_certificates(path: &std::path::Path) -> Result<Vec<Certificate>, Error> {
+    let unusable = |why: String| Error::Settings(format!("the certificate file {}: {why}", path.display()));
+    let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+    let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+    certificates.ok_or_else(|| unusable("it holds no PEM certificate".into()))
+}

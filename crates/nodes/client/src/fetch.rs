@@ -1,0 +1,222 @@
+//! Downloading a result.
+//!
+//! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
+//! arrives and a notary with a rotten copy is simply passed over.
+
+mod staging;
+
+use std::{fs, io, path::Path};
+
+use anyhow::{Context, bail, ensure};
+use assay_api::{
+    SignedReceipt,
+    notary::{BATCH_FILES_MAX, file_path, files_path},
+};
+use assay_commitment::{NodeId, PieceRef};
+use assay_dataflow::{JobId, Listing, ResultFile};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use reqwest::{Method, Response};
+use tokio::io::{AsyncWriteExt, BufWriter};
+
+use self::staging::{Staging, is_vacant};
+use crate::{
+    Client, Selection,
+    error::{Miss, send},
+    notaries::{Direction, Notaries, Notary},
+    verify::verify_files,
+};
+
+/// Small files travel together, up to this much a request.
+const BATCH_BYTES: u64 = 8 << 20;
+const BATCHES_IN_FLIGHT: usize = 8;
+
+impl Client {
+    /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or this very result.
+    pub async fn fetch(
+        &self,
+        job: JobId,
+        out: &Path,
+        pinned: Option<NodeId>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<SignedReceipt> {
+        self.fetch_selection(job, &Selection::default(), out, pinned, progress).await
+    }
+
+    /// As [`Client::fetch`], but downloads only some files. The receipt still lists them all.
+    pub async fn fetch_selection(
+        &self,
+        job: JobId,
+        selection: &Selection,
+        out: &Path,
+        pinned: Option<NodeId>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<SignedReceipt> {
+        let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_pass(job))?;
+        signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
+        ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
+        if !is_vacant(out).with_context(|| format!("cannot write to {}", out.display()))? {
+            return match verify_files(out, selection, pinned) {
+                Ok(present) if present.receipt.signature == signed.signature => Ok(present.receipt),
+                _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
+            };
+        }
+
+        let notaries = Notaries::new(self, job, Direction::Download, admission);
+        let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
+        let selected = selection.apply(listing.files())?;
+        progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());
+        let cannot_write = || format!("cannot write the result to {}", out.display());
+        let staging = Staging::create(out, &selected).with_context(cannot_write)?;
+        let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
+            let written = notaries.run(|notary| get_files(notary, job, files, &staging.dir, progress));
+            written.await?.with_context(cannot_write)
+        };
+        let downloads: Vec<_> = batches(&selected).map(download).collect();
+        stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
+
+        signed.files = listing.files().to_vec();
+        staging.publish(&signed).with_context(cannot_write)?;
+        Ok(signed)
+    }
+}
+
+fn batches(mut files: &[ResultFile]) -> impl Iterator<Item = &[ResultFile]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |file: &&ResultFile| {
+            bytes += file.piece.bytes;
+            bytes <= BATCH_BYTES
+        };
+        let count = files.iter().take(BATCH_FILES_MAX).take_while(has_room).count().max(1);
+        files.split_off(..count)
+    })
+}
+
+fn corrupt(what: &str) -> Miss {
+    Miss::Silence(format!("its copy of {what} does not match the receipt"))
+}
+
+async fn get_listing(notary: Notary, job: JobId, name: PieceRef) -> Result<Listing, Miss> {
+    let mut body = Body::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
+    let listing = Listing::decode(&body.gather(name, "the listing").await?);
+    listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))
+}
+
+/// The grid checked these paths at submission. With no pinned key, though, anybody may have signed them.
+fn stays_inside(listing: &Listing) -> bool {
+    let is_plain = |part| matches!(part, std::path::Component::Normal(_));
+    listing.files().iter().all(|file| Path::new(&file.path).components().all(is_plain))
+}
+
+/// The inner error is our own disk's, which no other notary can cure.
+async fn get_files(
+    notary: Notary,
+    job: JobId,
+    files: &[ResultFile],
+    dir: &Path,
+    progress: &ProgressBar,
+) -> Result<io::Result<()>, Miss> {
+    let names: Vec<PieceRef> = files.iter().map(|file| file.piece).collect();
+    let mut body = Body::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
+    let mut counted = Provisional { progress, bytes: 0 };
+    let saved = match files {
+        [file] => save_one(&mut body, file, dir, &mut counted).await,
+        _ => save_batch(&mut body, files, dir, &mut counted).await,
+    };
+    match saved {
+        Ok(saved) => saved?,
+        Err(error) => return Ok(Err(error)),
+    }
+    counted.bytes = 0;
+    Ok(Ok(()))
+}
+
+/// Gathers the files in memory, so that thousands of them cost one trip to a thread that may block.
+async fn save_batch(
+    body: &mut Body,
+    files: &[ResultFile],
+    dir: &Path,
+    counted: &mut Provisional<'_>,
+) -> io::Result<Result<(), Miss>> {
+    let mut gathered = Vec::new();
+    for file in files {
+        match body.gather(file.piece, &file.path).await {
+            Ok(bytes) => gathered.push((dir.join(&file.path), bytes)),
+            Err(miss) => return Ok(Err(miss)),
+        }
+        counted.add(file.piece.bytes);
+    }
+    let write = move || gathered.into_iter().try_for_each(|(path, bytes)| fs::write(path, bytes));
+    tokio::task::spawn_blocking(write).await?.map(Ok)
+}
+
+/// Streams a file of any size.
+async fn save_one(
+    body: &mut Body,
+    file: &ResultFile,
+    dir: &Path,
+    counted: &mut Provisional<'_>,
+) -> io::Result<Result<(), Miss>> {
+    let mut disk = BufWriter::with_capacity(1 << 20, tokio::fs::File::create(dir.join(&file.path)).await?);
+    let mut hasher = blake3::Hasher::new();
+    while hasher.count() < file.piece.bytes {
+        let bytes = match body.take(file.piece.bytes - hasher.count()).await {
+            Ok(bytes) => bytes,
+            Err(miss) => return Ok(Err(miss)),
+        };
+        hasher.update(&bytes);
+        disk.write_all(&bytes).await?;
+        counted.add(bytes.len() as u64);
+    }
+    disk.flush().await?;
+    Ok(if file.piece.hash == hasher.finalize().into() { Ok(()) } else { Err(corrupt(&file.path)) })
+}
+
+/// A response that holds several files, end to end.
+struct Body {
+    response: Response,
+    unread: Bytes,
+}
+
+impl Body {
+    fn new(response: Response) -> Self {
+        Self { response, unread: Bytes::new() }
+    }
+
+    async fn gather(&mut self, name: PieceRef, what: &str) -> Result<Vec<u8>, Miss> {
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < name.bytes {
+            bytes.extend_from_slice(&self.take(name.bytes - bytes.len() as u64).await?);
+        }
+        if PieceRef::of(&bytes) == name { Ok(bytes) } else { Err(corrupt(what)) }
+    }
+
+    async fn take(&mut self, bytes_max: u64) -> Result<Bytes, Miss> {
+        if self.unread.is_empty() {
+            let cut_short = || Miss::Silence("its reply was cut short".into());
+            self.unread = self.response.chunk().await?.ok_or_else(cut_short)?;
+        }
+        Ok(self.unread.split_to(bytes_max.min(self.unread.len() as u64) as usize))
+    }
+}
+
+/// Progress that is taken back if its transfer has to start again.
+struct Provisional<'a> {
+    progress: &'a ProgressBar,
+    bytes: u64,
+}
+
+impl Provisional<'_> {
+    fn add(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.progress.inc(bytes);
+    }
+}
+
+impl Drop for Provisional<'_> {
+    fn drop(&mut self) {
+        self.progress.dec(self.bytes);
+    }
+}

@@ -1,0 +1,143 @@
+//! A job's input, looked at before anything is asked of the grid.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use assay_program::InputFile;
+use indicatif::ProgressBar;
+
+const BUCKET_SCHEME: &str = "s3://";
+const STDIN: &str = "-";
+
+#[derive(Clone)]
+pub enum Input {
+    Files(Vec<LocalFile>),
+    /// `s3://` URLs. Notaries read them, so they never pass through this machine.
+    Bucket(Vec<String>),
+}
+
+/// A file or a pipe on this machine.
+#[derive(Clone)]
+pub struct LocalFile {
+    file: InputFile,
+    /// `None` for a pipe.
+    pub bytes: Option<u64>,
+    /// The first byte, which tells a planner the format.
+    pub head: Vec<u8>,
+}
+
+impl Input {
+    /// `-` is the standard input, and `@LIST` stands for the names in the file `LIST`, one a line.
+    pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {
+        let names = expand_lists(names)?;
+        ensure!(
+            names.iter().filter(|name| **name == *STDIN).count() < 2,
+            "the standard input can be read only once"
+        );
+        let urls = names.iter().flat_map(|name| name.to_str()).filter(|name| name.starts_with(BUCKET_SCHEME));
+        let urls: Vec<String> = urls.map(String::from).collect();
+        warn_of_repeats(&names);
+        match urls.len() {
+            0 => names.iter().map(|path| LocalFile::inspect(path)).collect::<Result<_, _>>().map(Self::Files),
+            all if all == names.len() => Ok(Self::Bucket(urls)),
+            _ => {
+                bail!("a job reads either local files or {BUCKET_SCHEME} URLs; copy the files to the bucket")
+            }
+        }
+    }
+}
+
+/// Naming a file twice doubles its counts. That is seldom meant, but it is allowed.
+fn warn_of_repeats(names: &[PathBuf]) {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        if !seen.insert(fs::canonicalize(name).unwrap_or_else(|_| name.clone())) {
+            eprintln!("warning: {} is given more than once, and will be counted each time", name.display());
+        }
+    }
+}
+
+fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    let mut expanded = Vec::new();
+    for name in names {
+        let Some(list) = name.to_str().and_then(|name| name.strip_prefix('@')) else {
+            expanded.push(name.clone());
+            continue;
+        };
+        let text = fs::read_to_string(list).with_context(|| format!("cannot read the list {list}"))?;
+        ensure!(!text.trim().is_empty(), "the list {list} names no file");
+        expanded.extend(text.lines().filter(|line| !line.trim().is_empty()).map(PathBuf::from));
+    }
+    Ok(expanded)
+}
+
+impl LocalFile {
+    pub fn inspect(path: &Path) -> anyhow::Result<Self> {
+        if path == STDIN {
+            let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));
+            return Ok(Self { file, bytes: None, head: Vec::new() });
+        }
+        if !path.exists()
+            && let Some(advice) = path.to_str().and_then(advice_on_remote)
+        {
+            bail!("cannot read {}: {advice}", path.display());
+        }
+        let unreadable = || format!("cannot read {}", path.display());
+        ensure!(!path.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
+        let (file, mut head) = (InputFile::at(path).with_context(unreadable)?, Vec::new());
+        // What is read from a pipe is gone, so a pipe is left alone until its turn.
+        if file.bytes().is_some() {
+            file.open().and_then(|file| file.take(1).read_to_end(&mut head)).with_context(unreadable)?;
+        }
+        Ok(Self { bytes: file.bytes(), file, head })
+    }
+
+    /// The same file, under another name in messages and on the receipt.
+    pub(crate) fn named(mut self, name: String) -> Self {
+        self.file.name = name;
+        self
+    }
+
+    /// The file as a program reads it, advancing `progress` as it does.
+    pub fn counted(&self, progress: &ProgressBar) -> InputFile {
+        let (reading, warning) = (progress.clone(), progress.clone());
+        self.file
+            .clone()
+            .on_progress(move |bytes| reading.inc(bytes))
+            .on_warning(move |text| warn(&warning, &text))
+    }
+}
+
+/// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
+fn advice_on_remote(name: &str) -> Option<String> {
+    if ["http://", "https://", "ftp://"].iter().any(|scheme| name.starts_with(scheme)) {
+        return Some(format!("assay does not download. Use a pipe: <(curl -fsSL {name})"));
+    }
+    let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
+    let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
+    is_run.then(|| {
+        format!("there is no such file. For an SRA run, use a pipe: <(fasterq-dump --fasta-unsorted --stdout {name})")
+    })
+}
+
+/// Gives a bar the size of the input, or has it count without one if there is a pipe.
+pub(crate) fn set_length(progress: &ProgressBar, sizes: impl Iterator<Item = Option<u64>>) {
+    match sizes.sum() {
+        Some(bytes) => progress.set_length(bytes),
+        None => {
+            progress.unset_length();
+            let style = progress.style().template("{prefix:>10} {bytes}  {bytes_per_sec}");
+            progress.set_style(style.expect("our own template"));
+        }
+    }
+}
+
+/// Shows a warning about the input, without tearing the progress bar.
+pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
+    progress.suspend(|| eprintln!("warning: {warning}"));
+}

@@ -1,0 +1,127 @@
+//! What the submit path needs to know about a kind of job, and the answers for Tidewater and for users' own.
+
+use assay_api::Fleet;
+use assay_commitment::{Piece, PieceRef};
+use assay_dataflow::Pipeline;
+use assay_program::Cutting;
+use assay_sandbox::UserPipeline;
+use assay_tidewater::{Params, plan};
+
+/// A file's size, unless it is a pipe, and its first byte if it has one.
+pub type Sample = (Option<u64>, Vec<u8>);
+
+/// A pipeline is planned in two steps, because notaries tally the input while it is still being cut.
+pub trait Plan: Send + Sync {
+    /// The pipeline for about this much input, before it is cut.
+    fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline;
+
+    /// How to cut. It must depend on nothing else, so that a resumed upload is cut as before.
+    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting;
+
+    /// Puts the parts in the order that the job reads them in. It too must depend on nothing else.
+    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
+        parts
+    }
+
+    /// The pipeline for the parts that were really cut.
+    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
+
+    /// The user's choices that the program's parameters do not show. A retry must make the same ones.
+    fn choices(&self) -> String;
+
+    /// A low estimate of the bytes that the upload will store, by which a grid can refuse it at once if it cannot fit in
+    /// the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
+    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+        let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
+        files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
+    }
+
+    /// The bytes of the program's attachments, in order.
+    fn attachments(&self) -> &[Piece] {
+        &[]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TidewaterPlan {
+    pub params: Params,
+    pub widths: plan::Overrides,
+}
+
+impl Plan for TidewaterPlan {
+    fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline {
+        match pipes(input) {
+            0 => plan::draft(self.params, bases(input), narrow(fleet), self.widths).pipeline,
+            _ => plan::draft_for_pipes(self.params, narrow(fleet), self.widths),
+        }
+    }
+
+    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting {
+        let part_bytes = plan::part_bytes(draft, bases(input));
+        match pipes(input) {
+            0 => Cutting::new(part_bytes),
+            pipes => Cutting {
+                pipe_growth: plan::pipe_growth(draft, pipes),
+                ..Cutting::new(part_bytes.max(plan::PIPE_PART_BYTES_MIN))
+            },
+        }
+    }
+
+    fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
+        plan::interleave(parts, |part| part.bytes)
+    }
+
+    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
+        match pipes(input) {
+            0 => plan::finish(draft, self.widths, part_sizes),
+            _ => plan::finish_for_pipes(draft, self.params, narrow(fleet), self.widths, part_sizes),
+        }
+    }
+
+    /// Four bases pack into a byte. But their number is a guess, which long names and poor compression can make three
+    /// times too high.
+    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+        bases(input) / 4 / 3
+    }
+
+    fn choices(&self) -> String {
+        format!("{:?}", [self.widths.mappers, self.widths.reducers, self.widths.graph_tasks])
+    }
+}
+
+fn narrow(fleet: Fleet) -> plan::Fleet {
+    let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
+    plan::Fleet { workers: narrow(fleet.workers), cores: narrow(fleet.cores) }
+}
+
+/// In the files, leaving out the pipes.
+fn bases(input: &[Sample]) -> u64 {
+    input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
+}
+
+pub(crate) fn pipes(input: &[Sample]) -> usize {
+    input.iter().filter(|(bytes, _)| bytes.is_none()).count()
+}
+
+/// The user has chosen every width, and the size of a part too, so there is nothing left to plan.
+impl Plan for UserPipeline {
+    fn draft(&self, _: &[Sample], _: Fleet) -> Pipeline {
+        self.draft.clone()
+    }
+
+    fn cutting(&self, _: &Pipeline, _: &[Sample]) -> Cutting {
+        Cutting::new(self.part_bytes)
+    }
+
+    fn finish(&self, _: &Pipeline, _: &[Sample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
+        Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..self.draft.clone() }
+    }
+
+    fn choices(&self) -> String {
+        serde_json::to_string(&self.draft.stages).expect("stages always serialize")
+    }
+
+    fn attachments(&self) -> &[Piece] {
+        &self.attachments
+    }
+}

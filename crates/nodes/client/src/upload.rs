@@ -1,0 +1,175 @@
+//! Getting a job's input into the store.
+//!
+//! Every core cuts while several parts travel to each notary. Memory is bounded by the parts being filled and those
+//! in flight, whatever the size of the input.
+
+mod import;
+mod window;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_api::{
+    Cause, Upload,
+    notary::{attachment_path, part_path},
+};
+use assay_commitment::{Piece, PieceRef, Signed};
+use assay_dataflow::JobId;
+use assay_program::{CutError, Cutting, InputSummary, PartPlace, Program};
+use assay_protocol::Saved;
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
+use indicatif::ProgressBar;
+use reqwest::Method;
+use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+
+use self::window::Window;
+use crate::{
+    Client, Error, LocalFile,
+    error::{Miss, send},
+    notaries::{Direction, Notaries, Notary},
+};
+
+/// A side input's pieces are 64 MiB each.
+const ATTACHMENTS_AT_ONCE: usize = 4;
+/// Below this size a part is sent in about one round trip, which is what it costs to ask whether it is saved.
+const ASK_FIRST_BYTES: u64 = 16 << 10;
+// A pipe begins with many small parts, however long it is, and a resumed upload must not send those again.
+const _: () = assert!(2 * ASK_FIRST_BYTES <= assay_tidewater::plan::PIPE_PART_BYTES_MIN as u64);
+/// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+type Slip = Signed<Saved>;
+
+/// Threads that cut files into parts, no faster than they are taken. They stop when this is dropped.
+pub(crate) struct Cutter {
+    parts: mpsc::Receiver<Part>,
+    thread: JoinHandle<Result<Vec<InputSummary>, CutError>>,
+}
+
+struct Part {
+    place: PartPlace,
+    name: PieceRef,
+    bytes: Bytes,
+}
+
+impl Cutter {
+    pub fn start(
+        program: Arc<dyn Program>,
+        files: &[LocalFile],
+        cutting: Cutting,
+        read: &ProgressBar,
+    ) -> Self {
+        let files: Vec<_> = files.iter().map(|file| file.counted(read)).collect();
+        let (sender, parts) = mpsc::channel(1);
+        let thread = tokio::task::spawn_blocking(move || {
+            program.cut(&files, &cutting, &|place, bytes| {
+                let part = Part { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
+                sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
+            })
+        });
+        Self { parts, thread }
+    }
+
+    /// The parts' names, with nothing uploaded.
+    pub async fn names(mut self) -> anyhow::Result<Vec<PieceRef>> {
+        let names: BTreeMap<_, _> = self.parts().map(|part| (part.place, part.name)).collect().await;
+        self.thread.await??;
+        Ok(names.into_values().collect())
+    }
+
+    fn parts(&mut self) -> impl Stream<Item = Part> {
+        stream::poll_fn(|context| self.parts.poll_recv(context))
+    }
+}
+
+pub(crate) struct Uploader {
+    job: JobId,
+    notaries: Notaries,
+    progress: ProgressBar,
+    /// Whether any of the input is in the store. From then on there is something to lose by giving up.
+    has_begun: AtomicBool,
+    /// Whether the user has been told of the present outage.
+    is_waiting: AtomicBool,
+}
+
+impl Uploader {
+    pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
+        let notaries = Notaries::new(client, upload.id, Direction::Upload, upload.admission.clone());
+        let (has_begun, is_waiting) = Default::default();
+        Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
+    }
+
+    pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<Slip>> {
+        let attach = async |piece: &Piece| -> anyhow::Result<Slip> {
+            let (path, bytes) = (attachment_path(self.job, piece.name()), piece.to_bytes()?);
+            Ok(self.notaries.run(|notary| put(notary, &path, bytes.clone())).await?)
+        };
+        let mut slips = Vec::new();
+        for batch in attachments.chunks(ATTACHMENTS_AT_ONCE) {
+            slips.extend(try_join_all(batch.iter().map(attach)).await?);
+        }
+        Ok(slips)
+    }
+
+    pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
+        let window = Window::new(self.notaries.urls().len());
+        // The next part is not taken from the cutter until this one has room.
+        let admitted =
+            cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
+        let saving = admitted.map(|(Part { place, name, bytes }, room)| async move {
+            let _room = room;
+            Ok::<_, Error>((place, self.save(name, bytes).await?))
+        });
+        // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
+        let slips: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
+        Ok((slips.into_values().collect(), cutter.thread.await??))
+    }
+
+    async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<Slip, Error> {
+        let path = part_path(self.job, name);
+        let save = |notary: Notary| async {
+            if name.bytes >= ASK_FIRST_BYTES {
+                match send(notary.request(Method::GET, &path)).await {
+                    Err(Miss::Problem(problem)) if problem.cause == Cause::NotFound => {}
+                    saved => return Ok(saved?.json().await?),
+                }
+            }
+            put(notary, &path, bytes.clone()).await
+        };
+        self.outlasting_outages(|| self.notaries.run_for(Some(name.hash), save)).await
+    }
+
+    /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.
+    pub async fn outlasting_outages<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        transfer: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        loop {
+            let error = match transfer().await {
+                Ok(done) => {
+                    self.has_begun.store(true, Relaxed);
+                    self.is_waiting.store(false, Relaxed);
+                    return Ok(done);
+                }
+                Err(error) if error.is_transient() && self.has_begun.load(Relaxed) => error,
+                Err(error) => return Err(error),
+            };
+            if !self.is_waiting.swap(true, Relaxed) {
+                self.progress.suspend(|| eprintln!("{error}\nWhat was uploaded is safe. Waiting to go on."));
+            }
+            sleep(OUTAGE_RETRY_DELAY).await;
+        }
+    }
+}
+
+async fn put(notary: Notary, path: &str, bytes: Bytes) -> Result<Slip, Miss> {
+    Ok(send(notary.request(Method::PUT, path).body(bytes)).await?.json().await?)
+}

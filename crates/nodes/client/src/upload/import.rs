@@ -1,0 +1,128 @@
+//! Having the notaries read a job's input from a bucket, a share each.
+//!
+//! Any notary cuts a share into the same parts. So if one dies, another takes its share when it has done its own, and
+//! skips the parts that were saved.
+
+use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed};
+
+use anyhow::ensure;
+use assay_api::{
+    Cause,
+    notary::{Import, Imported, import_path},
+};
+use assay_program::{InputSummary, Share};
+use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
+use reqwest::Method;
+use tokio::sync::Mutex;
+use tokio_util::{
+    codec::{FramedRead, LinesCodec},
+    io::StreamReader,
+};
+
+use super::{Slip, Uploader};
+use crate::{
+    error::{Error, Miss, send},
+    input::warn,
+    notaries::Notary,
+};
+
+/// The last line of an import describes every file.
+const NEWS_BYTES_MAX: usize = 64 << 20;
+
+type Saved = (Vec<Slip>, Vec<InputSummary>);
+
+impl Uploader {
+    /// The size of objects in a bucket.
+    pub async fn measure(&self, urls: &[String]) -> anyhow::Result<u64> {
+        let import = Import { urls: urls.into(), part_bytes: 1, share: None };
+        let first_news = |notary| async {
+            match next_news(&mut self.start_import(notary, &import).await?).await? {
+                Imported::Progress { total_bytes, .. } => Ok(total_bytes),
+                _ => Err(Miss::Silence("it did not say how large the input is".into())),
+            }
+        };
+        Ok(self.notaries.run(first_news).await?)
+    }
+
+    /// Imports objects that were `measured` to have this many bytes.
+    pub async fn import(
+        &self,
+        urls: &[String],
+        part_bytes: usize,
+        measured: Option<u64>,
+    ) -> anyhow::Result<Saved> {
+        // A notary runs one import at a time for a submitter.
+        let turns: BTreeMap<_, _> =
+            self.notaries.urls().iter().map(|url| (url.clone(), Mutex::new(()))).collect();
+        let count = turns.len().max(1) as u16;
+        let import_share = |index| {
+            let share = Some(Share { index, count });
+            self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &turns)
+        };
+        let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
+
+        // Shares fit together only if every notary saw the same objects.
+        let changed = "the objects in the bucket changed while they were imported";
+        let (mut slips, mut files) = shares.next().expect("there is a share");
+        for (more_slips, more_of_files) in shares {
+            ensure!(
+                files.iter().map(|file| &file.name).eq(more_of_files.iter().map(|file| &file.name)),
+                changed
+            );
+            files.iter_mut().zip(&more_of_files).for_each(|(file, more)| file.add(more));
+            slips.extend(more_slips);
+        }
+        ensure!(measured == Some(files.iter().map(|file| file.bytes).sum()), changed);
+        Ok((slips, files))
+    }
+
+    async fn import_share(
+        &self,
+        import: Import,
+        turns: &BTreeMap<String, Mutex<()>>,
+    ) -> Result<Saved, Error> {
+        let follow = |notary: Notary| async {
+            let _turn = turns[notary.url()].lock().await;
+            let mut shown_bytes = 0;
+            let outcome = self.follow(notary, &import, &mut shown_bytes).await;
+            outcome.inspect_err(|_| self.progress.dec(shown_bytes))
+        };
+        self.outlasting_outages(|| self.notaries.run(follow)).await
+    }
+
+    async fn follow(&self, notary: Notary, import: &Import, shown_bytes: &mut u64) -> Result<Saved, Miss> {
+        let (mut news, mut slips) = (self.start_import(notary, import).await?, BTreeMap::new());
+        loop {
+            match next_news(&mut news).await? {
+                Imported::Warning(warning) => warn(&self.progress, &warning),
+                Imported::Progress { read_bytes, .. } => {
+                    self.progress.inc(read_bytes.saturating_sub(*shown_bytes));
+                    *shown_bytes = read_bytes;
+                }
+                Imported::Part(place, slip) => {
+                    self.has_begun.store(true, Relaxed);
+                    slips.insert(place, slip);
+                }
+                Imported::Done(inputs) => return Ok((slips.into_values().collect(), inputs)),
+                Imported::Failed { error, retry } => {
+                    let cause = if retry { Cause::Unavailable } else { Cause::Invalid };
+                    return Err(Miss::Problem(cause.because(error)));
+                }
+            }
+        }
+    }
+
+    async fn start_import(&self, notary: Notary, import: &Import) -> Result<impl Lines + use<>, Miss> {
+        let response = send(notary.request(Method::POST, &import_path(self.job)).json(import)).await?;
+        let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
+        Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(NEWS_BYTES_MAX)).map(Result::ok))
+    }
+}
+
+trait Lines: Stream<Item = Option<String>> + Unpin {}
+impl<S: Stream<Item = Option<String>> + Unpin> Lines for S {}
+
+async fn next_news(lines: &mut impl Lines) -> Result<Imported, Miss> {
+    let news = lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
+    news.ok_or_else(|| Miss::Silence("the import was cut short".into()))
+}

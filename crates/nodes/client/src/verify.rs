@@ -1,0 +1,143 @@
+//! Checking a fetched result, with no network.
+//!
+//! The grid key signs the receipt, the receipt pins the listing, and the listing pins every file. The folder must
+//! hold those files, and nothing that could be taken for one of them. The root is then worked out again from the files
+//! themselves, so it means the same as one from `assay reference`.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use assay_api::{BadReceipt, RECEIPT_FILE, SignedReceipt};
+use assay_commitment::{Hash, NodeId, PieceRef};
+use assay_dataflow::ResultFile;
+use walkdir::WalkDir;
+
+use crate::{BadSelection, Selection};
+
+/// What a check of a folder found.
+#[derive(Debug)]
+pub struct Verified {
+    /// The genuine receipt, which lists every file of the result.
+    pub receipt: SignedReceipt,
+    /// How many of those files were checked: all, unless a [`Selection`] said otherwise.
+    pub files: usize,
+    /// What else is at the top of the folder, such as an export. Nothing vouches for it.
+    pub unrelated: Vec<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Rejection {
+    #[error("there is no {RECEIPT_FILE} in {}; name a folder that `assay job fetch` wrote", .0.display())]
+    NoReceipt(PathBuf),
+    #[error("{RECEIPT_FILE} is not genuine: {0}")]
+    Receipt(BadReceipt),
+    #[error("{} is missing", .0.display())]
+    Missing(PathBuf),
+    #[error("{} was changed", .0.display())]
+    Changed(PathBuf),
+    #[error("{} is not part of the result", .0.display())]
+    Added(PathBuf),
+    #[error("the files have root {found}, but the receipt says {signed}")]
+    Root { found: Hash, signed: Hash },
+    #[error("the files have no root: {0}")]
+    Rootless(assay_tidewater::Error),
+    #[error("cannot read {}: {}", .0.display(), .1)]
+    Unreadable(PathBuf, io::Error),
+    #[error(transparent)]
+    Selection(#[from] BadSelection),
+}
+
+/// Returns the receipt of the result in `dir`, if not one byte of the result has been changed, removed or added.
+pub fn verify(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
+    verify_selection(dir, &Selection::default(), pinned).map(|verified| verified.receipt)
+}
+
+/// As [`verify`], but only the selected files must be there. Any others of the result that are there must be right too.
+pub fn verify_selection(
+    dir: &Path,
+    selection: &Selection,
+    pinned: Option<NodeId>,
+) -> Result<Verified, Rejection> {
+    let verified = verify_files(dir, selection, pinned)?;
+    let SignedReceipt { receipt, files, .. } = &verified.receipt;
+    let found = match receipt.program.name.as_str() {
+        // The k-mer root needs every shard. The files of a selection rest on the signed listing alone.
+        assay_tidewater::NAME if verified.files < files.len() => return Ok(verified),
+        assay_tidewater::NAME => assay_tidewater::root_of(dir).map_err(Rejection::Rootless)?,
+        // Any other program's root is the listing's hash, which has just been worked out again.
+        _ => receipt.listing.hash,
+    };
+    if found == receipt.root { Ok(verified) } else { Err(Rejection::Root { found, signed: receipt.root }) }
+}
+
+pub(crate) fn verify_files(
+    dir: &Path,
+    selection: &Selection,
+    pinned: Option<NodeId>,
+) -> Result<Verified, Rejection> {
+    let bytes = fs::read(dir.join(RECEIPT_FILE)).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Rejection::NoReceipt(dir.into()),
+        _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
+    })?;
+    let receipt = SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)?;
+    let Contents { absent, unrelated } = Contents::of(dir, &receipt)?;
+    let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
+    if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
+        return Err(Rejection::Missing(file.path.clone().into()));
+    }
+    let present: Vec<_> = receipt.files.iter().filter(|file| !is_absent(file)).collect();
+    for file in &present {
+        let path = dir.join(&file.path);
+        if name_of(&path).map_err(|error| Rejection::Unreadable(path, error))? != file.piece {
+            return Err(Rejection::Changed(file.path.clone().into()));
+        }
+    }
+    Ok(Verified { files: present.len(), unrelated, receipt })
+}
+
+/// How the names in a folder differ from those in its receipt.
+struct Contents {
+    absent: BTreeSet<PathBuf>,
+    unrelated: Vec<PathBuf>,
+}
+
+impl Contents {
+    /// Links are refused: what one points to can change after the check, or on the way to a reader.
+    ///
+    /// A k-mer result has three fixed names at its top, so its owner may keep other things beside them. A pipeline's
+    /// files may be numbered there, and one more would be read along with them by `cat out-*`, so it gets no such leave.
+    fn of(dir: &Path, signed: &SignedReceipt) -> Result<Self, Rejection> {
+        let listed = signed.files.iter().map(|file| Path::new(&file.path));
+        let files: BTreeSet<&Path> = listed.chain([Path::new(RECEIPT_FILE)]).collect();
+        let folders: BTreeSet<&Path> = files.iter().flat_map(|path| path.ancestors().skip(1)).collect();
+        let has_fixed_names = signed.receipt.program.name == assay_tidewater::NAME;
+        let (mut absent, mut unrelated) = (files.clone(), Vec::new());
+        let mut walk = WalkDir::new(dir).min_depth(1).sort_by_file_name().into_iter();
+        while let Some(entry) = walk.next() {
+            let entry = entry.map_err(|error| Rejection::Unreadable(dir.into(), error.into()))?;
+            let path = entry.path().strip_prefix(dir).expect("the walk stays in its folder");
+            let kind = entry.file_type();
+            if kind.is_file() && absent.remove(path) || kind.is_dir() && folders.contains(path) {
+                continue;
+            }
+            if !has_fixed_names || entry.depth() > 1 || files.contains(path) || folders.contains(path) {
+                return Err(Rejection::Added(path.into()));
+            }
+            unrelated.push(path.into());
+            if kind.is_dir() {
+                walk.skip_current_dir();
+            }
+        }
+        Ok(Self { absent: absent.into_iter().map(PathBuf::from).collect(), unrelated })
+    }
+}
+
+fn name_of(path: &Path) -> io::Result<PieceRef> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(File::open(path)?)?;
+    Ok(PieceRef { hash: hasher.finalize().into(), bytes: hasher.count() })
+}

@@ -1,0 +1,71 @@
+use std::{fs, path::Path};
+
+use assay_client::{ProgressBar, verify};
+use assay_commitment::{NodeId, SecretKey};
+use walkdir::WalkDir;
+
+use crate::fake::{Grid, JOB, Notary::*, grid_key, result_files};
+
+async fn fetch(grid: &Grid, out: &Path, pinned: Option<NodeId>) -> Result<(), String> {
+    let fetched = grid.client.fetch(JOB, out, pinned, &ProgressBar::hidden()).await;
+    fetched.map(drop).map_err(|error| format!("{error:#}"))
+}
+
+#[tokio::test]
+async fn a_result_is_fetched_whole_past_dead_frozen_and_rotten_notaries() {
+    let (grid, dir) = (Grid::with(&[Dead, Frozen, Rotten, Rotten, Good]).await, tempfile::tempdir().unwrap());
+    let out = dir.path().join("new/result");
+    fetch(&grid, &out, Some(grid_key().id())).await.unwrap();
+    for (path, bytes) in result_files() {
+        assert_eq!(fs::read(out.join(path)).unwrap(), bytes);
+    }
+    verify(&out, Some(grid_key().id())).unwrap();
+}
+
+#[tokio::test]
+async fn rotten_bytes_everywhere_leave_nothing_behind() {
+    let (grid, dir) = (Grid::with(&[Rotten]).await, tempfile::tempdir().unwrap());
+    let error = fetch(&grid, &dir.path().join("result"), None).await.unwrap_err();
+    assert!(error.ends_with("its copy of out/1.txt does not match the receipt"), "{error}");
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn another_grids_result_is_not_fetched() {
+    let (grid, dir) = (Grid::with(&[Good]).await, tempfile::tempdir().unwrap());
+    let error = fetch(&grid, dir.path(), Some(SecretKey::from_bytes([2; 32]).id())).await.unwrap_err();
+    assert!(error.contains("not by the pinned key"), "{error}");
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_fetch_can_be_repeated_but_overwrites_nothing() {
+    let (grid, dir) = (Grid::with(&[Good]).await, tempfile::tempdir().unwrap());
+    fs::create_dir_all(dir.path().join(".assay-partial/left-by-a-killed-fetch")).unwrap();
+    fetch(&grid, dir.path(), None).await.unwrap();
+    fetch(&grid, dir.path(), None).await.unwrap();
+    verify(dir.path(), None).unwrap();
+
+    fs::write(dir.path().join("empty"), "my notes").unwrap();
+    assert!(fetch(&grid, dir.path(), None).await.unwrap_err().contains("is not empty"));
+    assert_eq!(fs::read(dir.path().join("empty")).unwrap(), b"my notes");
+}
+
+/// The second would clear away what the first had gathered, and the first would then publish the rest as the whole.
+#[tokio::test]
+async fn two_fetches_cannot_share_a_folder() {
+    let (slow, fast, dir) =
+        (Grid::with(&[Stuck]).await, Grid::with(&[Good]).await, tempfile::tempdir().unwrap());
+    let second = async {
+        while WalkDir::new(&dir).into_iter().flatten().all(|entry| entry.file_name() != "out") {
+            tokio::task::yield_now().await;
+        }
+        fetch(&fast, dir.path(), None).await
+    };
+    tokio::select! {
+        first = fetch(&slow, dir.path(), None) => panic!("{first:?}"),
+        second = second => assert!(second.unwrap_err().contains("another fetch")),
+    }
+    fetch(&fast, dir.path(), None).await.unwrap();
+    verify(dir.path(), None).unwrap();
+}

@@ -1,0 +1,106 @@
+use std::fs;
+
+use assay_client::{Input, JobRequest, ProgressBar};
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::JobId;
+
+use crate::fake::{Grid, JOB, Notary::*, PART_BYTES, Verbatim};
+
+fn part(letter: u8) -> Vec<u8> {
+    vec![letter; PART_BYTES]
+}
+
+/// Submits a file with one part for each letter.
+async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
+    let dir = tempfile::tempdir()?;
+    let path = dir.path().join("input");
+    fs::write(&path, letters.bytes().flat_map(part).collect::<Vec<_>>())?;
+    let request = JobRequest {
+        plan: Box::new(Verbatim),
+        input: Input::inspect(&[path])?,
+        key: "key".into(),
+        threads: 1,
+        name: None,
+    };
+    grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await
+}
+
+fn assert_submitted_once(grid: &Grid, letters: &str) {
+    let record = grid.record.lock().unwrap();
+    let [submission] = &record.submissions[..] else { panic!("{} submissions", record.submissions.len()) };
+    let parts: Vec<_> = submission.parts.iter().map(|slip| slip.body.piece).collect();
+    assert_eq!(parts, letters.bytes().map(|letter| PieceRef::of(&part(letter))).collect::<Vec<_>>());
+    assert!(!record.abandoned);
+}
+
+#[tokio::test]
+async fn parts_are_spread_over_the_notaries_and_submitted_in_order() {
+    let grid = Grid::with(&[Good, Good, Good]).await;
+    assert_eq!(submit(&grid, "abcdefghijklmnopqrstu").await.unwrap(), JOB);
+    assert_submitted_once(&grid, "abcdefghijklmnopqrstu");
+    // Each part may go to only two of the three, and ties are broken at random, so the shares can be one off.
+    let puts: Vec<_> = grid.record.lock().unwrap().puts.values().copied().collect();
+    assert!(puts.iter().all(|puts| (6..=8).contains(puts)), "{puts:?}");
+    assert_eq!(puts.iter().sum::<usize>(), 21, "a part was sent twice");
+}
+
+#[tokio::test]
+async fn an_upload_gets_past_dead_frozen_and_full_notaries() {
+    let grid = Grid::with(&[Dead, Frozen, Full, Good]).await;
+    submit(&grid, "abcdefgh").await.unwrap();
+    assert_submitted_once(&grid, "abcdefgh");
+}
+
+#[tokio::test]
+async fn an_expired_pass_is_renewed() {
+    let grid = Grid::with(&[Good]).await;
+    grid.record.lock().unwrap().short_pass = true;
+    submit(&grid, "abc").await.unwrap();
+    assert_submitted_once(&grid, "abc");
+}
+
+#[tokio::test]
+async fn a_resumed_upload_sends_only_what_is_missing() {
+    let grid = Grid::with(&[Good]).await;
+    grid.record.lock().unwrap().store.extend(b"abd".map(|letter| (Hash::of(&part(letter)), part(letter))));
+    submit(&grid, "abcde").await.unwrap();
+    assert_submitted_once(&grid, "abcde");
+    assert_eq!(grid.record.lock().unwrap().puts[&0], 2);
+}
+
+#[tokio::test]
+async fn a_key_finds_its_job_again_but_only_for_the_same_bytes() {
+    let grid = Grid::with(&[Good]).await;
+    submit(&grid, "abc").await.unwrap();
+    assert_eq!(submit(&grid, "abc").await.unwrap(), JOB);
+    let error = submit(&grid, "abx").await.unwrap_err().to_string();
+    assert_eq!(
+        error,
+        format!("the key \"key\" already made job {JOB}, from other input; choose another key")
+    );
+    assert_submitted_once(&grid, "abc");
+    assert_eq!(grid.record.lock().unwrap().puts[&0], 3);
+}
+
+#[tokio::test]
+async fn bad_input_or_a_full_store_leaves_no_job_and_no_upload() {
+    for (notary, letters, cause) in [(Good, "abc!d", "part 3: it shouts"), (Full, "abc", "the disk is full")]
+    {
+        let grid = Grid::with(&[notary, notary]).await;
+        let error = submit(&grid, letters).await.unwrap_err().to_string();
+        assert!(error.ends_with(cause), "{error}");
+        let record = grid.record.lock().unwrap();
+        assert!(record.abandoned && record.submissions.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn an_outage_keeps_the_upload_for_a_retry() {
+    let grid = Grid::with(&[Dead]).await;
+    let error = submit(&grid, "abc").await.unwrap_err().to_string();
+    assert!(
+        error.starts_with("no notary can take or serve the job's data\n  http://127.0.0.1:1: "),
+        "{error}"
+    );
+    assert!(!grid.record.lock().unwrap().abandoned);
+}

@@ -1,0 +1,156 @@
+//! Questions from notaries, workers and the relay.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::{Hash, NodeId};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, Ledger, Outcome};
+use assay_net::{Endpoint, Relay, serve_requests};
+use assay_protocol::{Ask, Credit, Reply, alpn};
+use assay_raft::Unavailable;
+use assay_website::Ranking;
+
+use crate::{
+    gateway::would_admit,
+    shared::{Replicated, Shared},
+};
+
+const ASK_BYTES_MAX: usize = 256;
+/// A worker asks for its credit now and then, and hangs up. At 100 kB each, this is 400 MB.
+const CONNECTIONS_MAX: usize = 4096;
+/// Workers are hung up on after this, so that they cannot keep notaries out for long.
+const WORKER_VISIT_MAX: Duration = Duration::from_secs(2);
+/// About 2 MB. A full-sized result has 25 pages.
+const PAGE_OUTPUTS_MAX: usize = 16_384;
+
+pub(crate) async fn serve(shared: Arc<Shared>, endpoint: Endpoint) {
+    // Weak, because the endpoint keeps this filter and the replica keeps the endpoint.
+    let weak = Arc::downgrade(&shared);
+    let may_ask = move |node| weak.upgrade().is_some_and(|shared| asker(&shared, node).is_some());
+    let listener = endpoint.listen_to(alpn::ASK, CONNECTIONS_MAX, may_ask);
+    let connections = listener.serve(|connection| {
+        let (shared, node) = (shared.clone(), connection.remote());
+        async move {
+            let Some(asker) = asker(&shared, node) else { return };
+            let answer = async move |ask| {
+                let reply = answer(&shared, asker, ask).await;
+                reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))
+            };
+            let requests = serve_requests(connection, ASK_BYTES_MAX, answer);
+            match asker {
+                Asker::Worker(_) => drop(tokio::time::timeout(WORKER_VISIT_MAX, requests).await),
+                Asker::Notary | Asker::Relay => requests.await,
+            }
+        }
+    });
+    connections.await;
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    Notary,
+    Relay,
+    Worker(NodeId),
+}
+
+fn asker(shared: &Shared, node: NodeId) -> Option<Asker> {
+    let roster = &shared.config.roster;
+    if roster.is_notary(node) {
+        Some(Asker::Notary)
+    } else if shared.replica.peek(|ledger| ledger.members().account_of(node)).is_some() {
+        Some(Asker::Worker(node))
+    } else {
+        (roster.relay.as_ref()?.parse::<Relay>().ok()?.id == node).then_some(Asker::Relay)
+    }
+}
+
+async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavailable> {
+    shared.metrics.asks.inc();
+    let replica = &shared.replica;
+    Ok(match (asker, ask) {
+        (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.job_state(job)).await?),
+        (Asker::Notary, Ask::Kept { job, skip }) => replica.read(|ledger| kept(ledger, job, skip)).await?,
+        (Asker::Notary, Ask::StoredJobs) => {
+            Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
+        }
+        (Asker::Notary, Ask::NotariesOnline) => {
+            // A coordinator that is cut off itself would say that nobody is.
+            replica.read(|_| ()).await?;
+            let notaries = &shared.config.roster.notaries;
+            let online =
+                shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
+            Reply::NotariesOnline(online)
+        }
+        (Asker::Notary, Ask::Producers { job, task, skip }) => {
+            let page = |ledger: &Replicated| {
+                let producers = ledger.running_job(job)?.proven_producers(task)?;
+                Some(producers.skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect())
+            };
+            Reply::Producers(replica.read(page).await?)
+        }
+        // The format never falls, so an old answer only delays a migration.
+        (Asker::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
+        (Asker::Notary, Ask::Charge { upload, piece }) => {
+            match replica.propose(Command::Charge { upload, piece }).await {
+                Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
+                Ok(_) => Reply::Charged(Ok(())),
+                Err(why) => Reply::Unavailable(why.to_string()),
+            }
+        }
+        (Asker::Notary, Ask::Note(trouble)) => {
+            shared.troubles.note(trouble);
+            Reply::Noted
+        }
+        (Asker::Relay, Ask::Admits { node, invitation }) => {
+            Reply::Admits(admits(shared, node, invitation).await?)
+        }
+        // Credit is only shown, so it need not cost the leader a round.
+        (Asker::Worker(worker), Ask::Credit) => {
+            let snapshot = shared.public_snapshot().await?;
+            Reply::Credit(replica.peek(|ledger| credit(ledger, &snapshot.ranking, worker)))
+        }
+        (Asker::Worker(_), Ask::JobName(job)) if replica.health().is_ready() => {
+            Reply::JobName(replica.peek(|ledger| ledger.running_job(job)?.name.clone()))
+        }
+        (Asker::Worker(_), Ask::JobName(_)) => return Err(Unavailable::CatchingUp),
+        _ => Reply::Unavailable("this node may not ask that".to_owned()),
+    })
+}
+
+fn kept(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
+    let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.job_state(id)) };
+    // A list that ends early is refused by the notary.
+    let outputs = job.kept_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
+    let outputs = outputs.take_while(|output| job.is_finished(output.task)).collect();
+    Reply::Kept { revision: job.revision, outputs }
+}
+
+async fn admits(
+    shared: &Shared,
+    node: NodeId,
+    secret: Option<Hash>,
+) -> Result<Result<(), String>, Unavailable> {
+    let check = |ledger: &Replicated| would_admit(ledger, node, secret).map_err(|why| why.to_string());
+    if shared.replica.health().is_ready() && shared.replica.peek(check).is_ok() {
+        return Ok(Ok(()));
+    }
+    shared.replica.read(check).await
+}
+
+fn credit(ledger: &Ledger, ranking: &Ranking, worker: NodeId) -> Credit {
+    let members = ledger.members();
+    let Some(account) = members.account_of(worker).map(|id| members.account(id)) else {
+        return Credit::default();
+    };
+    let rank = ranking.rank(account.proven_tasks);
+    Credit {
+        account: account.name.clone(),
+        tasks: account.proven_tasks,
+        bytes: account.proven_bytes,
+        rank,
+        // The ranking may be a second older than the account's first credit.
+        ranked_accounts: ranking.ranked().max(rank.unwrap_or(0)),
+        team: account.team.clone(),
+        project: ledger.project().clone(),
+    }
+}

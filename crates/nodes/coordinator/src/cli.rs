@@ -1,0 +1,37 @@
+//! `assay coordinator`.
+
+use std::{path::PathBuf, sync::Arc};
+
+use assay_program::Catalog;
+
+use crate::{Config, Coordinator};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a coordinator until it is stopped
+    Run(ConfigFile),
+    /// Prepare this coordinator's folder for a brand-new grid. Never needed again, not even for a lost disk
+    Format(ConfigFile),
+}
+
+#[derive(clap::Args)]
+pub struct ConfigFile {
+    /// The file that `assay init` wrote for this host
+    #[arg(long)]
+    config: PathBuf,
+}
+
+pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    match command {
+        Command::Format(file) => crate::format(&Config::read(&file.config)?),
+        Command::Run(file) => {
+            let mut coordinator = Coordinator::start(Config::read(&file.config)?, catalog).await?;
+            let ended = tokio::select! {
+                failure = coordinator.failed() => failure,
+                interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+            };
+            coordinator.shutdown().await;
+            ended
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! A coordinator's configuration file. It holds keys, and lives outside the data folder.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, ensure};
+use assay_api::server::Tls;
+use assay_commitment::SecretKey;
+use assay_dataflow::Pipeline;
+use assay_ledger::AuditPolicy;
+use assay_protocol::{Member, Peer, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::WebsiteConfig;
+
+const ROOT_TOKEN_CHARS_MIN: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This node's key. It finds its name and its seat in the roster by it.
+    pub key: SecretKey,
+    /// Signs tickets, passes and receipts. All coordinators share it.
+    pub grid_key: SecretKey,
+    /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
+    pub root_token: String,
+    pub dir: PathBuf,
+    /// UDP, for runners.
+    pub bind: SocketAddr,
+    /// UDP: where each coordinator, in the roster's order, hears the others. Nobody else need reach these.
+    pub council: Vec<SocketAddr>,
+    /// Each coordinator's number in the ledger's log, in the roster's order. Until a grid gains or loses a coordinator
+    /// this is empty, and they are numbered from 0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seats: Vec<usize>,
+    /// TCP, for clients.
+    pub http: SocketAddr,
+    pub tls: Option<Tls>,
+    pub roster: Roster,
+    /// Serves the public page under a domain name of its own, with a certificate from a public authority.
+    pub website: Option<WebsiteConfig>,
+    #[cfg(feature = "lab")]
+    #[serde(default, skip_serializing_if = "crate::Weakening::is_none")]
+    pub lab: crate::Weakening,
+}
+
+impl Config {
+    /// A configuration with no TLS, and one port for both UDP and TCP.
+    pub fn new(
+        key: SecretKey,
+        grid_key: SecretKey,
+        root_token: String,
+        dir: PathBuf,
+        bind: SocketAddr,
+        council: Vec<SocketAddr>,
+        roster: Roster,
+    ) -> Self {
+        Self {
+            key,
+            grid_key,
+            root_token,
+            dir,
+            bind,
+            council,
+            seats: Vec::new(),
+            http: bind,
+            tls: None,
+            website: None,
+            roster,
+            #[cfg(feature = "lab")]
+            lab: crate::Weakening::default(),
+        }
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let name = path.display();
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read {name}; `assay init` writes it"))?;
+        let config: Self = toml::from_str(&text).map_err(|why| {
+            // The library's own rendering quotes the line, which may hold a secret.
+            let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
+            anyhow!("{name}:{line}: this is not a coordinator's configuration: {}", why.message())
+        })?;
+        config.check().with_context(|| format!("{name} is inconsistent"))?;
+        Ok(config)
+    }
+
+    pub fn check(&self) -> anyhow::Result<()> {
+        let Self { key, grid_key, roster, .. } = self;
+        ensure!(
+            roster.is_coordinator(key.id()),
+            "the roster lists no coordinator with this node's key, {}; use the file made for this host",
+            key.id()
+        );
+        ensure!(
+            grid_key.id() == roster.grid_key,
+            "grid_key is the secret of {}, but the roster's grid is {}; copy it from another coordinator",
+            grid_key.id(),
+            roster.grid_key
+        );
+        ensure!(
+            self.root_token.len() >= ROOT_TOKEN_CHARS_MIN,
+            "root_token is easy to guess; use at least {ROOT_TOKEN_CHARS_MIN} random characters"
+        );
+        ensure!(
+            self.council.len() == roster.coordinators.len(),
+            "council must have one address for each of the roster's {} coordinators",
+            roster.coordinators.len()
+        );
+        ensure!(
+            self.seats.is_empty() || self.seats.len() == self.council.len(),
+            "seats must have one number for each coordinator, or be left out"
+        );
+        ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
+        self.website.iter().try_for_each(WebsiteConfig::check)
+    }
+
+    /// This node's number in the ledger's log.
+    pub fn seat(&self) -> usize {
+        self.seat_at(self.place())
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.roster.coordinators[self.place()]
+    }
+
+    /// This node's place among the roster's coordinators.
+    fn place(&self) -> usize {
+        let place = self.roster.coordinators.iter().position(|member| member.peer.id == self.key.id());
+        place.expect("a checked configuration lists its own node")
+    }
+
+    fn seat_at(&self, place: usize) -> usize {
+        self.seats.get(place).copied().unwrap_or(place)
+    }
+
+    /// The coordinators in the roster's order, as they reach each other.
+    pub(crate) fn councillors(&self) -> impl Iterator<Item = assay_raft::Member> {
+        self.roster.coordinators.iter().zip(&self.council).enumerate().map(|(place, (member, &address))| {
+            assay_raft::Member {
+                seat: self.seat_at(place),
+                peer: Peer { id: member.peer.id, addresses: vec![address] },
+                is_leaving: self.roster.is_draining(member.peer.id),
+            }
+        })
+    }
+
+    pub(crate) fn council_bind(&self) -> SocketAddr {
+        SocketAddr::new(self.bind.ip(), self.council[self.place()].port())
+    }
+
+    /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
+    pub fn settle_assurance(&self, pipeline: &mut Pipeline) -> AuditPolicy {
+        #[cfg(feature = "lab")]
+        return self.lab.apply(pipeline);
+        #[cfg(not(feature = "lab"))]
+        AuditPolicy::Weighted
+    }
+}

@@ -1,0 +1,179 @@
+//! Where runners connect. Every coordinator is a gateway, so the leader holds a third or a fifth of the sessions.
+//!
+//! A gateway is the border: all that passes it on the way to the leader comes from an admitted runner, within
+//! its allowance, with every signature checked. It decides nothing about work.
+//!
+//! - `admission`: who may have a session.
+//! - `session`: one runner's stream, from `Join` to silence.
+//! - `vetting`: what a runner may say.
+//! - `allowance`: how much it may say.
+//! - `strain`: a longer beat, while a crowd waits at the door.
+//! - `uplink`: keeping a link to whoever leads.
+
+mod admission;
+mod allowance;
+mod session;
+mod strain;
+mod uplink;
+mod vetting;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use assay_api::OnlineWorker;
+use assay_commitment::NodeId;
+use assay_ledger::{Members, Refusal};
+use assay_net::{Endpoint, Limiter};
+use assay_protocol::alpn;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+pub(crate) use self::admission::would_admit;
+use self::{
+    allowance::Allowances,
+    session::{Ending, Session},
+    strain::Strain,
+};
+use crate::{
+    beat::{BEAT_MAX, beat_for},
+    leader::Lobby,
+    link::{SessionId, Up},
+    shared::Shared,
+};
+
+/// The whole of a fleet four times the target, should the other gateways be down.
+const SESSIONS_MAX: usize = 120_000;
+/// What a new leader is sent by all gateways together, so that it hears of 25,000 workers in two seconds.
+const INVENTORIES_PER_SECOND: u64 = 12_500;
+/// All the memory that workers' long frames may take while they arrive.
+const LONG_FRAME_BYTES_MAX: usize = 256 << 20;
+/// How soon a suspended account's sessions close. The ledger refuses its answers at once.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Gateway {
+    shared: Arc<Shared>,
+    sessions: Mutex<Sessions>,
+    allowances: Allowances,
+    strain: Strain,
+    uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
+    inventory_pace: Limiter,
+    long_frames: Semaphore,
+}
+
+/// At most one session for each runner.
+#[derive(Default)]
+struct Sessions {
+    by_id: HashMap<SessionId, Arc<Session>>,
+    by_runner: HashMap<NodeId, SessionId>,
+    opened: u64,
+}
+
+impl Gateway {
+    pub fn new(shared: Arc<Shared>) -> Arc<Self> {
+        let gateways = shared.config.roster.coordinators.len() as u64;
+        Arc::new(Self {
+            shared,
+            sessions: Mutex::default(),
+            allowances: Allowances::default(),
+            strain: Strain::default(),
+            uplink: watch::Sender::new(None),
+            inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
+            long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
+        })
+    }
+
+    /// The side that faces the runners.
+    pub async fn serve(self: Arc<Self>, porch: Endpoint) {
+        let listener = porch.listen(alpn::SESSION, SESSIONS_MAX);
+        tokio::select! {
+            () = listener.serve(|connection| session::serve(self.clone(), connection)) => {}
+            () = self.review_admissions() => {}
+            () = self.watch_door(&porch) => {}
+        }
+    }
+
+    /// The side that faces the leader.
+    pub async fn follow(self: Arc<Self>, council: Endpoint, lobby: Lobby) {
+        uplink::maintain(&self, &council, &lobby).await;
+    }
+
+    /// The admitted workers that have a session here, and have not fallen silent.
+    pub fn workers(&self, members: &Members) -> Vec<OnlineWorker> {
+        let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+        let coordinator = &self.shared.config.member().name;
+        let describe = |session: &Arc<Session>| {
+            Some(OnlineWorker {
+                id: session.runner,
+                account: members.account(members.admit(session.runner).ok()?).name.clone(),
+                release: session.handshake.build.release.clone(),
+                platform: session.handshake.build.platform.clone(),
+                protocol: session.handshake.protocol,
+                cores: session.cores()?,
+                coordinator: coordinator.clone(),
+                connected_at: session.connected_at,
+            })
+        };
+        sessions.iter().filter_map(describe).collect()
+    }
+
+    fn sessions(&self) -> MutexGuard<'_, Sessions> {
+        self.sessions.lock().unwrap()
+    }
+
+    /// Makes `session` its runner's only one.
+    fn register(&self, session: Arc<Session>) -> SessionId {
+        let mut sessions = self.sessions();
+        sessions.opened += 1;
+        let id = SessionId(sessions.opened);
+        let earlier = sessions.by_runner.insert(session.runner, id);
+        if let Some(earlier) = earlier.and_then(|earlier| sessions.by_id.remove(&earlier)) {
+            earlier.end(Ending::Displaced);
+        }
+        sessions.by_id.insert(id, session);
+        self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
+        id
+    }
+
+    fn unregister(&self, id: SessionId) {
+        let mut sessions = self.sessions();
+        if let Some(session) = sessions.by_id.remove(&id) {
+            sessions.by_runner.remove(&session.runner);
+        }
+        self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
+    }
+
+    /// The beat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
+    fn beat(&self) -> Duration {
+        let gateways = self.shared.config.roster.coordinators.len() as u64;
+        BEAT_MAX.min(beat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
+    }
+
+    async fn watch_door(&self, porch: &Endpoint) {
+        let counted = &self.shared.metrics.dials_put_off;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let put_off = porch.dials_put_off() - counted.get();
+            counted.inc_by(put_off);
+            self.strain.note_second(put_off > 0);
+        }
+    }
+
+    /// Ends the sessions of workers that the ledger no longer admits.
+    async fn review_admissions(&self) {
+        loop {
+            tokio::time::sleep(REVIEW_PERIOD).await;
+            self.allowances.forget_settled();
+            let members = self.shared.replica.peek(|ledger| ledger.members().clone());
+            let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+            for session in sessions.iter().filter(|session| !session.is_notary) {
+                // A worker that has only just enrolled may be unknown to our copy.
+                if members.admit(session.runner).is_err_and(|why| why != Refusal::UnknownWorker) {
+                    session.end(Ending::Doubted);
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Who may have a session.
+//!
+//! A refusal is final: the worker stops, and its owner is told why. So it is only ever given on a linearizable
+//! read. An admission may rest on this node's own copy of the ledger, which is corrected within moments.
+
+use assay_commitment::{Hash, NodeId};
+use assay_ledger::{Command, Ledger, Outcome, Refusal};
+use assay_protocol::{Build, Incompatible, Join};
+
+use crate::shared::{Replicated, Shared, unix_time};
+
+#[derive(Debug)]
+pub(super) enum Denial {
+    Refused(String),
+    /// Not final: the runner waits for itself or the grid to be upgraded.
+    Incompatible(Incompatible),
+    /// This coordinator cannot tell just now. The runner should try another.
+    Undecided,
+}
+
+pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+    if shared.config.roster.is_notary(runner) {
+        return check_format(shared, &join.build);
+    }
+    if shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok() {
+        return Ok(());
+    }
+    let Some(secret) = join.invitation else {
+        let why = "this node has no invitation, and is not a notary in the coordinators' roster";
+        return Err(Denial::Refused(why.to_owned()));
+    };
+    // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
+    let check = |ledger: &Replicated| would_admit(ledger, runner, Some(secret));
+    if shared.replica.peek(check).is_err() {
+        shared.replica.read(check).await.map_err(|_| Denial::Undecided)??;
+    }
+    let enroll = Command::Enroll { worker: runner, invitation: Hash::of(&secret.0), at: unix_time() };
+    match shared.replica.propose(enroll).await {
+        Ok(Outcome::Done) => Ok(()),
+        Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
+        Ok(_) | Err(_) => Err(Denial::Undecided),
+    }
+}
+
+/// A notary with an empty disk has no stamp to tell it that the grid has left its release behind.
+fn check_format(shared: &Shared, notary: &Build) -> Result<(), Denial> {
+    let active = shared.replica.peek(|ledger| ledger.format());
+    match active {
+        _ if notary.formats.contains(active) => Ok(()),
+        // This coordinator may only be behind.
+        _ if active < notary.formats.oldest && !shared.replica.health().is_ready() => Err(Denial::Undecided),
+        _ => Err(Denial::Refused(format!(
+            "the grid is in format {active}, and assay {} has only format {}: install the release that the others run",
+            notary.release, notary.formats
+        ))),
+    }
+}
+
+/// Lets a test of self-update see what a later grid would say: with `ASSAY_LAB_OLDEST_RELEASE` set, every worker of
+/// another release than that is too old.
+#[cfg(feature = "lab")]
+pub(super) fn insist_on_lab_release(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+    match std::env::var("ASSAY_LAB_OLDEST_RELEASE") {
+        Ok(release) if release != join.build.release && !shared.config.roster.is_notary(runner) => {
+            Err(Denial::Incompatible(Incompatible::TooOld {
+                oldest_release: release.clone(),
+                grid_release: release,
+            }))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether the worker is a member, or could become one with this invitation's secret.
+pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>) -> Result<(), Refusal> {
+    let members = ledger.members();
+    match secret {
+        Some(secret) => members.would_admit(worker, &Hash::of(&secret.0), unix_time()).map(drop),
+        None => members.admit(worker).map(drop),
+    }
+}
+
+impl From<Refusal> for Denial {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal.to_string())
+    }
+}

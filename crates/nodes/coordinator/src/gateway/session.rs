@@ -1,0 +1,392 @@
+//! One runner's stream, from `Join` to silence.
+//!
+//! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always
+//! hears a runner's inventory first, and what was said to an old one is dropped with the old link.
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_commitment::NodeId;
+use assay_net::{
+    Connection, Error, RecvStream, SendStream, decode, encode_frame, read_content, read_frame_bytes,
+    read_length, write_frame,
+};
+use assay_protocol::{
+    Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, Incompatible, Join, OLDEST_SUPPORTED_RELEASE, RELEASE,
+    Report, Ticket, ToCoordinator, ToRunner, Welcome,
+};
+use bytes::Bytes;
+use tokio::{
+    sync::{Notify, mpsc},
+    time::timeout,
+};
+
+use super::{
+    Gateway,
+    admission::{self, Denial},
+    allowance::Allowance,
+    vetting::{Breach, vet_inventory, vet_report},
+};
+use crate::{
+    link::{SessionId, Up},
+    shared::unix_time,
+};
+
+/// All the time that a stranger gets, and the longest that we wait for a goodbye to be read.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Leaves room for the `Join` of a later version.
+const JOIN_BYTES_MAX: usize = 1024;
+/// Frames up to this size must arrive within the patience for a beat.
+const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
+/// Workers' frames beyond this size wait for room, which liars can hog. So it is above any ordinary inventory: 5,000
+/// outputs. It is what QUIC buffers for a session anyway, and 500 liars make it 130 MB.
+const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
+/// An inventory of 200,000 outputs for a worker, and of two million for a notary.
+const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
+const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
+/// For one long frame in, or one batch out.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a runner that was given up for gone may still speak.
+const LINGER: Duration = Duration::from_secs(15);
+const SLACK_MAX: u32 = 8;
+/// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
+const OUTBOX_MAX: usize = 65_536;
+const BATCH_MESSAGES_MAX: usize = 64;
+
+pub(super) struct Session {
+    pub runner: NodeId,
+    pub is_notary: bool,
+    pub handshake: Handshake,
+    /// In Unix time.
+    pub connected_at: u64,
+    /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
+    cores: Mutex<Option<u32>>,
+    outbox: mpsc::Sender<Outgoing>,
+    /// The beat that the runner was last told.
+    beat: Mutex<Duration>,
+    /// How many times the usual beat this runner gets, for having been late.
+    slack: AtomicU32,
+    allowance: Arc<Mutex<Allowance>>,
+    ending: OnceLock<Ending>,
+    ended: Notify,
+}
+
+/// What a runner said of itself in its `Join`, and the version of the protocol that follows from it.
+pub(super) struct Handshake {
+    pub protocol: u32,
+    pub build: Arc<Build>,
+}
+
+pub(super) enum Outgoing {
+    Frame(Bytes),
+    Assign(Box<Assignment>),
+    Renew(Box<Ticket>),
+    Prefetch(Box<assay_protocol::Prefetch>),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Ending {
+    #[error(transparent)]
+    Lost(#[from] Error),
+    #[error("it broke the rules: {0}")]
+    Breach(#[from] Breach),
+    #[error("it does not read what it is sent")]
+    Backlog,
+    #[error("it has a newer session")]
+    Displaced,
+    #[error("this coordinator cannot reach the leader")]
+    Leaderless,
+    /// The runner joins again, and is then either admitted or refused on a fresh read.
+    #[error("it may no longer be a member")]
+    Doubted,
+}
+
+pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
+    let Ok(Some((handshake, to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await
+    else {
+        return connection.close("no session was opened");
+    };
+    let (session, outbox) = Session::new(&gateway, connection.remote(), handshake);
+    let id = gateway.register(session.clone());
+    let mut uplink = None;
+    tokio::select! {
+        Err(ending) = session.listen(&gateway, id, from, &mut uplink) => session.end(ending),
+        Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
+        () = session.take_stock_for_each_leader(&gateway) => {}
+        () = session.ended.notified() => {}
+    }
+    let ending = session.ending.get_or_init(|| Ending::Leaderless);
+    tracing::debug!(runner = %session.runner, %ending, "session ended");
+    gateway.unregister(id);
+    connection.close(&ending.to_string());
+    let will_be_back = match ending {
+        Ending::Displaced | Ending::Leaderless | Ending::Doubted => true,
+        Ending::Lost(_) => gateway.shared.pulse.stalled_lately(),
+        Ending::Breach(_) | Ending::Backlog => false,
+    };
+    take_leave(id, &mut uplink, will_be_back).await;
+}
+
+/// Tells the leader that the runner is no longer here, if it ever heard that it was.
+async fn take_leave(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_be_back: bool) {
+    if let Some(link) = uplink {
+        let _ = link.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
+    }
+    *uplink = None;
+}
+
+/// Reads the `Join`, and returns the terms and the streams of a runner that is admitted.
+async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(Handshake, SendStream, RecvStream)> {
+    let (mut to, mut from) = connection.accept().await.ok()?;
+    let frame = read_frame_bytes(&mut from, JOIN_BYTES_MAX).await.ok()?;
+    gateway.shared.metrics.runner_messages.inc();
+    let runner = connection.remote();
+    let verdict = async {
+        let join = parse_join(&frame)?;
+        let protocol = Incompatible::negotiate(join.build.protocols).map_err(Denial::Incompatible)?;
+        #[cfg(feature = "lab")]
+        admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
+        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| Denial::Undecided)?;
+        admission::admit(&gateway.shared, runner, &join).await?;
+        Ok(Handshake { protocol, build: Arc::new(join.build) })
+    };
+    let refusal = match verdict.await {
+        Ok(handshake) => return Some((handshake, to, from)),
+        Err(Denial::Undecided) => return None,
+        Err(Denial::Refused(why)) => ToRunner::Refused(why),
+        Err(Denial::Incompatible(why)) => ToRunner::Incompatible(why),
+    };
+    tracing::debug!(%runner, ?refusal, "refused a runner");
+    gateway.shared.metrics.refusals.inc();
+    write_frame(&mut to, &refusal).await.ok()?;
+    // Closing first could discard the refusal unread.
+    connection.closed().await;
+    None
+}
+
+/// The first number is read by itself, since releases before 0.2.0 sent another `Join`, and understand only `Refused`.
+fn parse_join(frame: &[u8]) -> Result<Join, Denial> {
+    if let Ok((0u32, ..FIRST_NEGOTIATED_PROTOCOL)) = decode(frame) {
+        return Err(Denial::Refused(format!(
+            "this release of assay is too old for the grid: the oldest supported is {OLDEST_SUPPORTED_RELEASE}, \
+             and the grid runs {RELEASE}. Install a newer one"
+        )));
+    }
+    match decode(frame) {
+        Ok(ToCoordinator::Join(join)) if join.build.is_well_formed() => Ok(join),
+        _ => Err(Denial::Refused("a session must begin with a well-formed Join".to_owned())),
+    }
+}
+
+impl Session {
+    fn new(gateway: &Gateway, runner: NodeId, handshake: Handshake) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
+        let (outbox, outgoing) = mpsc::channel(OUTBOX_MAX);
+        let session = Self {
+            runner,
+            is_notary: gateway.shared.config.roster.is_notary(runner),
+            handshake,
+            connected_at: unix_time(),
+            cores: Mutex::default(),
+            outbox,
+            beat: Mutex::new(gateway.beat()),
+            slack: AtomicU32::new(1),
+            allowance: gateway.allowances.of(runner),
+            ending: OnceLock::new(),
+            ended: Notify::new(),
+        };
+        (Arc::new(session), outgoing)
+    }
+
+    /// Never waits. A message that cannot be queued ends the session, so none is lost unnoticed.
+    pub fn send(&self, message: Outgoing) {
+        if self.outbox.try_send(message).is_err() {
+            self.end(Ending::Backlog);
+        }
+    }
+
+    /// The first reason given stands.
+    pub fn end(&self, ending: Ending) {
+        let _ = self.ending.set(ending);
+        self.ended.notify_one();
+    }
+
+    pub fn cores(&self) -> Option<u32> {
+        *self.cores.lock().unwrap()
+    }
+
+    fn set_cores(&self, cores: Option<u32>) {
+        *self.cores.lock().unwrap() = cores;
+    }
+
+    fn beat(&self) -> Duration {
+        *self.beat.lock().unwrap()
+    }
+
+    fn wanted_beat(&self, gateway: &Gateway) -> Duration {
+        gateway.beat() * self.slack.load(Relaxed)
+    }
+
+    fn patience(&self) -> Duration {
+        self.beat() * Welcome::BEATS_MISSED_MAX
+    }
+
+    async fn take_stock_for_each_leader(&self, gateway: &Gateway) {
+        let mut uplinks = gateway.uplink.subscribe();
+        while uplinks.wait_for(Option::is_some).await.is_ok() {
+            if !self.is_notary {
+                gateway.inventory_pace.take(1).await;
+            }
+            if uplinks.borrow_and_update().is_some() {
+                self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
+                let _ = uplinks.changed().await;
+            }
+        }
+    }
+
+    async fn listen(
+        &self,
+        gateway: &Gateway,
+        id: SessionId,
+        mut from: RecvStream,
+        uplink: &mut Option<mpsc::Sender<Up>>,
+    ) -> Result<(), Ending> {
+        let roster = &gateway.shared.config.roster;
+        loop {
+            let debt = self.allowance.lock().unwrap().debt();
+            if !debt.is_zero() {
+                tokio::time::sleep(debt).await;
+            }
+            let bytes = self.next_frame(gateway, id, &mut from, uplink).await?;
+            // It pays first, since it can end the session before the frame has been dealt with.
+            if !self.is_notary {
+                self.allowance.lock().unwrap().spend(bytes);
+            }
+            let message = self.read(gateway, &mut from, bytes).await?;
+            gateway.shared.metrics.runner_messages.inc();
+            let news = match message {
+                ToCoordinator::Inventory(mut inventory) => {
+                    vet_inventory(roster, self.runner, &mut inventory).await?;
+                    self.set_cores(Some(inventory.cores));
+                    uplink.clone_from(&gateway.uplink.borrow());
+                    Some(Up::Inventory(id, Box::new(inventory), self.handshake.build.clone()))
+                }
+                ToCoordinator::Report(mut report) => {
+                    vet_report(roster, self.runner, &mut report)?;
+                    if let Report::Cores(cores) = report {
+                        self.set_cores(Some(cores));
+                    }
+                    Some(Up::Report(id, report))
+                }
+                ToCoordinator::Beat | ToCoordinator::Join(_) => {
+                    gateway.shared.metrics.runner_beats.inc();
+                    None
+                }
+            };
+            if let (Some(news), Some(uplink)) = (news, &uplink) {
+                // If the link has broken, the next one asks for everything again.
+                let _ = uplink.send(news).await;
+            }
+        }
+    }
+
+    /// The length of the next frame.
+    ///
+    /// A silent runner is given up for gone quickly, since work waits on it. But it may only be starved, and a new
+    /// handshake would starve it further. So its connection is kept for a while, and if it speaks again it starts
+    /// over with an inventory and a longer beat.
+    async fn next_frame(
+        &self,
+        gateway: &Gateway,
+        id: SessionId,
+        from: &mut RecvStream,
+        uplink: &mut Option<mpsc::Sender<Up>>,
+    ) -> Result<usize, Error> {
+        let pulse = &gateway.shared.pulse;
+        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
+        let mut length = pin!(read_length(from, bytes_max));
+        if let Some(in_time) = pulse.within(|| self.patience(), &mut length).await {
+            return in_time;
+        }
+        self.set_cores(None);
+        take_leave(id, uplink, pulse.stalled_lately()).await;
+        let late = pulse.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
+        gateway.shared.metrics.false_alarms.inc();
+        pulse.note_false_alarm();
+        self.slack.store(SLACK_MAX.min(2 * self.slack.load(Relaxed)), Relaxed);
+        self.adjust_beat(gateway);
+        self.send(Outgoing::Frame(encode_frame(&ToRunner::Beat(self.beat()))));
+        self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
+        Ok(late)
+    }
+
+    async fn read(
+        &self,
+        gateway: &Gateway,
+        from: &mut RecvStream,
+        bytes: usize,
+    ) -> Result<ToCoordinator, Error> {
+        let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
+        let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
+        let limit = if bytes <= SHORT_FRAME_BYTES_MAX { self.patience() } else { TRANSFER_TIMEOUT };
+        let content = gateway.shared.pulse.within(|| limit, read_content(from, bytes)).await;
+        decode(&content.ok_or(Error::Timeout(limit))??)
+    }
+
+    async fn speak(
+        &self,
+        gateway: &Gateway,
+        mut to: SendStream,
+        mut outbox: mpsc::Receiver<Outgoing>,
+    ) -> Result<(), Ending> {
+        let welcome = Welcome {
+            protocol: self.handshake.protocol,
+            build: gateway.shared.build.clone(),
+            roster: gateway.shared.config.roster.clone().into(),
+            beat: self.beat(),
+            time: unix_time(),
+        };
+        write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
+        loop {
+            let mut batch = Vec::new();
+            let is_idle =
+                timeout(self.beat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
+            let mut frames: Vec<_> = batch.into_iter().map(|message| self.encode(gateway, message)).collect();
+            if is_idle || self.wanted_beat(gateway) > self.beat() {
+                frames.push(encode_frame(&ToRunner::Beat(self.adjust_beat(gateway))));
+            }
+            let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
+            written.map_err(|_| Ending::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
+        }
+    }
+
+    /// A beat shortens only gradually, because the runner may still be waiting out the last.
+    fn adjust_beat(&self, gateway: &Gateway) -> Duration {
+        let mut beat = self.beat.lock().unwrap();
+        *beat = self.wanted_beat(gateway).max(*beat * 3 / 4);
+        *beat
+    }
+
+    fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {
+        let sign = |ticket| Box::new(gateway.shared.config.grid_key.sign(ticket));
+        match message {
+            Outgoing::Frame(frame) => frame,
+            Outgoing::Renew(ticket) => encode_frame(&ToRunner::Renewed(sign(*ticket))),
+            Outgoing::Prefetch(prefetch) => {
+                let ticket = sign(prefetch.ticket(self.runner, unix_time()));
+                encode_frame(&ToRunner::Prefetch { prefetch, ticket })
+            }
+            Outgoing::Assign(assignment) => {
+                gateway.shared.metrics.assignments.inc();
+                self.allowance.lock().unwrap().reward_assignment();
+                let ticket = sign(assignment.ticket(self.runner, unix_time()));
+                encode_frame(&ToRunner::Assign { assignment, ticket })
+            }
+        }
+    }
+}

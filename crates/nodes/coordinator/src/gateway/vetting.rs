@@ -1,0 +1,210 @@
+//! What a runner may say. The scheduler and the ledger believe signatures, because they are all checked here.
+//!
+//! An honest runner never fails these checks, but failing one proves nothing to a third party. It ends the
+//! session and convicts nobody.
+
+use assay_commitment::{BadSignature, NodeId};
+use assay_dataflow::PIECES_PER_TASK_MAX;
+use assay_net::ADDRESSES_MAX;
+use assay_protocol::{Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, Table};
+
+/// More than any one machine has. It bounds the work that one boastful worker can attract.
+const CORES_MAX: u32 = 1024;
+/// A worker with `CORES_MAX` cores, fetching well ahead. Checking them takes half a second.
+const RUNNING_MAX: usize = 8192;
+/// Reasons go into logs and, from notaries, into the ledger.
+const REASON_BYTES_MAX: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Breach {
+    #[error(transparent)]
+    Signature(#[from] BadSignature),
+    #[error("it spoke in the name of {0}")]
+    Impersonation(NodeId),
+    #[error("it passed off {0} as a notary")]
+    NotANotary(NodeId),
+    #[error("it sent too many {0}")]
+    TooMany(&'static str),
+}
+
+pub(super) async fn vet_inventory(
+    roster: &Roster,
+    runner: NodeId,
+    inventory: &mut Inventory,
+) -> Result<(), Breach> {
+    same_node(inventory.peer.id, runner)?;
+    at_most(RUNNING_MAX, inventory.running.len(), "tickets")?;
+    inventory.peer.addresses.truncate(ADDRESSES_MAX);
+    inventory.peer.addresses.shrink_to_fit();
+    inventory.cores = inventory.cores.min(CORES_MAX);
+    // Each costs a signature's check here and a reply from the leader, so one ticket must not do for thousands.
+    inventory.running.sort_by_key(|ticket| ticket.body.attempt);
+    inventory.running.dedup_by_key(|ticket| ticket.body.attempt);
+    // A coordinator with old settings may have signed it with a key whose time is up. That is not the runner's
+    // fault, and the attempt is merely given out again.
+    inventory.running.retain(|ticket| {
+        roster.may_sign(ticket.signer, ticket.body.expires) || !roster.has_retired(ticket.signer)
+    });
+    for ticket in &inventory.running {
+        same_node(roster.verify_ticket(ticket)?.bearer, runner)?;
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -> Result<(), Breach> {
+    match report {
+        Report::Answer(answer) => vet_answer(roster, runner, answer)?,
+        Report::Finding { finding, .. } => {
+            notary(roster, runner)?;
+            if let Finding::Ran { answer, rejection, .. } = finding {
+                rejection.iter_mut().for_each(tidy);
+                vet_answer(roster, runner, answer)?;
+            }
+        }
+        Report::GaveUp { error, .. } => tidy(&mut error.message),
+        Report::Progress(reports) => {
+            at_most(Progress::BATCH_MAX, reports.len(), "progress reports")?;
+            if !reports.iter().all(|report| report.missing.fits(PIECES_PER_TASK_MAX)) {
+                return Err(Breach::TooMany("sources in a progress report"));
+            }
+        }
+        Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
+        Report::Draining | Report::DiskLimit(_) => {}
+        Report::Saved(_) => _ = notary(roster, runner)?,
+        Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
+    }
+    Ok(())
+}
+
+fn vet_answer(roster: &Roster, runner: NodeId, answer: &Answer) -> Result<(), Breach> {
+    answer.commitment.verify(runner)?;
+    match &answer.table {
+        Table::Inline(table) => at_most(INLINE_PIECES_MAX as usize, table.0.len(), "pieces"),
+        Table::Deposited(deposit) => Ok(deposit.verify(notary(roster, deposit.signer)?).map(drop)?),
+        Table::Omitted => Ok(()),
+    }
+}
+
+fn same_node(named: NodeId, runner: NodeId) -> Result<(), Breach> {
+    if named == runner { Ok(()) } else { Err(Breach::Impersonation(named)) }
+}
+
+fn notary(roster: &Roster, node: NodeId) -> Result<NodeId, Breach> {
+    if roster.is_notary(node) { Ok(node) } else { Err(Breach::NotANotary(node)) }
+}
+
+fn at_most(limit: usize, count: usize, what: &'static str) -> Result<(), Breach> {
+    if count <= limit { Ok(()) } else { Err(Breach::TooMany(what)) }
+}
+
+/// Keeps a stranger's text short, and from driving the operator's terminal.
+fn tidy(reason: &mut String) {
+    *reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].replace(char::is_control, " ");
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::{Hash, Root, SecretKey};
+    use assay_dataflow::{JobId, TaskId};
+    use assay_protocol::{AttemptId, Commitment, Deposit, Duty, Grant, Member, Missing, Peer, Ticket};
+
+    use super::*;
+
+    const GRID: u8 = 0;
+    const NOTARY: u8 = 1;
+    const WORKER: u8 = 2;
+    const FRIEND: u8 = 3;
+    const JOB: JobId = JobId(1);
+    const TASK: TaskId = TaskId::new(0, 0);
+    const ATTEMPT: AttemptId = AttemptId(1);
+    const HASH: Hash = Hash([1; 32]);
+    const ROOT: Root = Root(HASH);
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_bytes([seed; 32])
+    }
+
+    fn peer(seed: u8) -> Peer {
+        Peer { id: key(seed).id(), addresses: vec![] }
+    }
+
+    fn roster() -> Roster {
+        let notary = Member { name: "notary".into(), peer: peer(NOTARY), url: String::new() };
+        Roster::new(key(GRID).id(), None, vec![], vec![notary])
+    }
+
+    fn answer(signer: u8, depositary: u8) -> Box<Answer> {
+        let commitment =
+            Commitment { job: JOB, task: TASK, attempt: ATTEMPT, program: HASH, manifest: HASH, root: ROOT };
+        let deposit =
+            key(depositary).sign(Deposit { job: JOB, root: ROOT, pieces: 9, bytes: 9, changed: None });
+        Box::new(Answer { commitment: key(signer).sign(commitment), table: Table::Deposited(deposit.into()) })
+    }
+
+    fn passes(runner: u8, mut report: Report) -> bool {
+        vet_report(&roster(), key(runner).id(), &mut report).is_ok()
+    }
+
+    #[test]
+    fn an_answer_must_be_the_senders_own_and_its_deposit_a_notarys() {
+        assert!(passes(WORKER, Report::Answer(answer(WORKER, NOTARY))));
+        assert!(!passes(WORKER, Report::Answer(answer(FRIEND, NOTARY))));
+        assert!(!passes(WORKER, Report::Answer(answer(WORKER, FRIEND))));
+
+        let mut altered = answer(WORKER, NOTARY);
+        altered.commitment.body.root = Root::REJECTED;
+        assert!(!passes(WORKER, Report::Answer(altered)));
+
+        let mut forged = answer(WORKER, FRIEND);
+        let Table::Deposited(deposit) = &mut forged.table else { unreachable!() };
+        deposit.signer = key(NOTARY).id();
+        assert!(!passes(WORKER, Report::Answer(forged)));
+    }
+
+    #[test]
+    fn only_a_notary_has_findings() {
+        let kept = Report::Finding { attempt: ATTEMPT, finding: Finding::Kept { root: ROOT } };
+        assert!(passes(NOTARY, kept.clone()));
+        assert!(!passes(WORKER, kept));
+    }
+
+    #[test]
+    fn progress_reports_are_bounded_in_number_and_size() {
+        let reports = |count, sources| {
+            Report::Progress(vec![Progress { attempt: ATTEMPT, missing: Missing::all(sources) }; count])
+        };
+        assert!(passes(WORKER, reports(Progress::BATCH_MAX, PIECES_PER_TASK_MAX)));
+        assert!(!passes(WORKER, reports(Progress::BATCH_MAX + 1, 1)));
+        assert!(!passes(WORKER, reports(1, PIECES_PER_TASK_MAX + 1)));
+    }
+
+    #[tokio::test]
+    async fn an_inventory_shows_only_the_runners_own_address_and_genuine_tickets() {
+        let passes = async |named: u8, signer: u8, bearer: u8| {
+            let (duty, grant, bearer) = (Duty::Audit, Grant::Output, key(bearer).id());
+            let ticket = key(signer).sign(Ticket {
+                job: JOB,
+                task: TASK,
+                attempt: ATTEMPT,
+                duty,
+                bearer,
+                grant,
+                is_background: false,
+                expires: 0,
+            });
+            let mut inventory = Inventory {
+                peer: peer(named),
+                cores: 1,
+                disk_bytes: 0,
+                running: vec![ticket],
+                holding: vec![],
+            };
+            vet_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()
+        };
+        assert!(passes(WORKER, GRID, WORKER).await);
+        assert!(!passes(FRIEND, GRID, WORKER).await);
+        assert!(!passes(WORKER, WORKER, WORKER).await);
+        assert!(!passes(WORKER, GRID, FRIEND).await);
+    }
+}

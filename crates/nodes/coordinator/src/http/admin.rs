@@ -1,0 +1,131 @@
+//! The operator's routes. A secret passes through here once, and only its hash goes on to the ledger.
+
+use assay_api::{
+    Cause, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, TokenInfo,
+};
+use assay_commitment::Hash;
+use assay_ledger::{Admin, Command};
+use axum::{
+    Json,
+    extract::{Path, State},
+    http::HeaderMap,
+};
+
+use super::{
+    Api, Reply,
+    auth::{self, Operator},
+    check_name, propose, unproposed,
+};
+use crate::shared::{Shared, unix_time};
+
+const NAME_BYTES_MAX: usize = 64;
+/// Lets a secret scanner tell a token from any other hash.
+const TOKEN_PREFIX: &str = "assay_";
+
+/// Issue up to 1,000 invitations.
+#[utoipa::path(post, path = "/v1/invitations", tag = "admin", responses((status = OK, body = Vec<IssuedInvitation>)))]
+pub async fn invite(
+    State(shared): Api,
+    _: Operator,
+    Json(requests): Json<Vec<NewInvitation>>,
+) -> Reply<Vec<IssuedInvitation>> {
+    if requests.len() > NewInvitation::BATCH_MAX {
+        return Err(Cause::Invalid.because(format!("ask for at most {} at once", NewInvitation::BATCH_MAX)));
+    }
+    requests.iter().try_for_each(|new| check_name("an account's name", &new.account, NAME_BYTES_MAX))?;
+    let issue = |NewInvitation { account, expires_in_s, secret }| {
+        let secret = secret.unwrap_or_else(|| Hash(rand::random()));
+        let (id, invitation) = (Hash::of(&secret.0), shared.config.roster.invitation(secret).to_string());
+        let expires = expires_in_s.map(|lifetime| unix_time().saturating_add(lifetime));
+        let command = Command::Admin(Admin::Invite { invitation: id, account: account.clone(), expires });
+        (command, IssuedInvitation { id, account, invitation })
+    };
+    let (commands, issued) = requests.into_iter().map(issue).unzip();
+    shared.replica.propose_many(commands).await.map_err(unproposed)?;
+    Ok(Json(issued))
+}
+
+/// List invitations, by account.
+#[utoipa::path(get, path = "/v1/invitations", tag = "admin", responses((status = OK, body = Vec<InvitationInfo>)))]
+pub async fn invitations(Operator(ledger): Operator) -> Json<Vec<InvitationInfo>> {
+    let members = ledger.members();
+    let invitations = members.invitations().iter().map(|(&id, invitation)| InvitationInfo {
+        id,
+        account: members.account(invitation.account).name.clone(),
+        expires_at: invitation.expires,
+        workers: invitation.workers,
+        revoked: invitation.revoked,
+    });
+    let mut invitations: Vec<_> = invitations.collect();
+    invitations.sort_by(|a, b| a.account.cmp(&b.account));
+    Json(invitations)
+}
+
+/// Turn away an invitation, and every worker that came with it.
+#[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "admin", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn revoke_invitation(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> Reply<()> {
+    administer(&shared, Admin::RevokeInvitation(id)).await
+}
+
+/// Issue a token.
+#[utoipa::path(post, path = "/v1/tokens", tag = "admin", responses((status = OK, body = IssuedToken)))]
+pub async fn issue_token(
+    State(shared): Api,
+    _: Operator,
+    Json(request): Json<NewToken>,
+) -> Reply<IssuedToken> {
+    let NewToken { name, scope, secret } = request;
+    check_name("a token's name", &name, NAME_BYTES_MAX)?;
+    let token = format!("{TOKEN_PREFIX}{}", secret.unwrap_or_else(|| Hash(rand::random())));
+    let (id, scope) = (auth::token_id(&token), auth::scope_stored(scope));
+    propose(&shared, Command::Admin(Admin::IssueToken { token: id, name, scope })).await?;
+    Ok(Json(IssuedToken { id, token }))
+}
+
+/// List tokens, by name.
+#[utoipa::path(get, path = "/v1/tokens", tag = "admin", responses((status = OK, body = Vec<TokenInfo>)))]
+pub async fn tokens(Operator(ledger): Operator) -> Json<Vec<TokenInfo>> {
+    let tokens = ledger.members().tokens().iter().map(|(&id, token)| TokenInfo {
+        id,
+        name: token.name.clone(),
+        scope: auth::scope_shown(token.scope),
+        revoked: token.revoked,
+    });
+    let mut tokens: Vec<_> = tokens.collect();
+    tokens.sort_by(|a, b| a.name.cmp(&b.name));
+    Json(tokens)
+}
+
+/// Refuse a token from now on.
+#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "admin", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn revoke_token(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> Reply<()> {
+    administer(&shared, Admin::RevokeToken(id)).await
+}
+
+/// Lift an account's suspension.
+#[utoipa::path(post, path = "/v1/pardons", tag = "admin", responses((status = OK)))]
+pub async fn pardon(
+    State(shared): Api,
+    Operator(ledger): Operator,
+    Json(Pardon { account }): Json<Pardon>,
+) -> Reply<()> {
+    let (members, convictions) = (ledger.members(), ledger.convictions().len());
+    let suspensions = members.find(&account).map_or(0, |id| members.account(id).suspensions);
+    administer(&shared, Admin::Pardon { account, convictions, suspensions }).await
+}
+
+/// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.
+#[utoipa::path(post, path = "/v1/admin/recover", tag = "admin", responses((status = OK)))]
+pub async fn recover(State(shared): Api, headers: HeaderMap) -> Reply<()> {
+    auth::authorize_root(&shared, &headers)?;
+    tracing::warn!("the operator has forced recovery");
+    shared.replica.force_recovery();
+    Ok(Json(()))
+}
+
+pub(super) async fn administer(shared: &Shared, admin: Admin) -> Reply<()> {
+    propose(shared, Command::Admin(admin)).await?;
+    Ok(Json(()))
+}

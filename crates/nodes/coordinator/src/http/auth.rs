@@ -1,0 +1,153 @@
+//! Who is asking, and what they may do.
+//!
+//! A handler can get the ledger only as a [`Reader`], a [`Submitter`] or an [`Operator`], so its signature says
+//! which scope it needs and none can forget to ask. One linearizable read serves both the check and the answer.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_api::{Cause, Problem};
+use assay_commitment::Hash;
+use assay_dataflow::JobId;
+use assay_ledger::{Ledger, Scope};
+use axum::{
+    extract::FromRequestParts,
+    http::{HeaderMap, header::AUTHORIZATION, request::Parts},
+};
+
+use crate::shared::Shared;
+
+/// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
+const DIAGNOSIS_PATIENCE: Duration = Duration::from_millis(300);
+
+pub struct Reader(pub Ledger);
+pub struct Operator(pub Ledger);
+
+pub struct Submitter {
+    pub ledger: Ledger,
+    /// The name of its token. The root token's is empty, which no other may be.
+    pub name: String,
+    is_operator: bool,
+}
+
+impl Submitter {
+    /// Only its owner or an operator may add to, give up, cancel or delete an upload or a job.
+    pub fn may_change(&self, id: JobId) -> Result<(), Problem> {
+        match self.ledger.owner(id) {
+            Some(owner) if owner != self.name && !self.is_operator => Err(Cause::Forbidden
+                .because(format!("{id} is another submitter's; ask them, or the grid's operator"))),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Reader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        authorize(shared, &request.headers, Scope::Read).await.map(Self)
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Submitter {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        let ledger = authorize(shared, &request.headers, Scope::Submit).await?;
+        let token = ledger.members().tokens().get(&presented(&request.headers)?);
+        let name = token.map(|token| token.name.clone()).unwrap_or_default();
+        Ok(Self { name, is_operator: token.is_none_or(|token| token.scope == Scope::Admin), ledger })
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Operator {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        authorize(shared, &request.headers, Scope::Admin).await.map(Self)
+    }
+}
+
+/// The ledger, with every command that any coordinator has acknowledged so far.
+pub async fn read(shared: &Shared) -> Result<Ledger, Problem> {
+    shared.replica.read(|ledger| Ledger::clone(ledger)).await.map_err(|why| Cause::Unavailable.because(why))
+}
+
+async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Result<Ledger, Problem> {
+    let token = presented(headers)?;
+    let ledger = read(shared).await?;
+    check(&ledger, &shared.config.root_token, token, needed)?;
+    Ok(ledger)
+}
+
+/// Lets a reader see how the nodes are, even with no majority. Only then can a revoked token pass.
+pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
+    let token = presented(headers)?;
+    let check = |ledger: &Ledger| check(ledger, &shared.config.root_token, token, Scope::Read);
+    match tokio::time::timeout(DIAGNOSIS_PATIENCE, read(shared)).await {
+        Ok(Ok(ledger)) => check(&ledger),
+        _ => shared.replica.peek(|ledger| check(ledger)).map_err(|_| {
+            Cause::Unavailable.because("with no majority this token cannot be checked; use the root token")
+        }),
+    }
+}
+
+/// Reads no ledger, since it is for the time when there is none to trust.
+pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
+    let is_root = presented(headers)? == token_id(&shared.config.root_token);
+    is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))
+}
+
+/// Whether this node's own copy of the ledger knows the token. That exempts a request from the rate limit, and no more.
+pub fn has_known_token(shared: &Shared, headers: &HeaderMap) -> bool {
+    let is_known =
+        |token| shared.replica.peek(|ledger| check(ledger, &shared.config.root_token, token, Scope::Read));
+    presented(headers).and_then(is_known).is_ok()
+}
+
+/// Tokens are stored and compared only as hashes, so neither a stolen disk nor timing gives one away.
+pub fn token_id(token: &str) -> Hash {
+    Hash::of(token.as_bytes())
+}
+
+fn presented(headers: &HeaderMap) -> Result<Hash, Problem> {
+    let words = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match words {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token_id(token.trim())),
+        _ => Err(Cause::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")),
+    }
+}
+
+fn check(ledger: &Ledger, root_token: &str, presented: Hash, needed: Scope) -> Result<(), Problem> {
+    if presented == token_id(root_token) {
+        return Ok(());
+    }
+    match ledger.members().tokens().get(&presented) {
+        None => Err(Cause::Unauthorized
+            .because("this grid does not know the token; check ASSAY_TOKEN, or ask its operator for one")),
+        Some(token) if token.revoked => {
+            Err(Cause::Unauthorized.because("the token was revoked; ask the grid's operator for a new one"))
+        }
+        Some(token) if token.scope < needed => Err(Cause::Forbidden.because(format!(
+            "the token has scope \"{}\", but this needs \"{}\"; ask the grid's operator for a wider one",
+            scope_shown(token.scope).name(),
+            scope_shown(needed).name()
+        ))),
+        Some(_) => Ok(()),
+    }
+}
+
+pub fn scope_shown(scope: Scope) -> assay_api::Scope {
+    match scope {
+        Scope::Read => assay_api::Scope::Read,
+        Scope::Submit => assay_api::Scope::Submit,
+        Scope::Admin => assay_api::Scope::Admin,
+    }
+}
+
+pub fn scope_stored(scope: assay_api::Scope) -> Scope {
+    match scope {
+        assay_api::Scope::Read => Scope::Read,
+        assay_api::Scope::Submit => Scope::Submit,
+        assay_api::Scope::Admin => Scope::Admin,
+    }
+}

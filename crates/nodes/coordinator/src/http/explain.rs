@@ -1,0 +1,196 @@
+//! A job's state in plain sentences.
+//!
+//! The reasons mirror the ledger's rule for finalizing: every result file proven and stored, and no audit or
+//! dispute open. They are made from counts alone, so no tally can find its way into one.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_api::{Explanation, StageActivity, StageTaint, Taint};
+use assay_dataflow::{Cover, Stage};
+use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+use assay_protocol::FailureKind;
+use assay_scheduler::Outage;
+
+use super::report;
+use crate::shared::Shared;
+
+pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
+    let id = job.id;
+    let (headline, waiting_for) = match &job.ending {
+        Some(Ending::Finalized { root, .. }) if job.is_deleted => {
+            (format!("Job {id} was finalized, with root {root}. Its result has since been deleted."), vec![])
+        }
+        Some(Ending::Finalized { root, .. }) => (
+            format!("Job {id} is finalized, with root {root}. Its receipt says how each stage was proven."),
+            vec![],
+        ),
+        Some(Ending::Failed { reason, .. }) => {
+            (format!("Job {id} failed, and has no result: {reason}"), vec![])
+        }
+        None => (format!("Job {id} is not final yet."), obstacles(job, shared)),
+    };
+    let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
+    Explanation { headline, waiting_for, convictions }
+}
+
+fn obstacles(job: &Job, shared: &Shared) -> Vec<String> {
+    let view = shared.view();
+    let activity = report::activity(job, shared, &view);
+    let warnings = activity.warnings();
+    let stages = job.pipeline.stages.iter().zip(&job.stages).zip(activity.stages);
+    let mut reasons: Vec<String> =
+        stages.flat_map(|((stage, counts), now)| stage_obstacles(stage, counts.committed, now)).collect();
+    if reasons.is_empty() {
+        reasons.push(
+            "Everything is proven and stored. A notary is writing the list of the result's files.".into(),
+        );
+    }
+    let queues = [(activity.queued_for_workers, "worker"), (activity.queued_for_notaries, "notary")];
+    for (runs, runner) in queues.into_iter().filter(|&(runs, _)| runs > 0) {
+        reasons.push(format!(
+            "{runs} {} for a free {runner}.",
+            if runs == 1 { "run waits" } else { "runs wait" }
+        ));
+    }
+    if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
+        reasons.insert(0, name_outage(outage));
+    }
+    reasons.splice(..0, warnings);
+    if view.fleet.notaries == 0 {
+        reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
+    }
+    if view.fleet.workers == 0 {
+        reasons.insert(0, "No worker is online. The job will wait for volunteers; it will not fail.".into());
+    }
+    reasons
+}
+
+fn name_outage(outage: &Outage) -> String {
+    let runner = if outage.is_from_notary { "notary" } else { "worker" };
+    let awaited = match outage.error.kind {
+        FailureKind::DiskFull => "room on a notary's disk",
+        FailureKind::OutOfMemory => "a notary with more memory",
+        FailureKind::Machine => "a notary's machine to be repaired",
+        FailureKind::InputsUnreachable => "a task's inputs to be reachable",
+        FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
+    };
+    let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
+    format!(
+        "The job is waiting for {awaited}, and has retried for {lasted}. It will not fail, however long that takes. \
+         A {runner} says: {}.",
+        outage.error
+    )
+}
+
+fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {
+    let proof = match stage.cover {
+        Cover::NextSeal => "done, and will be verified along with the next stage",
+        Cover::Seal => "done, and not yet verified by a notary",
+        Cover::NotaryRun => "done, and not yet confirmed by a notary's own run",
+        Cover::FullAudit(_) => "done, and not yet confirmed by all the audits",
+    };
+    let unstored = if stage.is_kept() { now.proven.saturating_sub(now.stored) } else { 0 };
+    let states = [
+        (stage.tasks - committed, "not done yet"),
+        (
+            committed.saturating_sub(now.standing.max(now.proven)),
+            "affected by a wrong result, and being recomputed",
+        ),
+        (now.disputed, "in dispute, for a notary to settle"),
+        (now.broken_seals, "held back by a failed check, while a notary finds the cause"),
+        (now.auditing, "waiting for an auditor's answer"),
+        (now.standing.saturating_sub(now.proven), proof),
+        (unstored, "verified, but not yet in the store"),
+    ];
+    states.into_iter().filter(|&(tasks, _)| tasks > 0).map(|(tasks, state)| {
+        format!("{} {} {state}.", share(tasks, stage), if tasks == 1 { "is" } else { "are" })
+    })
+}
+
+/// "3 of 48 shuffle tasks".
+fn share(tasks: u32, stage: &Stage) -> String {
+    format!("{tasks} of {} {} {}", stage.tasks, stage.name, if stage.tasks == 1 { "task" } else { "tasks" })
+}
+
+fn tell(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> Taint {
+    let stages: Vec<_> =
+        (0..).zip(&job.pipeline.stages).map(|(at, stage)| stage_taint(taint, at, stage)).collect();
+    let story = format!("{}\n{}", the_lie(ledger, job, taint), the_cost(job, &stages, taint.spared));
+    Taint { worker: taint.worker, story, stages, confirmed: taint.spared }
+}
+
+fn stage_taint(taint: &ledger::Taint, at: u8, stage: &Stage) -> StageTaint {
+    let sample: BTreeSet<u32> =
+        taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index).collect();
+    let tainted = taint.tainted[usize::from(at)];
+    StageTaint {
+        stage: stage.name.clone(),
+        tainted,
+        spared: stage.tasks - tainted,
+        sample: Vec::from_iter(sample),
+    }
+}
+
+fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
+    let record = &ledger.convictions()[taint.conviction];
+    let assay_api::Conviction { worker, account, stage, task, job: lied_in, .. } =
+        report::conviction(ledger, record);
+    let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
+    let how = match record.caught_by {
+        CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",
+        CaughtBy::SpotCheck => "A random spot check failed, so a notary ran the task",
+        CaughtBy::Seal => "A notary's check (a seal) failed, so a notary ran the task",
+        CaughtBy::NotaryRun => "A notary ran the task",
+    };
+    format!(
+        "Worker {worker:.12}, of account {account}, signed a wrong output for {stage} task {task}{elsewhere}.\n\
+         {how} and got another output. The worker was convicted, and its account suspended."
+    )
+}
+
+fn the_cost(job: &Job, stages: &[StageTaint], confirmed: u32) -> String {
+    let touched = job.pipeline.stages.iter().zip(stages).filter(|(_, cost)| cost.tainted > 0);
+    let shares: Vec<String> = touched.map(|(stage, cost)| share(cost.tainted, stage)).collect();
+    let spared: u32 = stages.iter().map(|cost| cost.spared).sum();
+    let cost = match shares.as_slice() {
+        [] => "It tainted no task of this job.".into(),
+        _ => format!("It tainted {}, and spared {spared} of the job's tasks.", shares.join(", ")),
+    };
+    match confirmed {
+        0 => cost,
+        own => format!("{cost} Of the account's own outputs, {own} stood, having been confirmed by others."),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_dataflow::Edge;
+
+    use super::*;
+
+    fn shuffle() -> Stage {
+        let (edge, cover) = (Edge::AllToAll, Cover::Seal);
+        Stage { name: "shuffle".into(), tasks: 10, edge, extras: vec![], output_bytes_max: 0, cover }
+    }
+
+    #[test]
+    fn each_thing_that_holds_a_stage_back_gets_a_sentence() {
+        let now = StageActivity {
+            standing: 7,
+            proven: 4,
+            auditing: 2,
+            disputed: 1,
+            broken_seals: 1,
+            ..Default::default()
+        };
+        let expected = [
+            "1 of 10 shuffle tasks is not done yet.",
+            "2 of 10 shuffle tasks are affected by a wrong result, and being recomputed.",
+            "1 of 10 shuffle tasks is in dispute, for a notary to settle.",
+            "1 of 10 shuffle tasks is held back by a failed check, while a notary finds the cause.",
+            "2 of 10 shuffle tasks are waiting for an auditor's answer.",
+            "3 of 10 shuffle tasks are done, and not yet verified by a notary.",
+        ];
+        assert_eq!(stage_obstacles(&shuffle(), 9, now).collect::<Vec<_>>(), expected);
+    }
+}

@@ -1,0 +1,123 @@
+//! The grid as a whole: its own machines, its volunteers, and those who lied.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, Problem};
+use assay_ledger::Ledger;
+use assay_protocol::{Member, Roster};
+use assay_raft::Health;
+use axum::{Extension, Json, extract::State, http::HeaderMap};
+
+use super::{
+    Api, Reply,
+    auth::{self, Reader},
+    report,
+};
+use crate::{gateway::Gateway, shared::View};
+
+const LEADERBOARD_ROWS: usize = 100;
+
+/// Say whether this coordinator can serve, and if not, what it is waiting for.
+#[utoipa::path(get, path = "/healthz", tag = "grid", security(()), responses((status = OK, body = String)))]
+pub async fn health(State(shared): Api) -> Result<String, Problem> {
+    let health = shared.replica.health();
+    if health.is_ready() { Ok(format!("{health}\n")) } else { Err(Cause::Unavailable.because(health)) }
+}
+
+/// List the coordinators and notaries, as this one sees them. It works without a majority.
+#[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
+pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
+    auth::authorize_diagnosis(&shared, &headers).await?;
+    // It has no link to the leader, and would show a grid with nobody online.
+    if let retired @ Health::Retired = shared.replica.health() {
+        return Err(Cause::Unavailable.because(retired));
+    }
+    let (view, roster) = (shared.view(), &shared.config.roster);
+    let (leader, voters) = (shared.replica.leader().borrow().map(|it| it.seat), shared.replica.voters());
+    let coordinator = |(member, seat): (&Member, usize)| {
+        let node = NodeHealth {
+            votes: Some(voters.contains(seat)),
+            ..node(roster, &view, member, view.gateways.contains(&seat))
+        };
+        if leader == Some(seat) { NodeHealth { state: NodeState::Leader, ..node } } else { node }
+    };
+    let seats = shared.config.councillors().map(|member| member.seat);
+    let coordinators = roster.coordinators.iter().zip(seats).map(coordinator).collect();
+    let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
+    let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();
+    for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
+        if let Some(why) = shared.troubles.why_not_ready(member.peer.id) {
+            (node.state, node.detail) = (NodeState::NotReady, Some(why));
+        }
+    }
+    let format = shared.replica.peek(|ledger| ledger.format());
+    Ok(Json(Cluster {
+        grid_key: roster.grid_key,
+        coordinators,
+        notaries,
+        fleet: view.fleet,
+        format,
+        store: None,
+    }))
+}
+
+fn node(roster: &Roster, view: &View, member: &Member, is_online: bool) -> NodeHealth {
+    NodeHealth {
+        name: member.name.clone(),
+        url: member.url.clone(),
+        state: if is_online { NodeState::Ready } else { NodeState::Unknown },
+        detail: None,
+        build: view.builds.get(&member.peer.id).map(|build| build.as_ref().clone()),
+        store: None,
+        revision: None,
+        draining: roster.is_draining(member.peer.id),
+        votes: None,
+    }
+}
+
+/// Count who is online.
+#[utoipa::path(get, path = "/v1/fleet", tag = "grid", responses((status = OK, body = Fleet)))]
+pub async fn fleet(State(shared): Api, _: Reader) -> Json<Fleet> {
+    Json(shared.view().fleet)
+}
+
+/// List the workers that are connected to this coordinator. For the whole fleet, ask each coordinator.
+#[utoipa::path(get, path = "/v1/workers", tag = "grid", responses((status = OK, body = Vec<OnlineWorker>)))]
+pub async fn workers(
+    Extension(gateway): Extension<Arc<Gateway>>,
+    Reader(ledger): Reader,
+) -> Json<Vec<OnlineWorker>> {
+    Json(gateway.workers(ledger.members()))
+}
+
+/// List every account, those with the most proven work first.
+#[utoipa::path(get, path = "/v1/accounts", tag = "grid", responses((status = OK, body = Vec<Account>)))]
+pub async fn accounts(Reader(ledger): Reader) -> Json<Vec<Account>> {
+    Json(ranked(&ledger).collect())
+}
+
+/// List the hundred accounts in good standing that have the most proven work.
+#[utoipa::path(get, path = "/v1/leaderboard", tag = "grid", responses((status = OK, body = Vec<Account>)))]
+pub async fn leaderboard(Reader(ledger): Reader) -> Json<Vec<Account>> {
+    Json(ranked(&ledger).filter(|account| !account.suspended).take(LEADERBOARD_ROWS).collect())
+}
+
+fn ranked(ledger: &Ledger) -> impl Iterator<Item = Account> {
+    let mut accounts: Vec<_> = ledger.members().accounts().map(|(_, account)| account).collect();
+    accounts.sort_by_key(|account| Reverse((account.proven_tasks, account.proven_bytes)));
+    accounts.into_iter().map(|account| Account {
+        name: account.name.clone(),
+        workers: account.workers.into(),
+        suspended: account.suspended,
+        tasks: account.proven_tasks,
+        bytes: account.proven_bytes,
+        team: account.team.clone(),
+        anonymous: account.anonymous,
+    })
+}
+
+/// List every conviction with its evidence, oldest first.
+#[utoipa::path(get, path = "/v1/convictions", tag = "grid", responses((status = OK, body = Vec<Conviction>)))]
+pub async fn convictions(Reader(ledger): Reader) -> Json<Vec<Conviction>> {
+    Json(ledger.convictions().iter().map(|conviction| report::conviction(&ledger, conviction)).collect())
+}

@@ -1,0 +1,173 @@
+//! From an upload to an acknowledged job.
+//!
+//! The client is believed about nothing that a promise rests on: a notary must have signed for every part, and
+//! the pipeline's covers must really bring the job under its risk.
+
+use std::sync::Arc;
+
+use assay_api::{Acknowledged, Admission, Cause, NewUpload, Problem, Submission, Upload};
+use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
+use assay_dataflow::{Cover, JobId, Pipeline};
+use assay_ledger::{Command, Ledger, Outcome, Refusal};
+use assay_program::Catalog;
+use assay_protocol::{Access, Roster, Saved};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+
+use super::{
+    Api, Reply, admission,
+    auth::{self, Submitter},
+    check_name, propose, refused,
+};
+use crate::shared::unix_time;
+
+const KEY_BYTES_MAX: usize = 256;
+/// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
+const INPUT_LIST_BYTES_MAX: usize = 8 << 20;
+
+/// Open an upload, or find the upload or job that has this key.
+#[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
+pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<NewUpload>) -> Reply<Upload> {
+    let NewUpload { key, fingerprint, mut draft, expected_bytes } = request;
+    check_name("the key", &key, KEY_BYTES_MAX)?;
+    check_pipeline(&draft, shared.catalog.as_ref())?;
+    shared.config.settle_assurance(&mut draft);
+    let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
+    let generation = tally_generation(&shared.config.roster, &submitter.ledger);
+    let (fresh, draft) = (JobId::new(rand::random(), generation), Arc::new(draft));
+    let upload = assay_ledger::Upload {
+        job: fresh,
+        owner: submitter.name.clone(),
+        key,
+        fingerprint,
+        draft: draft.clone(),
+        opened: unix_time(),
+        expected_bytes,
+    };
+    let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
+    let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
+        return Err(try_again());
+    };
+    let (draft, submitted_input) = if id == fresh {
+        (draft, None)
+    } else {
+        let ledger = auth::read(&shared).await?;
+        let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash)));
+        job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None))).ok_or_else(try_again)?
+    };
+    let admission = admission(&shared, id, Access::Upload, submitter.name);
+    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, admission }))
+}
+
+/// The number of the tally secret for a new job: the newest that this coordinator's settings or any earlier job name.
+/// Its settings alone may be from before a rotation, and name a secret that was stolen.
+fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
+    let ids = ledger.jobs().map(|job| job.id).chain(ledger.uploads().map(|upload| upload.job));
+    ids.map(JobId::tally_generation).fold(roster.changes.tally_generation, u8::max)
+}
+
+/// Get a fresh pass for an upload that has outlasted its first.
+#[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
+    responses((status = OK, body = Admission)))]
+pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<Admission> {
+    submitter.may_change(id)?;
+    submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
+    Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
+}
+
+/// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.
+#[utoipa::path(delete, path = "/v1/uploads/{id}", tag = "submitting", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<()> {
+    submitter.may_change(id)?;
+    propose(&shared, Command::Abandon(id)).await?;
+    Ok(Json(()))
+}
+
+/// Turn an upload into a job. The reply is the acknowledgement.
+#[utoipa::path(post, path = "/v1/jobs", tag = "submitting", responses((status = OK, body = Acknowledged)))]
+pub async fn submit(
+    State(shared): Api,
+    submitter: Submitter,
+    Json(request): Json<Submission>,
+) -> Reply<Acknowledged> {
+    let id = request.id;
+    submitter.may_change(id)?;
+    // 36,000 signatures take seconds, which the threads that carry Raft's heartbeats do not have.
+    let checker = shared.clone();
+    let checking = tokio::task::spawn_blocking(move || {
+        check_submission(&request, &checker.config.roster, checker.catalog.as_ref())
+            .map(|parts| (request, parts))
+    });
+    let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
+    let Submission { mut pipeline, inputs, name, .. } = request;
+    let (audits, input) = (shared.config.settle_assurance(&mut pipeline), parts.root().0);
+    let submission =
+        assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time(), name };
+    match propose(&shared, Command::Submit(Box::new(submission))).await {
+        Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
+        outcome => outcome?,
+    };
+    // Two clients may race under one key with different files. Only the one whose files won is acknowledged.
+    let local = shared.replica.peek(|ledger| ledger.job(id).map(|job| job.input.hash));
+    let winner = match local {
+        Some(input) => Some(input),
+        None => auth::read(&shared).await?.job(id).map(|job| job.input.hash),
+    };
+    if winner == Some(input) { Ok(Json(Acknowledged { id })) } else { Err(refused(Refusal::KeyReused)) }
+}
+
+fn no_upload(id: JobId) -> Problem {
+    Cause::NotFound.because(format!("upload {id} is no longer open; submit the files again"))
+}
+
+fn invalid(why: impl ToString) -> Problem {
+    refused(Refusal::InvalidJob(why.to_string()))
+}
+
+/// Returns the input parts, each known to be in the store.
+fn check_submission(
+    request: &Submission,
+    roster: &Roster,
+    catalog: &dyn Catalog,
+) -> Result<PieceTable, Problem> {
+    let Submission { id, pipeline, parts, attachments, inputs, name } = request;
+    name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
+    check_pipeline(pipeline, catalog)?;
+    if inputs.iter().map(|file| file.name.len() + size_of::<[u64; 2]>()).sum::<usize>() > INPUT_LIST_BYTES_MAX
+    {
+        return Err(invalid("it names too many files; join some of them"));
+    }
+    if saved(*id, attachments, roster)? != pipeline.program.attachments {
+        return Err(invalid("not every module of its program was uploaded"));
+    }
+    saved(*id, parts, roster).map(PieceTable)
+}
+
+fn saved(job: JobId, slips: &[Signed<Saved>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
+    let piece = |slip: &Signed<Saved>| {
+        let by_notary =
+            roster.is_notary(slip.signer) || roster.changes.former_notaries.contains(&slip.signer);
+        let is_genuine = by_notary && slip.verify(slip.signer).is_ok();
+        let unsaved = || invalid(format!("no notary has signed for its part {}", slip.body.piece.hash));
+        (is_genuine && slip.body.job == job).then_some(slip.body.piece).ok_or_else(unsaved)
+    };
+    slips.iter().map(piece).collect()
+}
+
+fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Problem> {
+    pipeline.validate().map_err(invalid)?;
+    if let Some(stage) = pipeline.stages.iter().find(|stage| stage.cover == Cover::FullAudit(0)) {
+        return Err(invalid(format!("nothing would prove stage \"{}\"", stage.name)));
+    }
+    let (risk, accepted) = (pipeline.collusion_risk(), pipeline.risk.accepted);
+    if risk >= accepted {
+        return Err(invalid(format!(
+            "its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}"
+        )));
+    }
+    // A coordinator holds no job data. A notary vets each module, before it signs for it.
+    catalog.vet(pipeline, &[]).map_err(invalid)
+}

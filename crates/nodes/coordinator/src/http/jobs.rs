@@ -1,0 +1,154 @@
+//! Watching jobs, stopping them, and getting at their results.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, Ending, Job, Ledger};
+use assay_protocol::Access;
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+};
+use tokio::time::timeout;
+
+use super::{
+    Api, Reply, admission,
+    auth::{self, Reader, Submitter},
+    explain::explain,
+    propose, report,
+};
+use crate::shared::{Shared, unix_time};
+
+const WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// List every job, oldest first.
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = OK, body = Vec<JobStatus>)))]
+pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobStatus>> {
+    let mut jobs: Vec<_> = ledger.jobs().collect();
+    jobs.sort_by_key(|job| job.number);
+    Json(jobs.into_iter().map(|job| report::status(job, &shared)).collect())
+}
+
+/// Show how far a job has come.
+#[utoipa::path(get, path = "/v1/jobs/{id}", tag = "jobs", params(("id" = String, Path), StatusQuery),
+    responses((status = OK, body = JobStatus)))]
+pub async fn status(
+    State(shared): Api,
+    Reader(mut ledger): Reader,
+    Path(id): Path<String>,
+    Query(query): Query<StatusQuery>,
+) -> Reply<JobStatus> {
+    let job = find(&ledger, &id)?;
+    let id = job.id;
+    if job.ending.is_none() && query.wait_ms > 0 {
+        let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, id)).await;
+        ledger = auth::read(&shared).await?;
+    }
+    Ok(Json(report::status(find(&ledger, &id.to_string())?, &shared)))
+}
+
+async fn ended(shared: &Shared, job: JobId) {
+    shared.replica.until(|ledger| ledger.running_job(job).is_none()).await;
+}
+
+/// Stop a job of your own. It ends as failed, unless it is finalized first.
+#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = JobStatus)))]
+pub async fn cancel(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+    let job = find(&submitter.ledger, &id)?.id;
+    submitter.may_change(job)?;
+    let cancel = Command::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
+    match propose(&shared, cancel).await {
+        Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
+        _cancelled_or_already_over => {}
+    }
+    let status = report::status(find(&auth::read(&shared).await?, &job.to_string())?, &shared);
+    match status.root {
+        Some(_) => {
+            Err(Cause::Conflict
+                .because(format!("job {job} is already finalized, so there is nothing to cancel")))
+        }
+        None => Ok(Json(status)),
+    }
+}
+
+/// Say why a job is not final yet, and what each conviction cost it.
+#[utoipa::path(get, path = "/v1/jobs/{id}/explanation", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = Explanation)))]
+pub async fn explanation(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<Explanation> {
+    Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared)))
+}
+
+/// Get a finalized job's signed receipt. It is the same from every coordinator, until the job is deleted.
+#[utoipa::path(get, path = "/v1/jobs/{id}/receipt", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = SignedReceipt)))]
+pub async fn receipt(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<SignedReceipt> {
+    let job = find(&ledger, &id)?;
+    let (root, listing) = result(job)?;
+    let signed = SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key);
+    let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
+    Ok(Json(SignedReceipt { key_changes, ..signed }))
+}
+
+/// Get a pass to download a finalized job's result from the notaries.
+#[utoipa::path(get, path = "/v1/jobs/{id}/pass", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK, body = Admission)))]
+pub async fn download(
+    State(shared): Api,
+    Reader(ledger): Reader,
+    Path(id): Path<String>,
+) -> Reply<Admission> {
+    let job = find(&ledger, &id)?;
+    result(job)?;
+    Ok(Json(admission(&shared, job.id, Access::Download, String::new())))
+}
+
+/// The job with this id, or else the only one that has this name or whose id starts with this text.
+pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
+    if let Some(job) = JobId::parse_whole(text).and_then(|id| ledger.job(id)) {
+        return Ok(job);
+    }
+    let prefix = text.to_ascii_lowercase();
+    let is_meant = |job: &&Job| job.name.as_deref() == Some(text) || job.id.to_string().starts_with(&prefix);
+    // Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get
+    // somebody else's result from the day on which its own expires.
+    let is_named = |job: &Job| job.name.as_deref() == Some(text);
+    let owner = |job: &Job| ledger.owner(job.id);
+    let in_use_by: BTreeSet<_> =
+        ledger.jobs().filter(|job| is_named(job) && !job.is_deleted).map(owner).collect();
+    let is_superseded = |job: &Job| job.is_deleted && is_named(job) && in_use_by.contains(&owner(job));
+    let mut meant = ledger.jobs().filter(is_meant).filter(|job| !is_superseded(job));
+    match (meant.next(), meant.next()) {
+        (Some(only), None) => Ok(only),
+        (Some(one), Some(other)) => Err(Cause::Invalid.because(format!(
+            "\"{text}\" fits {} jobs, such as {} and {}; give an id from `assay job list`",
+            2 + meant.count(),
+            one.id,
+            other.id
+        ))),
+        _ => Err(Cause::NotFound
+            .because(format!("there is no job {text}; `assay job list` shows those there are"))),
+    }
+}
+
+/// The root and the listing. Nothing of a result is handed out before it is final.
+fn result(job: &Job) -> Result<(Hash, PieceRef), Problem> {
+    let id = job.id;
+    let why = match &job.ending {
+        _ if job.is_deleted => format!("job {id} was deleted; to have its result again, submit it again"),
+        Some(Ending::Finalized { root, listing, .. }) => return Ok((*root, *listing)),
+        Some(Ending::Failed { reason, .. }) => format!("job {id} has no result, because it failed: {reason}"),
+        None => format!("job {id} is not finalized yet; `assay job wait {id}` returns when it is"),
+    };
+    Err(Cause::Conflict.because(why))
+}

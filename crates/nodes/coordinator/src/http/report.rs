@@ -1,0 +1,169 @@
+//! The ledger's facts, in the shapes that clients see.
+//!
+//! The cost is in stages and convictions, never in tasks: a job of 400,000 is reported as fast as a job of 4.
+
+use std::collections::BTreeSet;
+
+use assay_api::{
+    Activity, Conviction, JobInput, JobStatus, MissingProgram, Phase, Progress, Receipt, RemainingRisk,
+    StageActivity, StageProof, StageStatus, numeric_params,
+};
+use assay_commitment::{Hash, PieceRef};
+use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
+use assay_protocol::ProgramVersion;
+
+use crate::shared::{Shared, View};
+
+pub fn status(job: &Job, shared: &Shared) -> JobStatus {
+    let (root, failure) = match &job.ending {
+        Some(Ending::Finalized { root, .. }) => (Some(*root), None),
+        Some(Ending::Failed { reason, .. }) => (None, Some(reason.clone())),
+        None => (None, None),
+    };
+    let stages = job.pipeline.stages.iter().zip(&job.stages).map(|(stage, counts)| StageStatus {
+        name: stage.name.clone(),
+        tasks: stage.tasks,
+        committed: counts.committed,
+        recomputed: counts.recomputed,
+        convictions: counts.convictions,
+    });
+    let mut seen = BTreeSet::new();
+    JobStatus {
+        id: job.id,
+        name: job.name.clone(),
+        owner: job.owner_name().into(),
+        phase: phase(job.phase),
+        root,
+        failure,
+        deleted: job.is_deleted,
+        program: job.pipeline.program.name.clone(),
+        params: numeric_params(&job.pipeline.program),
+        input: JobInput {
+            files: job.input_files,
+            first_file: job.inputs.first().map(|file| file.name.clone()),
+        },
+        submitted_at: job.submitted,
+        progress: progress(job.progress),
+        stages: stages.collect(),
+        convicted: job
+            .taints
+            .iter()
+            .map(|taint| taint.worker)
+            .filter(|&worker| seen.insert(worker))
+            .collect(),
+        activity: activity(job, shared, &shared.view()),
+    }
+}
+
+fn phase(phase: ledger::Phase) -> Phase {
+    match phase {
+        ledger::Phase::Accepted => Phase::Accepted,
+        ledger::Phase::Running => Phase::Running,
+        ledger::Phase::Verifying => Phase::Verifying,
+        ledger::Phase::Finalized => Phase::Finalized,
+        ledger::Phase::Failed => Phase::Failed,
+    }
+}
+
+fn progress(progress: ledger::Progress) -> Progress {
+    let ledger::Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = progress;
+    Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
+}
+
+pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
+    let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
+    let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
+    Activity {
+        data_lost: !job.is_deleted && shared.troubles.has_lost_data(job.id),
+        stored_bytes: job.charged_bytes(),
+        expires_at: shared
+            .replica
+            .peek(|ledger| ledger.retention())
+            .and_then(|retention| retention.expiry(job)),
+        notaries_absent: if job.ending.is_none() { absent_notaries(shared, view) } else { vec![] },
+        missing_program: missing_program(job, view),
+        workers_online: view.fleet.workers,
+        running: soft.stages.iter().map(|stage| u64::from(stage.running)).sum(),
+        queued_for_workers: soft.queued_for_workers,
+        queued_for_notaries: soft.queued_for_notaries,
+        eta_s: soft.forecast.and_then(|forecast| forecast.eta_s),
+        work_done_percent: match job.phase {
+            ledger::Phase::Finalized => Some(100),
+            _ => soft.forecast.map(|forecast| forecast.work_done_percent),
+        },
+        stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
+    }
+}
+
+fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {
+    let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none())?;
+    let roles = [
+        ("notary", view.fleet.notaries, soft.able_notaries),
+        ("worker", view.fleet.workers, soft.able_workers),
+    ];
+    let (role, ..) = roles.into_iter().find(|&(_, online, able)| online > 0 && able == 0)?;
+    Some(MissingProgram {
+        program: ProgramVersion::from(&job.pipeline.program).to_string(),
+        role: role.into(),
+    })
+}
+
+fn absent_notaries(shared: &Shared, view: &View) -> Vec<String> {
+    let roster = shared.config.roster.notaries.iter().enumerate();
+    let absent = roster.filter(|(place, notary)| {
+        !view.notaries.contains(place) || shared.troubles.why_not_ready(notary.peer.id).is_some()
+    });
+    absent.map(|(_, notary)| notary.name.clone()).collect()
+}
+
+fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
+    let counts = job.shown_counts(stage);
+    StageActivity {
+        running,
+        standing: counts.standing,
+        proven: counts.proven,
+        stored: counts.stored,
+        auditing: counts.auditing,
+        disputed: counts.disputed,
+        broken_seals: counts.broken,
+        bytes: counts.bytes,
+    }
+}
+
+/// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
+pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
+    let convictions =
+        job.taints.iter().map(|taint| conviction(ledger, &ledger.convictions()[taint.conviction]));
+    Receipt {
+        job: job.id,
+        root,
+        listing,
+        program: job.pipeline.program.clone(),
+        inputs: job.inputs.to_vec(),
+        input_root: job.input.hash,
+        stages: StageProof::of(&job.pipeline),
+        risk: RemainingRisk::of(&job.pipeline),
+        convictions: convictions.collect(),
+    }
+}
+
+pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {
+    let (job, task) = (conviction.lie.body.job, conviction.lie.body.task);
+    let caught_by = match conviction.caught_by {
+        CaughtBy::Audit => "audit",
+        CaughtBy::SpotCheck => "spot-check",
+        CaughtBy::Seal => "seal",
+        CaughtBy::NotaryRun => "notary-run",
+    };
+    Conviction {
+        worker: conviction.worker(),
+        account: ledger.members().account(conviction.account).name.clone(),
+        job,
+        stage: conviction.stage.clone(),
+        task: task.index,
+        caught_by: caught_by.into(),
+        at: conviction.at,
+        lie: conviction.lie.clone(),
+        truth: conviction.truth.clone(),
+    }
+}

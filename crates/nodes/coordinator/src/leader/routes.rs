@@ -1,0 +1,245 @@
+//! Which gateway, and which session there, each runner is behind.
+//!
+//! A runner that moves leaves news in flight on its old route, in no order with that on its new one. The latest
+//! inventory to arrive decides, all else from other routes is ignored, and the displaced session is closed. If
+//! that was in truth the newer one, the runner joins again, so the two sides cannot stay at odds.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    future::poll_fn,
+    sync::Arc,
+    task::Poll,
+};
+
+use assay_commitment::NodeId;
+use assay_net::encode_frame;
+use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket, ToRunner};
+
+use crate::{
+    link::{Down, LeaderEnd, SessionId, Up},
+    shared::View,
+};
+
+/// From each link in one turn of the loop, so that the ledger's changes get their turn too.
+const BATCH_MAX: usize = 1024;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum News {
+    Inventory(Box<Inventory>, Arc<Build>),
+    Report(NodeId, Report),
+    Gone(NodeId),
+    Away(NodeId),
+}
+
+#[derive(Default)]
+pub(super) struct Routes {
+    /// By the gateway's seat.
+    links: BTreeMap<usize, Link>,
+    routes: HashMap<NodeId, Route>,
+}
+
+struct Link {
+    end: LeaderEnd,
+    runners: HashMap<SessionId, NodeId>,
+    /// The gateway's own key and build, once it has said them.
+    gateway: Option<(NodeId, Arc<Build>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Route {
+    seat: usize,
+    session: SessionId,
+}
+
+impl Routes {
+    /// Takes a gateway's new link in place of any that it had.
+    pub fn link(&mut self, seat: usize, end: LeaderEnd) -> Vec<News> {
+        let away = self.unlink(seat);
+        self.links.insert(seat, Link { end, runners: HashMap::new(), gateway: None });
+        away
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = usize> {
+        self.links.keys().copied()
+    }
+
+    pub fn gateway_builds(&self) -> impl Iterator<Item = (NodeId, Arc<Build>)> {
+        self.links.values().filter_map(|link| link.gateway.clone())
+    }
+
+    pub fn runners(&self) -> u64 {
+        self.routes.len() as u64
+    }
+
+    pub fn reaches(&self, runner: NodeId) -> bool {
+        self.routes.contains_key(&runner)
+    }
+
+    /// Waits for anything from any gateway, and takes all that has piled up. Cancel-safe.
+    pub async fn receive(&mut self) -> Vec<News> {
+        let batches = poll_fn(|context| {
+            let poll = |(&seat, link): (&usize, &mut Link)| {
+                let mut batch = Vec::new();
+                link.end
+                    .receive
+                    .poll_recv_many(context, &mut batch, BATCH_MAX)
+                    .is_ready()
+                    .then_some((seat, batch))
+            };
+            let batches: Vec<_> = self.links.iter_mut().filter_map(poll).collect();
+            if batches.is_empty() { Poll::Pending } else { Poll::Ready(batches) }
+        });
+        let mut news = Vec::new();
+        for (seat, batch) in batches.await {
+            if batch.is_empty() {
+                news.extend(self.unlink(seat));
+            }
+            news.extend(batch.into_iter().filter_map(|message| self.interpret(seat, message)));
+        }
+        news
+    }
+
+    pub fn assign(&mut self, runner: NodeId, assignment: Box<Assignment>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&runner) {
+            self.send_down(seat, Down::Assign(session, assignment));
+        }
+    }
+
+    pub fn prefetch(&mut self, worker: NodeId, prefetch: Box<Prefetch>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&worker) {
+            self.send_down(seat, Down::Prefetch(session, prefetch));
+        }
+    }
+
+    pub fn renew(&mut self, ticket: Box<Ticket>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&ticket.bearer) {
+            self.send_down(seat, Down::Renew(session, ticket));
+        }
+    }
+
+    /// The message is encoded once, and crosses each link once.
+    pub fn send(&mut self, runners: impl IntoIterator<Item = NodeId>, message: &ToRunner) {
+        let mut by_gateway = BTreeMap::<_, Vec<_>>::new();
+        for route in runners.into_iter().filter_map(|runner| self.routes.get(&runner)) {
+            by_gateway.entry(route.seat).or_default().push(route.session);
+        }
+        let frame = encode_frame(message);
+        for (seat, sessions) in by_gateway {
+            self.send_down(seat, Down::Send(sessions, frame.clone()));
+        }
+    }
+
+    pub fn publish(&mut self, view: &Arc<View>) {
+        for link in self.links.values_mut() {
+            link.send(Down::View(view.clone()));
+        }
+    }
+
+    fn send_down(&mut self, seat: usize, message: Down) {
+        self.links.get_mut(&seat).expect("a route goes with its link").send(message);
+    }
+
+    /// The loss of a gateway says nothing against its runners.
+    fn unlink(&mut self, seat: usize) -> Vec<News> {
+        let runners = self.links.remove(&seat).into_iter().flat_map(|link| link.runners.into_values());
+        let away = |runner| {
+            self.routes.remove(&runner);
+            News::Away(runner)
+        };
+        runners.map(away).collect()
+    }
+
+    fn interpret(&mut self, seat: usize, message: Up) -> Option<News> {
+        let Link { runners, gateway, .. } = self.links.get_mut(&seat)?;
+        let mut end = |session| runners.remove(&session).inspect(|runner| _ = self.routes.remove(runner));
+        match message {
+            Up::Hello(id, build) => {
+                *gateway = Some((id, build));
+                None
+            }
+            Up::Gone(session) => end(session).map(News::Gone),
+            Up::Away(session) => end(session).map(News::Away),
+            Up::Report(session, report) => Some(News::Report(*runners.get(&session)?, report)),
+            Up::Inventory(session, inventory, build) => {
+                runners.insert(session, inventory.peer.id);
+                self.reroute(inventory.peer.id, Route { seat, session });
+                Some(News::Inventory(inventory, build))
+            }
+        }
+    }
+
+    fn reroute(&mut self, runner: NodeId, route: Route) {
+        if let Some(old) = self.routes.insert(runner, route).filter(|&old| old != route)
+            && let Some(link) = self.links.get_mut(&old.seat)
+        {
+            link.runners.remove(&old.session);
+            link.send(Down::Evict(old.session));
+        }
+    }
+}
+
+impl Link {
+    /// A link that cannot take a message is broken off, so that fresh inventories repair the loss.
+    fn send(&mut self, message: Down) {
+        if self.end.send.try_send(message).is_err() {
+            self.end.receive.close();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_protocol::Peer;
+
+    use super::*;
+    use crate::link::{self, GatewayEnd};
+
+    const RUNNER: NodeId = NodeId::from_bytes([1; 32]);
+    const SESSION: SessionId = SessionId(1);
+
+    fn gateway(routes: &mut Routes, seat: usize) -> GatewayEnd {
+        let (gateway, leader) = link::pair();
+        routes.link(seat, leader);
+        gateway
+    }
+
+    async fn hear(routes: &mut Routes, gateway: &GatewayEnd, message: Up) -> Vec<News> {
+        gateway.send.try_send(message).unwrap();
+        routes.receive().await
+    }
+
+    fn inventory() -> Up {
+        let peer = Peer { id: RUNNER, addresses: vec![] };
+        Up::Inventory(
+            SESSION,
+            Box::new(Inventory { peer, cores: 1, disk_bytes: u64::MAX, running: vec![], holding: vec![] }),
+            Arc::new(Build::current([])),
+        )
+    }
+
+    #[tokio::test]
+    async fn late_news_from_a_runners_old_gateway_is_ignored() {
+        let mut routes = Routes::default();
+        let (mut old, mut new) = (gateway(&mut routes, 0), gateway(&mut routes, 1));
+        hear(&mut routes, &old, inventory()).await;
+        hear(&mut routes, &new, inventory()).await;
+        assert!(matches!(old.receive.try_recv(), Ok(Down::Evict(SESSION))));
+
+        assert_eq!(hear(&mut routes, &old, Up::Report(SESSION, Report::Leaving)).await, []);
+        assert_eq!(hear(&mut routes, &old, Up::Gone(SESSION)).await, []);
+        routes.send([RUNNER], &ToRunner::Released);
+        assert!(old.receive.is_empty() && matches!(new.receive.try_recv(), Ok(Down::Send(..))));
+
+        assert_eq!(hear(&mut routes, &new, Up::Gone(SESSION)).await, [News::Gone(RUNNER)]);
+    }
+
+    #[tokio::test]
+    async fn the_runners_of_a_lost_gateway_are_away_and_not_gone() {
+        let mut routes = Routes::default();
+        let lost = gateway(&mut routes, 0);
+        hear(&mut routes, &lost, inventory()).await;
+        drop(lost);
+        assert_eq!(routes.receive().await, [News::Away(RUNNER)]);
+        assert!(!routes.reaches(RUNNER));
+    }
+}

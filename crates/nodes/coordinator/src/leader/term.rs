@@ -1,0 +1,170 @@
+//! The loop around one term's scheduler: wait for anything, tell it, step it, and do as it says.
+//!
+//! The loop has a thread of its own, so that a long step holds up no beat, vote or status request. It never
+//! waits for a gateway or for the log.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use assay_api::Fleet;
+use assay_ledger::Command;
+use assay_raft::{Feed, Lapsed};
+use assay_scheduler::{Activity, Effect, Event, JobActivity, Proposal, Scheduler, Start};
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    time::{MissedTickBehavior, interval},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Arrival,
+    proposer::{self, Decisions},
+    routes::{News, Routes},
+};
+use crate::{
+    beat::beat_of_whole_fleet,
+    shared::{Replicated, Shared, View, unix_time},
+};
+
+const TICK: Duration = Duration::from_millis(50);
+const VIEW_PERIOD: Duration = Duration::from_millis(200);
+
+/// Leads until it is dropped, or until it has missed changes to the ledger.
+pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver<Arrival>) -> Lapsed {
+    let (proposals, queue) = mpsc::unbounded_channel();
+    let (decided, decisions) = mpsc::unbounded_channel();
+    let (ledger, feed) = shared.replica.subscribe();
+    let (stop, runtime, ours) = (CancellationToken::new(), Handle::current(), shared.clone());
+    let _stop_when_dropped = stop.clone().drop_guard();
+    let thread = tokio::task::spawn_blocking(move || {
+        let start = Start { term, seed: rand::random(), unix_time: unix_time() };
+        let (scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
+        #[cfg(feature = "lab")]
+        let scheduler = ours.config.lab.configure(scheduler);
+        let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
+        runtime.block_on(stop.run_until_cancelled(term.lead(arrivals, decisions)))
+    });
+    let (ended, ()) = tokio::join!(thread, proposer::run(&shared, queue, decided));
+    ended.expect("the scheduler has failed one of its own assertions");
+    Lapsed
+}
+
+struct Term {
+    shared: Arc<Shared>,
+    began: Instant,
+    scheduler: Scheduler,
+    ledger: Arc<Replicated>,
+    feed: Feed<Replicated>,
+    routes: Routes,
+    proposals: mpsc::UnboundedSender<(Proposal, Command)>,
+}
+
+impl Term {
+    async fn lead(
+        mut self,
+        mut arrivals: mpsc::Receiver<Arrival>,
+        mut decisions: mpsc::UnboundedReceiver<Decisions>,
+    ) -> Result<(), Lapsed> {
+        let (mut ticks, mut views) = (interval(TICK), interval(VIEW_PERIOD));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        views.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let events = tokio::select! {
+                Some(Arrival { seat, link }) = arrivals.recv() => {
+                    let away = self.routes.link(seat, link);
+                    self.publish_view();
+                    self.events_of(away)
+                }
+                news = self.routes.receive() => self.events_of(news),
+                Some(decided) = decisions.recv() => {
+                    decided.into_iter().map(|(proposal, outcome)| Event::Decided { proposal, outcome }).collect()
+                }
+                _ = views.tick() => {
+                    self.publish_view();
+                    vec![Event::Beat(self.beat())]
+                }
+                () = self.feed.ready() => Vec::new(),
+                _ = ticks.tick() => Vec::new(),
+            };
+            self.turn(events)?;
+        }
+    }
+
+    fn turn(&mut self, events: Vec<Event>) -> Result<(), Lapsed> {
+        let (busy, now) = (Instant::now(), self.began.elapsed());
+        // Taken after the events arrived, so the ledger knows all that they assume.
+        let changes;
+        (self.ledger, changes) = self.feed.take()?;
+        for event in changes.into_iter().map(Event::Changed).chain(events) {
+            self.scheduler.handle(&self.ledger, now, event);
+        }
+        for effect in self.scheduler.step(&self.ledger, now) {
+            self.perform(effect);
+        }
+        self.shared.metrics.scheduling_microseconds.inc_by(busy.elapsed().as_micros() as u64);
+        Ok(())
+    }
+
+    fn beat(&self) -> Duration {
+        let (all, linked) = (self.shared.config.roster.coordinators.len(), self.routes.gateways().count());
+        beat_of_whole_fleet(self.routes.runners(), linked, all)
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::Assign { to, assignment } => {
+                tracing::trace!(%to, job = %assignment.job, task = ?assignment.task, duty = ?assignment.duty, "assigned");
+                self.routes.assign(to, Box::new(assignment));
+            }
+            Effect::Prefetch { to, prefetch } => self.routes.prefetch(to, Box::new(prefetch)),
+            Effect::Renew(ticket) => self.routes.renew(Box::new(ticket)),
+            Effect::Send { to, message } => self.routes.send(to, &message),
+            Effect::Propose { proposal, command } => drop(self.proposals.send((proposal, command))),
+        }
+    }
+
+    fn events_of(&self, news: Vec<News>) -> Vec<Event> {
+        let event = |news| match news {
+            News::Inventory(inventory, build) => {
+                let runner = inventory.peer.id;
+                Event::Present {
+                    runner,
+                    notary: self.shared.config.roster.is_notary(runner),
+                    build,
+                    inventory: *inventory,
+                }
+            }
+            News::Report(runner, report) => Event::Report { runner, report },
+            News::Gone(runner) => Event::Gone(runner),
+            News::Away(runner) => Event::Away(runner),
+        };
+        news.into_iter().map(event).collect()
+    }
+
+    fn publish_view(&mut self) {
+        let Activity { workers, cores, accounts, notaries, notary_builds, jobs, .. } =
+            self.scheduler.activity();
+        let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
+        let roster = self.shared.config.roster.notaries.iter().enumerate();
+        let view = View {
+            fleet: Fleet {
+                workers: workers.into(),
+                cores,
+                accounts: accounts.into(),
+                notaries: notaries.into(),
+            },
+            running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
+            jobs,
+            builds: self.routes.gateway_builds().chain(notary_builds).collect(),
+            gateways: self.routes.gateways().collect(),
+            notaries: roster
+                .filter(|(_, notary)| self.routes.reaches(notary.peer.id))
+                .map(|(at, _)| at)
+                .collect(),
+        };
+        self.routes.publish(&Arc::new(view));
+    }
+}

@@ -1,0 +1,165 @@
+//! A coordinator: the I/O around the ledger and the scheduler, which make all the decisions.
+//!
+//! ```text
+//! runners ── gateway ──┐                  ┌── replica ── ledger
+//! runners ── gateway ──┼── link ── leader ┤                │
+//! runners ── gateway ──┘                  └── scheduler    ├── http ── clients
+//!                                                          └── ask ─── notaries, the relay
+//! ```
+//!
+//! Every coordinator runs a gateway and answers questions. The one that Raft has elected also runs the leader's
+//! loop. No job data passes through any of them. Raft and the links have a socket of their own, the *council's*, and
+//! everybody else comes to the `porch`.
+
+mod ask;
+mod beat;
+pub mod cli;
+mod config;
+mod folder_format;
+mod gateway;
+mod http;
+mod leader;
+mod link;
+mod metrics;
+mod old_members;
+mod porch;
+mod public_cache;
+mod pulse;
+mod scrape;
+mod shared;
+#[cfg(test)]
+mod tests;
+mod threads;
+mod troubles;
+#[cfg(feature = "lab")]
+mod weakening;
+mod website;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{anyhow, bail, ensure};
+use assay_api::server::Server;
+use assay_net::Endpoint;
+use assay_program::Catalog;
+use assay_protocol::Build;
+use assay_raft::Replica;
+pub use assay_raft::SEATS_MAX;
+use tokio::{sync::watch, task::JoinSet};
+
+#[cfg(feature = "lab")]
+pub use crate::weakening::{Assurance, BadAssurance, Weakening};
+pub use crate::{config::Config, website::WebsiteConfig};
+use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared, threads::Threads};
+
+/// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
+pub fn format(config: &Config) -> anyhow::Result<()> {
+    config.check()?;
+    ensure!(
+        config.seats.is_empty(),
+        "this grid is not new: it has gained or lost hosts. Start this one with an empty folder, and it catches up"
+    );
+    folder_format::check(&config.dir)?;
+    Ok(assay_raft::format(&config.dir, config.roster.coordinators.len())?)
+}
+
+/// A running coordinator. Dropping it is like a crash.
+pub struct Coordinator {
+    shared: Arc<Shared>,
+    council: Endpoint,
+    parts: JoinSet<()>,
+    porch: Porch,
+    _website: Option<Threads>,
+}
+
+impl Coordinator {
+    /// Returns once it listens. It serves nobody until it has caught up with the others.
+    pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
+        config.check()?;
+        let stamped = folder_format::check(&config.dir)?;
+        let server = Server::bind(config.http, config.tls.as_ref()).await?;
+        // Through the relay, a coordinator can be reached even from a network that blocks UDP.
+        let net =
+            assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
+        let porch = Porch::open(net, config.key.clone()).await?;
+        let council = Endpoint::bind(&assay_net::Config::at(config.council_bind()), &config.key).await?;
+        let members = config.councillors().collect();
+        let replica =
+            Replica::start(assay_raft::Config { dir: config.dir.clone(), members }, &council).await?;
+        let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
+        let build = Build::current(catalog.programs());
+        let shared = Arc::new(Shared {
+            config,
+            catalog,
+            build,
+            replica,
+            view,
+            metrics,
+            pulse,
+            troubles: Default::default(),
+            public_cache: Default::default(),
+            rate_limits: Default::default(),
+            timelines: Default::default(),
+        });
+
+        let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
+        let gateway = Gateway::new(shared.clone());
+        parts.spawn_on(keep_time(shared.clone()), porch.threads());
+        parts.spawn_on(gateway.clone().serve(porch.endpoint.clone()), porch.threads());
+        parts.spawn_on(ask::serve(shared.clone(), porch.endpoint.clone()), porch.threads());
+        parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
+        parts.spawn(old_members::refuse(shared.clone(), council.clone()));
+        parts.spawn(log_health(shared.clone()));
+        parts.spawn(record_timelines(shared.clone()));
+        parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
+        let api = http::router(shared.clone(), gateway.clone());
+        parts.spawn(gateway.follow(council.clone(), lobby));
+        let _website = website::start(&shared, api.clone(), &mut parts).await?;
+        parts.spawn(server.serve(api));
+        Ok(Self { shared, council, parts, porch, _website })
+    }
+
+    /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.
+    pub async fn failed(&mut self) -> anyhow::Result<()> {
+        tokio::select! {
+            why = self.shared.replica.stopped() => bail!("the ledger has stopped: {why}"),
+            part = self.parts.join_next() => Err(anyhow!("a part of the coordinator has stopped: {part:?}")),
+        }
+    }
+
+    /// Tells runners to go elsewhere at once, and lets go of the folder and the ports.
+    pub async fn shutdown(mut self) {
+        self.parts.shutdown().await;
+        tokio::join!(self.shared.replica.shutdown(), self.council.close(), self.porch.endpoint.close());
+    }
+}
+
+async fn keep_time(shared: Arc<Shared>) {
+    shared.pulse.run().await;
+}
+
+/// Notes each running job's throughput once a second, for the dashboard's charts.
+async fn record_timelines(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (ledger, view) =
+            (shared.replica.peek(|ledger| assay_ledger::Ledger::clone(ledger)), shared.view());
+        shared.timelines.lock().expect("its users do not panic").record(
+            &ledger,
+            &view.jobs,
+            shared::unix_time(),
+        );
+    }
+}
+
+/// Says in the log, each time that it changes, whether this node is ready and if not why not.
+async fn log_health(shared: Arc<Shared>) {
+    let mut logged = None;
+    loop {
+        let health = shared.replica.health();
+        if logged.as_ref() != Some(&health) {
+            tracing::info!(node = shared.config.member().name, "{health}");
+            logged = Some(health);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,139 @@
+//! The link between a gateway and the leader.
+//!
+//! Each end is a pair of queues. The leader's own gateway shares them; any other has them carried over one
+//! stream. Whatever has piled up is sent together, and nothing waits for more, so batches are large exactly
+//! when the grid is busy. A link loses nothing until it breaks, and a broken link is never resumed.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::NodeId;
+use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
+use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    sync::mpsc,
+};
+
+use crate::{pulse::Pulse, shared::View};
+
+/// It carries the version, so a gateway never talks to a leader that it would misunderstand.
+pub(crate) const ALPN: &[u8] = b"assay/link/3";
+
+/// A full queue up makes sessions wait, and that slows their runners.
+const UP_QUEUE_MAX: usize = 4096;
+/// A full queue down breaks the link, since the leader waits for nobody. This is ten for each of 25,000 workers.
+const DOWN_QUEUE_MAX: usize = 250_000;
+/// A notary's inventory of 400,000 outputs is 18 MB.
+const FRAME_BYTES_MAX: usize = 128 << 20;
+const BATCH_BYTES: usize = 64 << 10;
+const BEAT: Duration = Duration::from_millis(250);
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// Names a session within its gateway. Never used twice by one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SessionId(pub u64);
+
+/// A runner's news. Its signatures have been checked.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Up {
+    /// The first word from a session on any link.
+    Inventory(SessionId, Box<Inventory>, Arc<Build>),
+    Report(SessionId, Report),
+    /// The runner fell silent, or hung up.
+    Gone(SessionId),
+    /// The session ended, but the runner is probably alive and will be back.
+    Away(SessionId),
+    /// The first message on a link: the gateway's own key and build.
+    Hello(NodeId, Arc<Build>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Down {
+    /// The gateway adds the ticket, which keeps signing off the leader's loop.
+    Assign(SessionId, Box<Assignment>),
+    /// Likewise unsigned.
+    Renew(SessionId, Box<Ticket>),
+    /// One encoded `ToRunner`, for all of these.
+    Send(Vec<SessionId>, Bytes),
+    /// The runner has since been heard of through another session.
+    Evict(SessionId),
+    View(Arc<View>),
+    /// The gateway adds the ticket.
+    Prefetch(SessionId, Box<Prefetch>),
+}
+
+pub(crate) struct End<Out, In> {
+    pub send: mpsc::Sender<Out>,
+    pub receive: mpsc::Receiver<In>,
+}
+
+pub(crate) type GatewayEnd = End<Up, Down>;
+pub(crate) type LeaderEnd = End<Down, Up>;
+
+pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
+    let (up, down) = (mpsc::channel(UP_QUEUE_MAX), mpsc::channel(DOWN_QUEUE_MAX));
+    (End { send: up.0, receive: down.1 }, End { send: down.0, receive: up.1 })
+}
+
+impl<Out: DeserializeOwned, In: Serialize> End<Out, In> {
+    /// Stands in for the party at the far end of a stream, until the link breaks.
+    pub async fn carry(self, (to, from): (SendStream, RecvStream), pulse: &Pulse) -> Result<(), Error> {
+        tokio::select! {
+            ended = write(self.receive, to) => ended,
+            ended = read(from, self.send, pulse) => ended,
+        }
+    }
+}
+
+/// Each frame is an `Option`, and `None` is a beat.
+async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -> Result<(), Error> {
+    // The far end learns of a stream only with its first bytes.
+    write_frame(&mut to, &None::<()>).await?;
+    loop {
+        let first = match tokio::time::timeout(BEAT, queue.recv()).await {
+            Ok(None) => return Ok(()),
+            waited => waited.unwrap_or(None),
+        };
+        let mut batch = Vec::from(encode_frame(&first));
+        while batch.len() < BATCH_BYTES
+            && let Ok(next) = queue.try_recv()
+        {
+            batch.extend_from_slice(&encode_frame(&Some(next)));
+        }
+        AsyncWriteExt::write_all(&mut to, &batch).await?;
+    }
+}
+
+async fn read<T: DeserializeOwned>(
+    from: RecvStream,
+    queue: mpsc::Sender<T>,
+    pulse: &Pulse,
+) -> Result<(), Error> {
+    let mut from = BufReader::with_capacity(BATCH_BYTES, from);
+    loop {
+        // Only the wait for a frame's first byte is short: a long frame takes its time.
+        let heard = pulse.within(|| SILENCE_MAX, from.fill_buf()).await;
+        heard.ok_or(Error::Timeout(SILENCE_MAX))??;
+        if let Some(message) = read_frame(&mut from, FRAME_BYTES_MAX).await?
+            && queue.send(message).await.is_err()
+        {
+            return Ok(());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_link_keeps_its_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Option<Up>>("up")
+            .with::<Option<Down>>("down")
+            .check("link", VersionedBy::Format);
+    }
+}

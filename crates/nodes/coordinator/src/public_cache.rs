@@ -1,0 +1,45 @@
+//! The public summary and the ranking of accounts, computed at most once a second however many ask.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_raft::Unavailable;
+use assay_website::Ranking;
+use bytes::Bytes;
+use tokio::{sync::Mutex, task::spawn_blocking, time::Instant};
+
+use crate::shared::Shared;
+
+/// Computing them takes a few milliseconds for 25,000 accounts, so this holds it to under 1% of a core.
+const LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct PublicCache(Arc<Mutex<Option<Arc<PublicSnapshot>>>>);
+
+pub(crate) struct PublicSnapshot {
+    /// An [`assay_api::PublicSummary`], ready to send.
+    pub json: Bytes,
+    pub ranking: Ranking,
+    taken: Instant,
+}
+
+impl Shared {
+    /// It is made from this node's own copy of the ledger, so strangers cost the leader nothing.
+    pub async fn public_snapshot(&self) -> Result<Arc<PublicSnapshot>, Unavailable> {
+        if !self.replica.health().is_ready() {
+            return Err(Unavailable::CatchingUp);
+        }
+        let mut cached = self.public_cache.0.clone().lock_owned().await;
+        if let Some(fresh) = cached.as_ref().filter(|snapshot| snapshot.taken.elapsed() < LIFETIME) {
+            return Ok(fresh.clone());
+        }
+        let (ledger, fleet) = (self.replica.peek(Clone::clone), self.view().fleet);
+        // The lock goes with the work, so a caller that hangs up cannot make it start again.
+        let computing = spawn_blocking(move || {
+            let ranking = Ranking::of_accounts(ledger.members());
+            let summary = assay_website::summary(&ledger, &ranking, fleet);
+            let json = serde_json::to_vec(&summary).expect("our own types always serialize").into();
+            cached.insert(Arc::new(PublicSnapshot { json, ranking, taken: Instant::now() })).clone()
+        });
+        computing.await.map_err(|_shutting_down| Unavailable::CatchingUp)
+    }
+}

@@ -1,0 +1,121 @@
+//! What every part of a coordinator can see.
+
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use assay_api::Fleet;
+use assay_commitment::NodeId;
+use assay_dashboard::Timelines;
+use assay_dataflow::JobId;
+use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
+use assay_program::Catalog;
+use assay_protocol::Build;
+use assay_raft::{Machine, Replica};
+use assay_scheduler::JobActivity;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{
+    Config, http::RateLimits, metrics::Metrics, public_cache::PublicCache, pulse::Pulse, troubles::Troubles,
+};
+
+/// By this time after a change, nobody still looks at the ledger from before it.
+const READERS_GONE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub catalog: Arc<dyn Catalog>,
+    /// This binary's release, and the versions that it supports.
+    pub build: Build,
+    pub replica: Replica<Replicated>,
+    /// The leader's latest word, or the default while this node has no link to one.
+    pub view: watch::Sender<Arc<View>>,
+    pub metrics: Metrics,
+    pub pulse: Pulse,
+    pub troubles: Troubles,
+    pub public_cache: PublicCache,
+    pub rate_limits: RateLimits,
+    /// The history of each job's throughput, for the dashboard.
+    pub timelines: std::sync::Mutex<Timelines>,
+}
+
+impl Shared {
+    pub fn view(&self) -> Arc<View> {
+        self.view.borrow().clone()
+    }
+}
+
+/// Soft state, for people to look at. It rises and falls, and no promise rests on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub fleet: Fleet,
+    /// The attempts under way for each running job.
+    pub running: BTreeMap<JobId, u64>,
+    pub jobs: BTreeMap<JobId, JobActivity>,
+    /// The seats of the coordinators that have a link to the leader.
+    pub gateways: Vec<usize>,
+    /// The notaries that are online, by their place in the roster.
+    pub notaries: Vec<usize>,
+    /// The build of each of those coordinators and notaries.
+    pub builds: BTreeMap<NodeId, Arc<Build>>,
+}
+
+/// The ledger, as the state machine that Raft drives.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Replicated(Ledger);
+
+impl Machine for Replicated {
+    type Command = Command;
+    type Outcome = Outcome;
+    type Change = Change;
+
+    fn apply(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
+        if !command.may_end_a_job() {
+            return self.0.apply(command, changes);
+        }
+        let (before, began) = (self.0.clone(), Instant::now());
+        let outcome = self.0.apply(command, changes);
+        tracing::debug!(took = ?began.elapsed(), ?outcome, "applied a job's end");
+        free_later(before);
+        outcome
+    }
+}
+
+/// Freeing 400,000 tasks falls to whoever lets go of them last. That must not be the log, the scheduler or a request.
+fn free_later(ledger: Ledger) {
+    tokio::spawn(async move {
+        tokio::time::sleep(READERS_GONE).await;
+        tokio::task::spawn_blocking(move || drop(ledger));
+    });
+}
+
+impl Deref for Replicated {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.0
+    }
+}
+
+pub(crate) fn unix_time() -> UnixTime {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ledger_keeps_its_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Replicated>("snapshot")
+            .with::<Command>("command")
+            .with::<Outcome>("outcome")
+            .check("ledger", VersionedBy::Format);
+    }
+}

@@ -1,0 +1,177 @@
+//! Sessions with real coordinators, over real connections.
+
+mod harness;
+
+use assay_commitment::Hash;
+use assay_ledger::{Admin, Command};
+use assay_net::{Asker, loiter};
+use assay_protocol::{
+    Ask, Build, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, Ticket, ToCoordinator, ToRunner,
+    Versions, alpn,
+};
+use harness::{Grid, JOB, PATIENCE, answer, build, fresh_key, until};
+
+use crate::{beat::beat_for, shared::unix_time};
+
+async fn refusal(grid: &Grid, invitation: Option<Hash>) -> String {
+    match grid.dial(grid.follower(), fresh_key(), Join { build: build(), invitation }).await.hear().await {
+        Some(ToRunner::Refused(why)) => why,
+        other => panic!("expected a refusal, but heard {other:?}"),
+    }
+}
+
+fn committed(grid: &Grid, seat: usize) -> u64 {
+    grid.node(seat).replica.peek(|ledger| ledger.job(JOB).map_or(0, |job| job.progress.committed))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_runner_of_another_release_is_admitted_if_it_shares_a_protocol_and_is_otherwise_told_why() {
+    let grid = Grid::start().await;
+    let (invitation, ours) = (Some(grid.invite(None).await), PROTOCOLS.newest);
+    let answer_to = async |oldest, newest| {
+        let build = Build { protocols: Versions { newest, oldest }, ..build() };
+        grid.dial(grid.follower(), fresh_key(), Join { build, invitation }).await.hear().await.unwrap()
+    };
+    assert!(matches!(answer_to(ours, ours + 1).await, ToRunner::Welcome(it) if it.protocol == ours));
+    assert!(matches!(
+        answer_to(ours + 1, ours + 1).await,
+        ToRunner::Incompatible(Incompatible::TooNew { .. })
+    ));
+    assert!(
+        matches!(answer_to(4, 4).await, ToRunner::Refused(why) if why.contains("the oldest supported is 0."))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_is_turned_away_is_told_why() {
+    let grid = Grid::start().await;
+    let (good, expired) = (grid.invite(None).await, grid.invite(Some(1)).await);
+    assert!(refusal(&grid, None).await.contains("not a notary"));
+    assert!(refusal(&grid, Some(Hash([0; 32]))).await.contains("does not know the invitation"));
+    assert!(refusal(&grid, Some(expired)).await.contains("expired"));
+
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(good)).await;
+    grid.commit(Command::Admin(Admin::RevokeInvitation(Hash::of(&good.0)))).await;
+    // The scheduler says why, unless the gateway has read the ledger first and just hung up.
+    if let Some(last_word) = worker.hear().await {
+        assert!(matches!(&last_word, ToRunner::Refused(why) if why.contains("revoked")), "{last_word:?}");
+        assert_eq!(worker.hear().await, None);
+    }
+    let mut again =
+        grid.dial(grid.follower(), worker.key, Join { build: build(), invitation: Some(good) }).await;
+    assert!(matches!(again.hear().await, Some(ToRunner::Refused(why)) if why.contains("revoked")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_task_outlives_the_leader_that_assigned_it() {
+    let mut grid = Grid::start().await;
+    let (leader, follower) = (grid.leader(), grid.follower());
+    let mut worker = grid.join(follower, fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { assignment, ticket }) = worker.hear().await else { panic!("no assignment") };
+    let issued = ticket.body.expires - Ticket::LIFETIME_SECONDS;
+    assert_eq!(ticket.verify(grid.roster.grid_key).unwrap(), &assignment.ticket(worker.key.id(), issued));
+
+    grid.crash(leader);
+    assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
+    worker.say(ToCoordinator::Inventory(Inventory { running: vec![*ticket], ..worker.inventory() }));
+    worker.say(answer(&worker.key, &assignment));
+    until(|| committed(&grid, follower) == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticket_runs_out_and_is_renewed_while_its_attempt_is_open() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { ticket: first, .. }) = worker.hear().await else { panic!("no assignment") };
+    assert!(first.body.expires <= unix_time() + Ticket::LIFETIME_SECONDS);
+
+    let old = grid.node(0).config.grid_key.sign(Ticket { expires: unix_time(), ..first.body.clone() });
+    worker.say(ToCoordinator::Inventory(Inventory { running: vec![old.clone()], ..worker.inventory() }));
+    let Some(ToRunner::Renewed(renewed)) = worker.hear().await else { panic!("no renewal") };
+    let expires = renewed.body.expires;
+    assert!(expires > old.body.expires + Ticket::LIFETIME_SECONDS / 2);
+    assert_eq!(renewed.verify(grid.roster.grid_key).unwrap(), &Ticket { expires, ..old.body });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_read() {
+    let mut grid = Grid::start().await;
+    let (leader, follower) = (grid.leader(), grid.follower());
+    let _swamped = grid.swamp_all_but(leader).await;
+    grid.crash(leader);
+    until(|| grid.node(follower).replica.leader().borrow().is_some_and(|now| now.seat != leader)).await;
+    until(|| grid.node(follower).view().gateways.len() == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_at_the_door_stretches_the_beat_and_keeps_no_other_address_out() {
+    let grid = Grid::start().await;
+    let (seat, invitation) = (grid.follower(), Some(grid.invite(None).await));
+    tokio::spawn(loiter(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
+    until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
+    let welcomed_with_a_long_beat = async {
+        loop {
+            let mut worker = grid.dial(seat, fresh_key(), Join { build: build(), invitation }).await;
+            let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
+            if welcome.beat > beat_for(1) {
+                return;
+            }
+            tokio::time::sleep(welcome.beat).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, welcomed_with_a_long_beat).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_in_anothers_name_ends_the_session_and_reaches_no_ledger() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { assignment, .. }) = worker.hear().await else { panic!("no assignment") };
+    worker.say(answer(&fresh_key(), &assignment));
+    assert_eq!(worker.hear().await, None);
+    assert_eq!(committed(&grid, grid.leader()), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_worker_leaves_the_fleet_and_may_return_on_the_same_connection() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    until(|| grid.node(0).view().fleet.workers == 1).await;
+    worker.speaks.send_replace(false);
+    until(|| grid.node(0).view().fleet.workers == 0).await;
+
+    worker.speaks.send_replace(true);
+    assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
+    worker.say(ToCoordinator::Inventory(worker.inventory()));
+    until(|| grid.node(0).view().fleet.workers == 1).await;
+
+    worker.speaks.send_replace(false);
+    assert_eq!(worker.hear().await, None);
+    until(|| grid.node(0).view().fleet.workers == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_without_a_majority_lets_its_runners_go_and_refuses_none() {
+    let mut grid = Grid::start().await;
+    let mut worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
+    grid.crash(1);
+    grid.crash(2);
+    assert_eq!(worker.hear().await, None);
+    let unknown = Join { build: build(), invitation: Some(Hash([0; 32])) };
+    assert_eq!(grid.dial(0, fresh_key(), unknown).await.hear().await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_notary_may_ask_about_a_job() {
+    let grid = Grid::start().await;
+    let notary = grid.join(0, grid.notary.clone(), None).await;
+    let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
+    let [notary, worker] = [notary, worker]
+        .map(|runner| Asker::new(runner.endpoint, [grid.roster.coordinators[0].peer.clone()]));
+    assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(JobState::Unknown));
+    assert!(matches!(worker.ask(&Ask::Credit).await, Ok(Reply::Credit(_))));
+    assert!(worker.ask(&Ask::Job(JOB)).await.is_err());
+}

@@ -1,0 +1,254 @@
+//! Three real coordinators in one process, and runners that say only what a test tells them to.
+
+use std::{
+    net::{SocketAddr, TcpListener, UdpSocket},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey};
+use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage};
+use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, Upload};
+use assay_net::{Endpoint, RecvStream, read_frame, write_frame};
+use assay_program::{Catalog, Fault, Program};
+use assay_protocol::{
+    Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, Table,
+    ToCoordinator, ToRunner, alpn, manifest,
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Config, Coordinator, shared::Shared};
+
+pub const JOB: JobId = JobId(1);
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const BEAT: Duration = Duration::from_millis(100);
+
+pub fn fresh_key() -> SecretKey {
+    SecretKey::from_bytes(rand::random())
+}
+
+pub async fn until(mut holds: impl FnMut() -> bool) {
+    let waiting = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, waiting).await.expect("it never came true");
+}
+
+pub struct Grid {
+    pub roster: Roster,
+    pub notary: SecretKey,
+    coordinators: Vec<Option<Coordinator>>,
+    _dir: tempfile::TempDir,
+}
+
+struct NoPrograms;
+
+impl Catalog for NoPrograms {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
+    fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        Err(std::io::Error::other("these tests run nothing").into())
+    }
+}
+
+impl Grid {
+    pub async fn start() -> Self {
+        let (dir, grid_key, notary) = (tempfile::tempdir().unwrap(), fresh_key(), fresh_key());
+        let keys = [fresh_key(), fresh_key(), fresh_key()];
+        let (coordinators, notaries) = (keys.iter().map(member).collect(), vec![member(&notary)]);
+        let roster = Roster::new(grid_key.id(), None, coordinators, notaries);
+        let (mut coordinators, council) = (Vec::new(), [(); 3].map(|()| free_address()));
+        for (key, member) in keys.into_iter().zip(&roster.coordinators) {
+            let (dir, bind) = (dir.path().join(&member.name), member.peer.addresses[0]);
+            let config =
+                Config::new(key, grid_key.clone(), "x".repeat(16), dir, bind, council.into(), roster.clone());
+            crate::format(&config).unwrap();
+            coordinators.push(Some(Coordinator::start(config, Arc::new(NoPrograms)).await.unwrap()));
+        }
+        let grid = Self { roster, notary, coordinators, _dir: dir };
+        until(|| (0..3).all(|seat| grid.node(seat).view().gateways.len() == 3)).await;
+        grid
+    }
+
+    pub fn node(&self, seat: usize) -> &Shared {
+        &self.coordinators[seat].as_ref().unwrap().shared
+    }
+
+    pub fn leader(&self) -> usize {
+        self.node(0).replica.leader().borrow().unwrap().seat
+    }
+
+    pub fn follower(&self) -> usize {
+        (self.leader() + 1) % 3
+    }
+
+    pub fn crash(&mut self, seat: usize) {
+        self.coordinators[seat] = None;
+    }
+
+    /// Keeps every thread that serves runners busy, on all coordinators but one, until the result is dropped.
+    pub async fn swamp_all_but(&self, spared: usize) -> impl Sized + use<> {
+        let mut releases = Vec::new();
+        let swamped = self.coordinators.iter().flatten().filter(|node| node.shared.config.seat() != spared);
+        for threads in swamped.map(|node| node.porch.threads()) {
+            for _ in 0..threads.metrics().num_workers() {
+                let ((release, released), (begin, begun)) =
+                    (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+                threads.spawn(async move { _ = (begin.send(()), released.recv()) });
+                begun.await.unwrap();
+                releases.push(release);
+            }
+        }
+        releases
+    }
+
+    pub async fn commit(&self, command: Command) {
+        let outcome = self.node(0).replica.propose(command).await.unwrap();
+        assert!(matches!(outcome, Outcome::Done | Outcome::Opened(_)), "{outcome:?}");
+    }
+
+    /// Returns the secret.
+    pub async fn invite(&self, expires: Option<UnixTime>) -> Hash {
+        let secret = Hash(rand::random());
+        let (invitation, account) = (Hash::of(&secret.0), secret.to_string());
+        self.commit(Command::Admin(Admin::Invite { invitation, account, expires })).await;
+        secret
+    }
+
+    /// Submits [`JOB`]: one stage, never audited.
+    pub async fn submit(&self, tasks: u32) {
+        let (edge, extras, cover) = (Edge::FanIn, vec![Extra::File("{}".into())], Cover::FullAudit(0));
+        let stage = Stage { name: "only".into(), tasks, edge, extras, output_bytes_max: 1, cover };
+        let program = ProgramRef {
+            name: "none".into(),
+            version: 1,
+            params: "{}".into(),
+            attachments: vec![],
+            seals: Vec::new(),
+        };
+        let pipeline = Pipeline { program, parts: tasks, stages: vec![stage], risk: Risk::default() };
+        let (draft, fingerprint) = (Arc::new(pipeline.clone()), Hash::of(b""));
+        self.commit(Command::Open(
+            Upload {
+                job: JOB,
+                key: "key".into(),
+                fingerprint,
+                draft,
+                owner: String::new(),
+                opened: 0,
+                expected_bytes: 0,
+            }
+            .into(),
+        ))
+        .await;
+        let (parts, audits) = (vec![PieceRef::of(b""); tasks as usize], AuditPolicy::Fixed(0.0));
+        self.commit(Command::Submit(
+            Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+        ))
+        .await;
+    }
+
+    pub async fn dial(&self, seat: usize, key: SecretKey, join: Join) -> Runner {
+        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
+        let connection = endpoint.connect(&self.roster.coordinators[seat].peer, alpn::SESSION).await.unwrap();
+        let (mut to, from) = connection.open().await.unwrap();
+        let (outbox, mut queue) = mpsc::unbounded_channel();
+        outbox.send(ToCoordinator::Join(join)).unwrap();
+        let (speaks, mut may_speak) = watch::channel(true);
+        let voice = AbortOnDropHandle::new(tokio::spawn(async move {
+            while let Some(message) = timeout(BEAT, queue.recv()).await.unwrap_or(Some(ToCoordinator::Beat)) {
+                let _ = may_speak.wait_for(|&may| may).await;
+                let _ = write_frame(&mut to, &message).await;
+            }
+        }));
+        Runner { key, endpoint, speaks, outbox, from, _voice: voice }
+    }
+
+    /// A runner that has been welcomed, and has given an empty inventory.
+    pub async fn join(&self, seat: usize, key: SecretKey, invitation: Option<Hash>) -> Runner {
+        let mut runner = self.dial(seat, key, Join { build: build(), invitation }).await;
+        assert!(matches!(runner.hear().await, Some(ToRunner::Welcome(_))));
+        assert_eq!(runner.hear().await, Some(ToRunner::TakeInventory));
+        runner.say(ToCoordinator::Inventory(runner.inventory()));
+        runner
+    }
+}
+
+/// The build of a runner that has the program of [`JOB`].
+pub fn build() -> Build {
+    Build::current([("none", 1)])
+}
+
+fn member(key: &SecretKey) -> Member {
+    let peer = Peer { id: key.id(), addresses: vec![free_address()] };
+    Member { name: key.id().to_string(), peer, url: String::new() }
+}
+
+/// Below the ports that the system hands out, so that no other test's endpoint takes it meanwhile.
+fn free_address() -> SocketAddr {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..10_000).into());
+    let candidates =
+        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Relaxed))));
+    candidates
+        .take(1000)
+        .find(|address| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok())
+        .unwrap()
+}
+
+pub struct Runner {
+    pub key: SecretKey,
+    pub endpoint: Endpoint,
+    pub speaks: watch::Sender<bool>,
+    outbox: mpsc::UnboundedSender<ToCoordinator>,
+    from: RecvStream,
+    _voice: AbortOnDropHandle<()>,
+}
+
+impl Runner {
+    pub fn say(&self, message: ToCoordinator) {
+        self.outbox.send(message).unwrap();
+    }
+
+    /// The next message that is not a beat, or `None` once the session has ended.
+    pub async fn hear(&mut self) -> Option<ToRunner> {
+        let next = async {
+            loop {
+                match read_frame(&mut self.from, 1 << 20).await.ok() {
+                    Some(ToRunner::Beat(_)) => {}
+                    message => return message,
+                }
+            }
+        };
+        timeout(PATIENCE, next).await.expect("nothing was heard")
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        Inventory {
+            peer: self.endpoint.peer(),
+            cores: 1,
+            disk_bytes: u64::MAX,
+            running: vec![],
+            holding: vec![],
+        }
+    }
+}
+
+pub fn answer(signer: &SecretKey, assignment: &Assignment) -> ToCoordinator {
+    let Assignment { job, task, attempt, .. } = *assignment;
+    let table = PieceTable(vec![PieceRef::of(b"")]);
+    let (program, manifest) =
+        (assignment.pipeline.program.digest(), manifest(assignment.sources.iter().map(|s| s.root)));
+    let commitment = signer.sign(Commitment { job, task, attempt, program, manifest, root: table.root() });
+    ToCoordinator::Report(Report::Answer(Box::new(Answer { commitment, table: Table::Inline(table) })))
+}

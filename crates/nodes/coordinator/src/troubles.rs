@@ -1,0 +1,44 @@
+//! What notaries say is wrong with them or with the store, for people to see.
+//!
+//! None of it is in the ledger, because all of it can pass: even a lost file may come back from a backup. A notary repeats
+//! its news while it is true, and it lapses when the notary stops.
+
+use std::{
+    collections::BTreeMap,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+use assay_protocol::Trouble;
+
+/// Long enough that a few missed reports hide nothing.
+const LAPSE: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
+
+/// The latest news, each item with the time at which it came.
+#[derive(Default)]
+pub(crate) struct Troubles {
+    lost: Mutex<BTreeMap<JobId, Instant>>,
+    not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
+}
+
+impl Troubles {
+    pub fn note(&self, trouble: Trouble) {
+        let now = Instant::now();
+        match trouble {
+            Trouble::Lost(jobs) => self.lost.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now))),
+            Trouble::NotReady { notary, why } => {
+                _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
+            }
+        }
+    }
+
+    pub fn has_lost_data(&self, job: JobId) -> bool {
+        self.lost.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < LAPSE)
+    }
+
+    pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {
+        self.not_ready.lock().unwrap().get(&notary).filter(|(_, told)| told.elapsed() < LAPSE)?.0.clone()
+    }
+}

@@ -1,0 +1,351 @@
+//! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and sign its slips.
+
+use std::{io, net::TcpListener, sync::Arc, time::Duration};
+
+use assay_api::{Cause, NewUpload, Phase, Scope, Submission, Upload};
+use assay_client::{Client, Error, Settings};
+use assay_commitment::{Hash, Piece, PieceRef, SecretKey};
+use assay_coordinator::{Config, Coordinator};
+use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Stage};
+use assay_program::{Catalog, Fault, Program};
+use assay_protocol::{Invitation, Member, Peer, Roster, Saved};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const ROOT_TOKEN: &str = "the-root-token-of-the-tests";
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_bytes([seed; 32])
+}
+
+fn notary() -> SecretKey {
+    key(3)
+}
+
+struct NoPrograms;
+
+impl Catalog for NoPrograms {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
+    fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        Err(io::Error::other("this build has no such program").into())
+    }
+}
+
+struct Grid {
+    root: Client,
+    url: String,
+    _node: Coordinator,
+    dir: TempDir,
+}
+
+impl Grid {
+    async fn start() -> Self {
+        // A port that was free a moment ago may be taken by now.
+        for _ in 0..20 {
+            if let Ok(grid) = Self::try_start().await {
+                return grid;
+            }
+        }
+        Self::try_start().await.unwrap()
+    }
+
+    async fn try_start() -> anyhow::Result<Self> {
+        let (dir, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+        let url = format!("http://{address}");
+        let member = |name: &str, key: SecretKey| Member {
+            name: name.into(),
+            peer: Peer { id: key.id(), addresses: vec![address] },
+            url: url.clone(),
+        };
+        let (coordinators, notaries) =
+            (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
+        let roster = Roster::new(key(1).id(), None, coordinators, notaries);
+        let council = vec![(address.ip(), 0).into()];
+        let config =
+            Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, council, roster);
+        assay_coordinator::format(&config)?;
+        let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
+        let root = client(&url, ROOT_TOKEN);
+        while root.fleet().await.is_err() {}
+        Ok(Self { root, url, _node, dir })
+    }
+
+    async fn client(&self, scope: Scope) -> Client {
+        client(&self.url, &self.root.create_token("someone", scope).await.unwrap().token)
+    }
+
+    async fn open(&self, key: &str, draft: Pipeline) -> Result<Upload, Error> {
+        self.root
+            .open_upload(&NewUpload {
+                key: key.into(),
+                fingerprint: Hash::of(b"request"),
+                draft,
+                expected_bytes: 0,
+            })
+            .await
+    }
+
+    async fn job(&self, key: &str) -> JobId {
+        let id = self.open(key, pipeline()).await.unwrap().id;
+        self.root.submit_upload(&submission(id, b"reads")).await.unwrap().id
+    }
+}
+
+fn client(url: &str, token: &str) -> Client {
+    Client::new(Settings { api: vec![url.into()], token: token.into(), ca: None }).unwrap()
+}
+
+fn pipeline() -> Pipeline {
+    let stage = Stage {
+        name: "copy".into(),
+        tasks: 1,
+        edge: Edge::FanIn,
+        extras: vec![Extra::File("out".into())],
+        output_bytes_max: 1 << 20,
+        cover: Cover::FullAudit(5),
+    };
+    let attachments = vec![PieceRef::of(b"module")];
+    let program =
+        ProgramRef { name: "module".into(), version: 1, params: "{}".into(), attachments, seals: Vec::new() };
+    Pipeline { program, parts: 1, stages: vec![stage], risk: Default::default() }
+}
+
+fn submission(id: JobId, part: &[u8]) -> Submission {
+    let slip = |bytes| vec![notary().sign(Saved { job: id, piece: PieceRef::of(bytes) })];
+    Submission {
+        id,
+        pipeline: pipeline(),
+        parts: slip(part),
+        attachments: slip(b"module"),
+        inputs: vec![],
+        name: None,
+    }
+}
+
+fn cause<T>(outcome: Result<T, Error>) -> Option<Cause> {
+    match outcome {
+        Ok(_) => None,
+        Err(Error::Refused(problem)) => Some(problem.cause),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+async fn openapi(grid: &Grid) -> Value {
+    reqwest::get(format!("{}/v1/openapi.json", grid.url)).await.unwrap().json().await.unwrap()
+}
+
+/// The routes come from the OpenAPI document, so one that is added later is held to the same rule.
+#[tokio::test]
+async fn every_route_asks_for_the_scope_that_it_should() {
+    let grid = Grid::start().await;
+    let mut tokens = Vec::new();
+    for scope in [Scope::Read, Scope::Submit, Scope::Admin] {
+        tokens.push((scope, grid.root.create_token(scope.name(), scope).await.unwrap().token));
+    }
+    let (document, http) = (openapi(&grid).await, reqwest::Client::new());
+    let open = ["/healthz", "/v1/public", "/v1/public/requests", "/v1/public/requests/status"];
+    let paths =
+        document["paths"].as_object().unwrap().iter().filter(|(path, _)| !open.contains(&path.as_str()));
+    let routes: Vec<_> = paths
+        .flat_map(|(path, item)| item.as_object().unwrap().iter().map(move |route| (path, route)))
+        .collect();
+    assert!(routes.len() > 20);
+    for (path, (method, operation)) in routes {
+        let needed = match (operation["tags"][0].as_str().unwrap(), method.as_str()) {
+            _ if path.ends_with("/recover") => None,
+            ("admin", _) => Some(Scope::Admin),
+            ("submitting", _) | (_, "post" | "delete") => Some(Scope::Submit),
+            _ => Some(Scope::Read),
+        };
+        let url = format!("{}{}", grid.url, path.replace("{id}", "0"));
+        let request = || http.request(method.to_uppercase().parse().unwrap(), &url);
+        let status = async |request: reqwest::RequestBuilder| loop {
+            // Two requests for each route come close to the rate limit for strangers.
+            let status = request.try_clone().unwrap().send().await.unwrap().status().as_u16();
+            if status != 429 {
+                break status;
+            }
+        };
+        assert_eq!(status(request()).await, 401, "{method} {path} with no token");
+        assert!(matches!(status(request().bearer_auth("guess")).await, 401 | 403), "{method} {path}");
+        for (scope, token) in &tokens {
+            let is_let_in = !matches!(status(request().bearer_auth(token)).await, 401 | 403);
+            assert_eq!(
+                is_let_in,
+                needed.is_some_and(|needed| *scope >= needed),
+                "{method} {path} as {scope:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_refused_and_no_secret_reaches_the_disk() {
+    let grid = Grid::start().await;
+    let issued = grid.root.create_token("a name to look for", Scope::Read).await.unwrap();
+    let invited = grid.root.invite(["ada".into()], None).await.unwrap();
+    let reader = client(&grid.url, &issued.token);
+    assert_eq!(cause(reader.jobs().await), None);
+    grid.root.revoke_token(issued.id).await.unwrap();
+    assert_eq!(cause(reader.jobs().await), Some(Cause::Unauthorized));
+
+    let files = std::fs::read_dir(&grid.dir).unwrap().flat_map(|file| std::fs::read(file.unwrap().path()));
+    let disk: Vec<u8> = files.flatten().collect();
+    let is_on_disk = |bytes: &[u8]| disk.windows(bytes.len()).any(|window| window == bytes);
+    let secret = invited[0].invitation.parse::<Invitation>().unwrap().secret;
+    assert!(is_on_disk(b"a name to look for"), "the search can find things");
+    assert!(!is_on_disk(issued.token.as_bytes()) && !is_on_disk(&secret.0));
+}
+
+#[tokio::test]
+async fn invitations_are_issued_listed_and_revoked() {
+    let grid = Grid::start().await;
+    let admin = grid.client(Scope::Admin).await;
+    let names = (0..1500).map(|number| format!("volunteer-{number:04}"));
+    let issued = admin.invite(names, Some(Duration::from_secs(60))).await.unwrap();
+    admin.revoke_invitation(issued[1].id).await.unwrap();
+    let listed = admin.invitations().await.unwrap();
+    assert!(listed.iter().map(|invitation| invitation.id).eq(issued.iter().map(|invitation| invitation.id)));
+    assert!(listed[1].revoked && !listed[0].revoked && listed[0].expires_at.is_some());
+    assert_eq!(admin.accounts().await.unwrap().len(), 1500);
+    assert_eq!(cause(admin.invite(["\x1b[2J".into()], None).await), Some(Cause::Invalid));
+    assert_eq!(cause(admin.pardon("nobody").await), Some(Cause::NotFound));
+}
+
+#[tokio::test]
+async fn an_upload_is_no_job_until_it_is_submitted_and_then_it_is_one_job() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    assert_eq!(grid.root.jobs().await.unwrap(), []);
+    assert_eq!(cause(grid.root.status(id).await), Some(Cause::NotFound));
+
+    assert_eq!([grid.job("key").await, grid.job("key").await], [id, id]);
+    grid.root.abandon_upload(id).await.unwrap();
+    assert_eq!(grid.root.jobs().await.unwrap().len(), 1);
+    assert_eq!(grid.root.status(id).await.unwrap().phase, Phase::Accepted);
+}
+
+/// The client cuts its files by the draft, and by another plan they would look like other input.
+#[tokio::test]
+async fn a_retry_gets_the_first_draft_even_when_the_job_has_another_plan() {
+    let grid = Grid::start().await;
+    let mut draft = pipeline();
+    draft.stages[0].output_bytes_max *= 2;
+    let id = grid.open("key", draft.clone()).await.unwrap().id;
+    grid.root.submit_upload(&submission(id, b"reads")).await.unwrap();
+    assert_eq!(grid.open("key", pipeline()).await.unwrap().draft, draft);
+}
+
+#[tokio::test]
+async fn a_key_cannot_be_reused_for_other_parameters_or_input() {
+    let grid = Grid::start().await;
+    let id = grid.job("key").await;
+    let mut other = pipeline();
+    other.program.params = r#"{"k":21}"#.into();
+    assert_eq!(cause(grid.open("key", other).await), Some(Cause::Conflict));
+    assert_eq!(cause(grid.root.submit_upload(&submission(id, b"other reads")).await), Some(Cause::Conflict));
+}
+
+#[tokio::test]
+async fn no_job_is_acknowledged_without_a_notarys_word_for_every_byte() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    let forgeries: [fn(&mut Submission); 6] = [
+        |job| job.parts[0] = key(9).sign(job.parts[0].body.clone()),
+        |job| job.parts[0].body.piece = PieceRef::of(b"never uploaded"),
+        |job| job.parts[0] = notary().sign(Saved { job: JobId(7), ..job.parts[0].body.clone() }),
+        |job| job.parts.clear(),
+        |job| job.attachments.clear(),
+        |job| job.attachments = job.parts.clone(),
+    ];
+    for (number, forge) in forgeries.into_iter().enumerate() {
+        let mut forged = submission(id, b"reads");
+        forge(&mut forged);
+        assert_eq!(cause(grid.root.submit_upload(&forged).await), Some(Cause::Invalid), "forgery {number}");
+    }
+    assert_eq!(grid.root.jobs().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_pipeline_that_would_not_be_proven_is_refused() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    let weakenings: [fn(&mut Pipeline); 4] = [
+        |pipeline| pipeline.stages[0].cover = Cover::FullAudit(4),
+        |pipeline| (pipeline.stages[0].cover, pipeline.risk.accepted) = (Cover::FullAudit(0), 0.9),
+        |pipeline| pipeline.stages[0].cover = Cover::NextSeal,
+        |pipeline| pipeline.program.attachments.clear(),
+    ];
+    for (number, weaken) in weakenings.into_iter().enumerate() {
+        let mut weak = submission(id, b"reads");
+        weaken(&mut weak.pipeline);
+        assert_eq!(cause(grid.root.submit_upload(&weak).await), Some(Cause::Invalid), "job {number}");
+        assert_eq!(cause(grid.open("other", weak.pipeline).await), Some(Cause::Invalid), "draft {number}");
+    }
+}
+
+#[tokio::test]
+async fn a_job_with_no_fleet_waits_says_why_and_can_be_cancelled() {
+    let grid = Grid::start().await;
+    let id = grid.job("key").await;
+    let explanation = grid.root.explain(id).await.unwrap();
+    assert_eq!(
+        explanation.waiting_for[0],
+        "No worker is online. The job will wait for volunteers; it will not fail."
+    );
+    assert!(explanation.waiting_for.contains(&"1 of 1 copy task is not done yet.".into()));
+    assert_eq!(cause(grid.root.receipt(id).await), Some(Cause::Conflict));
+    assert_eq!(cause(grid.root.download_pass(id).await), Some(Cause::Conflict));
+
+    let (waited, cancelled) = tokio::join!(grid.root.wait(id, |_| ()), grid.root.cancel(id));
+    for status in [waited, cancelled, grid.root.cancel(id).await].map(Result::unwrap) {
+        assert_eq!(
+            (status.phase, status.failure.as_deref(), status.root),
+            (Phase::Failed, Some("cancelled"), None)
+        );
+    }
+}
+
+#[tokio::test]
+async fn every_refusal_is_json_and_every_schema_is_defined() {
+    let grid = Grid::start().await;
+    let post =
+        |path: &str| reqwest::Client::new().post(format!("{}{path}", grid.url)).bearer_auth(ROOT_TOKEN);
+    for request in [post("/nowhere"), post("/v1/fleet"), post("/v1/jobs"), post("/v1/jobs").json(&[1])] {
+        let response = request.send().await.unwrap();
+        assert!(response.status().is_client_error());
+        response.json::<assay_api::Problem>().await.unwrap();
+    }
+    let document = openapi(&grid).await;
+    for reference in document.to_string().split("#/components/schemas/").skip(1) {
+        let name = reference.split('"').next().unwrap();
+        assert!(document["components"]["schemas"][name].is_object(), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
+    let grid = Grid::start().await;
+    let submitter =
+        async |name| client(&grid.url, &grid.root.create_token(name, Scope::Submit).await.unwrap().token);
+    let (ada, ada_again, eve) = (submitter("ada").await, submitter("ada").await, submitter("eve").await);
+    let upload = |key: &str| NewUpload {
+        key: key.into(),
+        fingerprint: Hash::of(b""),
+        draft: pipeline(),
+        expected_bytes: 0,
+    };
+    for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
+        let id = ada.open_upload(&upload(key)).await.unwrap().id;
+        assert_eq!(cause(eve.open_upload(&upload(key)).await), Some(Cause::Conflict));
+        assert_eq!(cause(eve.upload_pass(id).await), Some(Cause::Forbidden));
+        assert_eq!(cause(eve.abandon_upload(id).await), Some(Cause::Forbidden));
+        assert_eq!(cause(eve.submit_upload(&submission(id, b"junk")).await), Some(Cause::Forbidden));
+        ada.submit_upload(&submission(id, b"reads")).await.unwrap();
+        assert_eq!(cause(eve.cancel(id).await), Some(Cause::Forbidden));
+        assert_eq!(canceller.cancel(id).await.unwrap().phase, Phase::Failed);
+    }
+}

@@ -1,0 +1,233 @@
+//! One job, with each stage drawn as a row of cells. A cell is one task, or in a wide stage a run of them.
+
+use std::collections::BTreeSet;
+
+use assay_api::StageProof;
+use assay_commitment::Hash;
+use assay_dataflow::{Edge, JobId, Stage};
+use assay_ledger::{
+    Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
+};
+use assay_scheduler::{JobActivity, TASK_RANGES, task_range};
+use serde::Serialize;
+
+use crate::{Timeline, verdict::Verdict};
+
+const TAINTS_MAX: usize = 12;
+
+#[derive(Serialize)]
+pub struct JobView {
+    id: JobId,
+    name: Option<String>,
+    owner: String,
+    program: String,
+    params: String,
+    phase: Phase,
+    submitted_at: UnixTime,
+    ended_at: Option<UnixTime>,
+    root: Option<Hash>,
+    failure: Option<String>,
+    deleted: bool,
+    input_files: u64,
+    input_bytes: u64,
+    progress: Progress,
+    work_done_percent: Option<u8>,
+    eta_s: Option<u64>,
+    timeline: Timeline,
+    stages: Vec<StageView>,
+    /// The newest first.
+    taints: Vec<TaintView>,
+    taints_total: usize,
+}
+
+#[derive(Serialize)]
+struct StageView {
+    name: String,
+    tasks: u32,
+    edge: Edge,
+    proven_by: String,
+    #[serde(flatten)]
+    counts: StageCounts,
+    /// Runs of every kind that are under way.
+    running: u32,
+    cells: Vec<Cell>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Cell {
+    Waiting,
+    Running,
+    Committed,
+    Auditing,
+    Proven,
+    /// Disputed, rejected, under a broken seal, or to be made again.
+    Doubted,
+}
+
+#[derive(Serialize)]
+struct TaintView {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// The account's outputs that stood, because someone else had confirmed them.
+    spared: u32,
+    stages: Vec<StageTaint>,
+}
+
+#[derive(Serialize)]
+struct StageTaint {
+    tainted: u32,
+    /// The ledger remembers which tasks only for the start of a long cascade: this many of them.
+    located: usize,
+    cells: BTreeSet<u32>,
+}
+
+impl JobView {
+    /// `activity` is the leader's latest word on the job. This visits every task, so call it where blocking is allowed.
+    pub fn of(ledger: &Ledger, job: &Job, activity: Option<&JobActivity>, timeline: Timeline) -> Self {
+        let activity = activity.filter(|_| job.ending.is_none());
+        let live = |at: usize| activity.and_then(|it| it.stages.get(at)).copied().unwrap_or_default();
+        let (ended_at, root, failure) = match &job.ending {
+            None => (None, None, None),
+            Some(Ending::Finalized { root, at, .. }) => (Some(*at), Some(*root), None),
+            Some(Ending::Failed { reason, at }) => (Some(*at), None, Some(reason.clone())),
+        };
+        let mut tasks = job
+            .tasks()
+            .map(|(id, task)| if job.is_proven_by_next(id.stage) { Cell::Proven } else { Cell::of(task) });
+        let stage = |(at, (stage, counts)): (usize, (&Stage, StageCounts))| StageView {
+            name: stage.name.clone(),
+            tasks: stage.tasks,
+            edge: stage.edge,
+            proven_by: StageProof::describe(stage.cover),
+            counts,
+            running: live(at).running,
+            cells: match job.ending {
+                None => mark_running(cells(stage.tasks, &mut tasks), live(at).running_ranges),
+                Some(_) => cells(stage.tasks, &mut (0..).map(|index| Cell::by_counts(&counts, index))),
+            },
+        };
+        Self {
+            id: job.id,
+            name: job.name.clone(),
+            owner: job.owner_name().into(),
+            program: job.pipeline.program.name.clone(),
+            params: job.pipeline.program.params.clone(),
+            phase: job.phase,
+            submitted_at: job.submitted,
+            ended_at,
+            root,
+            failure,
+            deleted: job.is_deleted,
+            input_files: job.input_files,
+            input_bytes: job.input_file_bytes,
+            progress: job.progress,
+            work_done_percent: work_done_percent(job, activity),
+            eta_s: activity.and_then(|it| it.forecast?.eta_s),
+            timeline,
+            stages: job.pipeline.stages.iter().zip(counts(job)).enumerate().map(stage).collect(),
+            taints: job
+                .taints
+                .iter()
+                .rev()
+                .take(TAINTS_MAX)
+                .map(|it| TaintView::of(ledger, job, it))
+                .collect(),
+            taints_total: job.taints.len(),
+        }
+    }
+}
+
+fn counts(job: &Job) -> impl Iterator<Item = StageCounts> {
+    (0..job.stages.len() as u8).map(|stage| job.shown_counts(stage))
+}
+
+pub(crate) fn work_done_percent(job: &Job, activity: Option<&JobActivity>) -> Option<u8> {
+    match job.phase {
+        Phase::Finalized => Some(100),
+        Phase::Failed => None,
+        _ => Some(activity?.forecast?.work_done_percent),
+    }
+}
+
+/// The ledger cannot tell a running task from one that waits. The leader can, and gives a bit for each cell.
+fn mark_running(cells: Vec<Cell>, running_ranges: u128) -> Vec<Cell> {
+    let is_running = |at: usize| running_ranges >> at & 1 == 1;
+    let mark = |(at, cell)| if cell == Cell::Waiting && is_running(at) { Cell::Running } else { cell };
+    cells.into_iter().enumerate().map(mark).collect()
+}
+
+/// Takes the next `width` tasks. A cell shows their commonest state, but one doubt is never outvoted.
+fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
+    const STATES: [Cell; 6] =
+        [Cell::Waiting, Cell::Running, Cell::Committed, Cell::Auditing, Cell::Proven, Cell::Doubted];
+    let mut votes = vec![[0u32; STATES.len()]; width.min(TASK_RANGES) as usize];
+    for (index, state) in (0..width).zip(tasks) {
+        votes[task_range(index, width) as usize][state as usize] += 1;
+    }
+    let elect = |votes: [u32; STATES.len()]| {
+        let standing =
+            |&state: &Cell| (state == Cell::Doubted && votes[state as usize] > 0, votes[state as usize]);
+        STATES.into_iter().max_by_key(standing).unwrap_or(Cell::Waiting)
+    };
+    votes.into_iter().map(elect).collect()
+}
+
+impl Cell {
+    fn of(task: &Task) -> Self {
+        match task.standing {
+            _ if task.disputed || task.seal == SealState::Broken || task.is_rejection() => Self::Doubted,
+            _ if task.proven => Self::Proven,
+            Standing::Uncommitted => Self::Waiting,
+            Standing::Stale | Standing::Void => Self::Doubted,
+            Standing::Good if task.auditors.is_empty() => Self::Committed,
+            Standing::Good => Self::Auditing,
+        }
+    }
+
+    /// A job that has ended remembers how many tasks got how far, but not which.
+    fn by_counts(counts: &StageCounts, index: u32) -> Self {
+        match index {
+            _ if index < counts.proven => Self::Proven,
+            _ if index < counts.committed => Self::Committed,
+            _ => Self::Waiting,
+        }
+    }
+}
+
+impl TaintView {
+    fn of(ledger: &Ledger, job: &Job, taint: &Taint) -> Self {
+        let stage = |(at, &tainted): (u8, &u32)| {
+            let width = job.pipeline.stage(at).tasks;
+            let sample = taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
+            let located: BTreeSet<u32> = sample.collect();
+            let cells = located.iter().map(|&index| task_range(index, width)).collect();
+            StageTaint { tainted, located: located.len(), cells }
+        };
+        let stages = (0..).zip(&taint.tainted).map(stage).collect();
+        Self { verdict: Verdict::of(ledger, taint.conviction), spared: taint.spared, stages }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_doubt_among_400_000_tasks_is_seen() {
+        let state = |index| match index {
+            399_999 => Cell::Doubted,
+            ..200_000 => Cell::Proven,
+            _ => Cell::Waiting,
+        };
+        let expected = [vec![Cell::Proven; 48], vec![Cell::Waiting; 47], vec![Cell::Doubted]].concat();
+        assert_eq!(cells(400_000, &mut (0..).map(state)), expected);
+    }
+
+    #[test]
+    fn a_stage_takes_its_own_tasks_and_no_more() {
+        let mut tasks = [Cell::Proven, Cell::Auditing, Cell::Committed].into_iter();
+        assert_eq!(cells(2, &mut tasks), [Cell::Proven, Cell::Auditing]);
+        assert_eq!(cells(1, &mut tasks), [Cell::Committed]);
+    }
+}

@@ -1,0 +1,113 @@
+//! The page in a real browser, over a real ledger of full size. `lab` tests it on a live grid.
+//!
+//! It leaves a screenshot in `target/tmp/dashboard.png`.
+
+mod full_size;
+
+use std::collections::BTreeMap;
+
+use assay_api::{Cause, Cluster, Explanation, Fleet};
+use assay_dashboard::{JobView, Overview, Timelines};
+use assay_scheduler::{Forecast, JobActivity, StageActivity};
+use axum::{Json, http::HeaderMap, routing::get};
+use full_size::{JOB, LIAR, NOW};
+use tokio::{net::TcpListener, process::Command};
+
+/// Stands in for a coordinator whose one token is "secret", and returns its address.
+async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
+    let cluster = async |headers: HeaderMap| {
+        if headers["authorization"] != "Bearer secret" {
+            return Err(Cause::Unauthorized.because("no such token"));
+        }
+        let fleet = Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3 };
+        let grid_key = assay_commitment::SecretKey::from_bytes([0; 32]).id();
+        Ok(Json(Cluster { grid_key, coordinators: vec![], notaries: vec![], fleet, format: 1, store: None }))
+    };
+    let explanation =
+        Explanation { headline: String::new(), waiting_for: vec![LIAR.into()], convictions: vec![] };
+    let router = assay_dashboard::page()
+        .route("/v1/cluster", get(cluster))
+        .route("/v1/overview", get(Json(overview)))
+        .route(&format!("/v1/jobs/{JOB}/view"), get(Json(job)))
+        .route(&format!("/v1/jobs/{JOB}/explanation"), get(Json(explanation)));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+async fn browse(url: &str, flags: &[&str]) -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/browse");
+    let output = Command::new(script).arg(url).args(flags).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The overview and the job's view, an hour into the job. The last quarter of the graph stage is running.
+fn views() -> (serde_json::Value, serde_json::Value) {
+    let (ledger, mut timelines) = (full_size::ledger(), Timelines::default());
+    let activity_at = |second: u64| {
+        let forecast =
+            Some(Forecast { work_done_percent: 71, eta_s: Some(1500), bytes_moved: second * 2_000_000_000 });
+        let mut stages = vec![StageActivity::default(); 4];
+        stages[2] = StageActivity { running: 24_000, running_ranges: u128::MAX << 72, ..stages[2] };
+        BTreeMap::from([(JOB, JobActivity { forecast, stages, ..JobActivity::default() })])
+    };
+    (0..3600).for_each(|second| timelines.record(&ledger, &activity_at(second), NOW + second));
+    let activities = activity_at(3600);
+    let job = JobView::of(&ledger, ledger.job(JOB).unwrap(), activities.get(&JOB), timelines.of(JOB));
+    (serde_json::to_value(Overview::of(&ledger, &activities)).unwrap(), serde_json::to_value(job).unwrap())
+}
+
+/// The widths that the page's pictures were drawn for. Each is scaled from that to the room it has.
+fn picture_widths(page: &str) -> Vec<u32> {
+    page.split("viewBox=\"0 0 ")
+        .skip(1)
+        .map(|rest| rest.split(' ').next().unwrap().parse().unwrap())
+        .collect()
+}
+
+#[tokio::test]
+async fn a_full_size_grid_makes_a_small_page_on_which_strangers_names_are_only_text() {
+    let (overview, job) = views();
+    assert!(overview.to_string().len() + job.to_string().len() < 10_000);
+
+    let url = format!("{}/dashboard#token=secret", serve(overview, job).await);
+    let screenshot = concat!("--screenshot=", env!("CARGO_TARGET_TMPDIR"), "/dashboard.png");
+    let page = browse(&url, &[screenshot]).await;
+    for expected in [
+        ">live<",
+        "24,999",
+        "of 400,000 tasks verified",
+        "<b>150,000</b> / 394,000 done",
+        "Estuary survey",
+        ">71%<",
+        ">~25 min<",
+        "24,000 running",
+        "2 GB/s now",
+        // The mapper, the 3 reducers whose pieces it changed, and the 197 readers of one of those.
+        "201 tasks had to be made again, and 399,799 did not.",
+        "&lt;img src=x onerror=alert(1)&gt;",
+    ] {
+        assert!(page.contains(expected), "no {expected:?} in {page}");
+    }
+    assert!(!page.contains(LIAR));
+    assert!(page.matches('<').count() < 2500, "the page has grown with the job");
+    assert_eq!(
+        page.matches(r#"<i class="running">"#).count(),
+        24 + 1,
+        "a quarter of a stage's cells, and the legend"
+    );
+
+    // Chromium makes no window narrower than 500 pixels. A picture drawn for a desktop would shrink its text to under half.
+    let widths = picture_widths(&browse(&url, &["--window-size=500,900"]).await);
+    assert!(widths.len() == 3 && widths.iter().all(|&width| (300..500).contains(&width)), "{widths:?}");
+}
+
+#[tokio::test]
+async fn a_wrong_token_gets_the_prompt_and_the_reason() {
+    let url = serve(Default::default(), Default::default()).await;
+    let page = browse(&format!("{url}/dashboard#token=wrong"), &[]).await;
+    assert!(page.contains(r#"<form id="sign-in" class="card">"#) && page.contains("no such token"), "{page}");
+    assert!(page.contains(r#"<div id="dashboard" hidden="">"#));
+}

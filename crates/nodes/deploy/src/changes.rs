@@ -1,0 +1,172 @@
+//! The changes that a running grid takes: more hosts, fewer hosts, and new secrets.
+//!
+//! Each makes a new revision of the [`Grid`], which the operator installs on one host after another. A change that
+//! is safe only once every host has the step before it is split in two, and its second half asks the grid first.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, anyhow, ensure};
+use assay_api::{Cluster, NodeHealth, NodeState};
+use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_protocol::{KeyChange, RetiredKey};
+
+use crate::{Grid, Node, Status};
+
+/// Fewer coordinators survive no failure, and fewer notaries cannot keep three copies of a result.
+const STAYING_MIN: usize = 3;
+/// Five, and two more while those replace others.
+const COORDINATORS_MAX: usize = 7;
+/// How long after a rotation the old key's tickets and passes count. It is the time to install the last step in.
+const OLD_KEY_GRACE: Duration = Duration::from_secs(24 * 3600);
+
+/// A secret that can be replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Secret {
+    /// Signs receipts, tickets and passes
+    SigningKey,
+    /// Keeps workers from forging seals
+    TallySecret,
+}
+
+impl Grid {
+    /// Adds nodes. The coordinators get seats that no other has had.
+    pub fn add(&mut self, coordinators: Vec<Node>, notaries: Vec<Node>) -> Result<()> {
+        let count = self.coordinators.len() + coordinators.len();
+        ensure!(
+            count != 2,
+            "two coordinators stop when either does, which is worse than one: add two hosts at once"
+        );
+        ensure!(
+            count <= COORDINATORS_MAX,
+            "a grid has at most {COORDINATORS_MAX} coordinators: add notaries alone"
+        );
+        for coordinator in coordinators {
+            let seat = self.fix_seats();
+            ensure!(
+                seat < assay_coordinator::SEATS_MAX,
+                "this grid has used all its {seat} seats: use `assay replace-host`"
+            );
+            self.coordinators.push(Node { seat: Some(seat), ..coordinator });
+            self.seats_used = Some(seat + 1);
+        }
+        self.notaries.extend(notaries);
+        self.changes.revision += 1;
+        Ok(())
+    }
+
+    /// Writes down each founder's seat, which was its place in the list. Returns the first seat that is unused.
+    fn fix_seats(&mut self) -> usize {
+        for (place, node) in self.coordinators.iter_mut().enumerate() {
+            node.seat.get_or_insert(place);
+        }
+        *self.seats_used.get_or_insert(self.coordinators.len())
+    }
+
+    /// Has these coordinators give up their votes, and these notaries their shares of the store.
+    pub fn drain(&mut self, nodes: &[NodeId]) -> Result<()> {
+        let stays = |node: &&Node| !nodes.contains(&node.key.id()) && !self.is_draining(node);
+        for (role, all) in [("coordinators", &self.coordinators), ("notaries", &self.notaries)] {
+            let staying = all.iter().filter(stays).count();
+            ensure!(
+                staying >= STAYING_MIN || staying == all.len(),
+                "that would leave {staying} {role}, and at least {STAYING_MIN} must stay: add hosts first"
+            );
+        }
+        self.fix_seats();
+        self.changes.draining.retain(|node| !nodes.contains(node));
+        self.changes.draining.extend(nodes);
+        self.changes.revision += 1;
+        Ok(())
+    }
+
+    /// Drops the nodes that were draining, and returns them, if `status` shows that nothing depends on them any more.
+    pub fn remove_drained(&mut self, status: &Status) -> Result<Vec<Node>> {
+        ensure!(!self.changes.draining.is_empty(), "no host is draining: begin with `assay drain-host`");
+        for look in &status.0 {
+            self.check_drained(look).map_err(|why| anyhow!("the drain has not ended: {why}"))?;
+        }
+        let draining = std::mem::take(&mut self.changes.draining);
+        let is_drained = |node: &mut Node| draining.contains(&node.key.id());
+        let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
+        self.changes.former_notaries.extend(removed.iter().map(|node| node.key.id()));
+        for coordinator in self.coordinators.extract_if(.., is_drained) {
+            self.former_coordinators.push(coordinator.key.id());
+            removed.push(coordinator);
+        }
+        self.changes.revision += 1;
+        Ok(removed)
+    }
+
+    /// A notary with old settings still stores objects on a draining one, and says that all is well.
+    fn check_drained(&self, cluster: &Cluster) -> Result<()> {
+        let staying = cluster.coordinators.iter().filter(|node| !node.draining);
+        for node in staying.chain(&cluster.notaries) {
+            ensure!(matches!(node.state, NodeState::Leader | NodeState::Ready), "{} is not ready", node.name);
+            ensure!(node.revision == Some(self.changes.revision), "{}", has_old_settings(node));
+        }
+        for node in cluster.coordinators.iter().filter(|node| node.draining) {
+            ensure!(node.votes == Some(false), "{} still votes", node.name);
+        }
+        ensure!(
+            cluster.store.is_some_and(|store| store.all_copies),
+            "not every object has all its copies yet"
+        );
+        Ok(())
+    }
+
+    /// Draws a new secret, which the hosts are to learn but not yet use.
+    pub fn begin_rotation(&mut self, secret: Secret) -> Result<()> {
+        match secret {
+            Secret::SigningKey => {
+                ensure!(self.next_grid_key.is_none(), "{UNFINISHED}");
+                let next = self.next_grid_key.insert(SecretKey::from_bytes(rand::random()));
+                self.changes.key_changes.0.push(self.grid_key.sign(KeyChange { successor: next.id() }));
+            }
+            Secret::TallySecret => {
+                ensure!(!self.has_unused_tally_secret(), "{UNFINISHED}");
+                ensure!(
+                    self.changes.tally_generation < u8::MAX,
+                    "this grid has used all its 256 tally secrets"
+                );
+                self.new_tally_secrets.push(Hash(rand::random()));
+            }
+        }
+        self.changes.revision += 1;
+        Ok(())
+    }
+
+    /// Puts the new secrets to use, unless `status` shows a node that is up and has not learned them.
+    ///
+    /// A node that is down does not hold this up. If it comes back with old settings, it refuses the work that it cannot do.
+    pub fn finish_rotation(&mut self, status: &Status) -> Result<()> {
+        ensure!(
+            self.next_grid_key.is_some() || self.has_unused_tally_secret(),
+            "no rotation is under way: begin with `assay rotate`"
+        );
+        for node in status.0.iter().flat_map(|look| look.coordinators.iter().chain(&look.notaries)) {
+            ensure!(node.revision.is_none_or(|it| it == self.changes.revision), "{}", has_old_settings(node));
+        }
+        if let Some(next) = self.next_grid_key.take() {
+            let key = std::mem::replace(&mut self.grid_key, next).id();
+            let until = (SystemTime::now() + OLD_KEY_GRACE).duration_since(UNIX_EPOCH)?.as_secs();
+            self.changes.retired_keys.push(RetiredKey { key, until });
+        }
+        self.changes.tally_generation = self.new_tally_secrets.len().try_into()?;
+        self.changes.revision += 1;
+        Ok(())
+    }
+
+    fn has_unused_tally_secret(&self) -> bool {
+        self.new_tally_secrets.len() > self.changes.tally_generation.into()
+    }
+
+    pub(crate) fn is_draining(&self, node: &Node) -> bool {
+        self.changes.draining.contains(&node.key.id())
+    }
+}
+
+const UNFINISHED: &str = "its last rotation is not finished: run `assay finish-rotation` first";
+
+fn has_old_settings(node: &NodeHealth) -> String {
+    format!("{} does not run the newest settings: install its folder", node.name)
+}

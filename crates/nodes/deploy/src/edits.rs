@@ -1,0 +1,82 @@
+//! Which edits to `grid.toml` a running grid cannot survive.
+//!
+//! Invitations and receipts are in other people's hands, and cannot be rewritten with the hosts' folders. An
+//! invitation names the grid's key, the coordinators and the relay, and a receipt is signed with the grid's key.
+
+use anyhow::{Result, ensure};
+use assay_commitment::{NodeId, SecretKey};
+
+use crate::Grid;
+
+impl Grid {
+    /// Fails if these settings differ from `applied` in a way that `assay reconfigure` refuses.
+    pub fn check_edit_of(&self, applied: &Self) -> Result<()> {
+        check(applied, self, false)
+    }
+}
+
+/// Refuses to go from `before` to `after` if that would lock volunteers out, void receipts or running jobs, or lose
+/// results. With `forget_store`, the operator has accepted the last.
+pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
+    ensure!(
+        keys(after) == keys(before),
+        "grid_key has changed. Every volunteer would be locked out, and no receipt would match the grid any more. \
+         For a new key, run `assay rotate signing-key`"
+    );
+    ensure!(
+        (after.tally_secret, &after.new_tally_secrets) == (before.tally_secret, &before.new_tally_secrets),
+        "tally_secret has changed. Notaries could no longer check the jobs that are running. For a new secret, run \
+         `assay rotate tally-secret`"
+    );
+    ensure!(
+        (&after.changes, after.seats_used, &after.former_coordinators)
+            == (&before.changes, before.seats_used, &before.former_coordinators),
+        "[changes], seats_used or former_coordinators has been edited. They are the record of the operator's commands"
+    );
+    ensure!(
+        after.coordinators.len() == before.coordinators.len(),
+        "a coordinator was added or dropped by hand. Use `assay add-host` or `assay drain-host`"
+    );
+    for old in &before.notaries {
+        ensure!(
+            after.notaries.iter().any(|new| new.key.id() == old.key.id()),
+            "{} is gone, or has another key, and it may hold the last copies of results. Use `assay drain-host`, \
+             or if it is dead, `assay replace-host`",
+            old.name
+        );
+    }
+    ensure!(
+        forget_store || store(after) == store(before),
+        "[store] has changed, and nothing would move the stored results and inputs to the new place. If the grid \
+         has none, or you have moved them, run `assay reconfigure --forget-store`"
+    );
+    let pairs = || before.coordinators.iter().zip(&after.coordinators);
+    for (old, new) in pairs() {
+        ensure!(
+            (new.key.id(), new.seat) == (old.key.id(), old.seat),
+            "the key of {} has changed, or its place in the list. Invitations name the keys, and the ledger the \
+             places. Use `assay replace-host`, one host at a time",
+            old.name
+        );
+    }
+    ensure!(
+        pairs().any(|(old, new)| new.address == old.address),
+        "every coordinator's address has changed, so no invitation would lead to the grid. Move one at a time"
+    );
+    let relay = before.roster().relay;
+    ensure!(
+        relay.is_none() || after.roster().relay == relay,
+        "the relay's key, host name or port has changed. Invitations name them, so volunteers behind NAT would be \
+         locked out. Keep the name and change only the IP address, or use `assay replace-host`"
+    );
+    Ok(())
+}
+
+fn keys(grid: &Grid) -> (NodeId, Option<NodeId>) {
+    (grid.grid_key.id(), grid.next_grid_key.as_ref().map(SecretKey::id))
+}
+
+/// Where the store is. A bucket's credentials may change.
+fn store(grid: &Grid) -> Option<(&str, Option<&str>)> {
+    grid.store.as_ref().map(|bucket| (bucket.name.as_str(), bucket.endpoint.as_deref()))
+}

@@ -1,0 +1,435 @@
+//! The operator's folder.
+//!
+//! ```text
+//! grid.toml, ca.key   every secret and setting of the grid, from which the rest is written
+//! grid.applied.toml   grid.toml as it was last written, to tell what has been edited since
+//! client.toml, ca.crt what the operator's own client needs
+//! HOST/               what to install on that host
+//! ```
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, Write},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use assay_api::server::Tls;
+use assay_commitment::NodeId;
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use crate::{Grid, Node, Status, authority::Authority, edits, host::Host};
+
+const CONFIG_DIR: &str = "/etc/assay";
+const APPLIED: &str = "grid.applied.toml";
+const DATA_DIR: &str = "/var/lib/assay";
+/// Opens `grid.toml`. Users ask their operator for "the grid key", and the setting of that name is its private half.
+const SECRETS_WARNING: &str = "\
+# Everything here is SECRET. Whoever has this `grid_key`, which is the private key, can forge receipts.
+# The grid key that users need is the public one: it is `grid_key` in client.toml.
+";
+const ROOT_TOKEN_WARNING: &str = "\
+# This `token` is the root token: keep it to yourself, and give each user one from `assay token create`.
+# Users may have the rest: the addresses, the file ca.crt, and this `grid_key`, which is public.
+";
+
+pub struct Folder(pub PathBuf);
+
+#[derive(Serialize)]
+struct ClientFile<'a> {
+    api: Vec<String>,
+    token: &'a str,
+    ca: &'a str,
+    grid_key: NodeId,
+}
+
+impl Folder {
+    /// The coordinators get `port`, the notaries the next, and the relay the one after.
+    pub fn found(&self, hosts: &[Host], port: u16) -> Result<Grid> {
+        ensure!(
+            [1, 3, 5].contains(&hosts.len()),
+            "name 1, 3 or 5 hosts: an even number survives no more failures"
+        );
+        let is_unused = fs::read_dir(&self.0).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(
+            is_unused,
+            "{} is not empty, and may hold a grid's only keys; choose another",
+            self.0.display()
+        );
+        let nodes = |role, port| {
+            hosts
+                .iter()
+                .enumerate()
+                .map(|(at, host)| node(role, format!("{role}-{at}"), host, port))
+                .collect()
+        };
+        let relay = node("relay", "relay".to_owned(), &hosts[0], port + 2);
+        let grid = Grid::new(nodes("coordinator", port), nodes("notary", port + 1), Some(relay));
+        ensure_distinct(&grid)?;
+
+        let authority = Authority::generate()?;
+        let credentials = authority.credentials()?;
+        self.write("ca.key", &credentials.key)?;
+        self.write("ca.crt", &credentials.certificate)?;
+        hosts.iter().try_for_each(|host| self.certify(&authority, host))?;
+        self.write_grid(&grid)?;
+        Ok(grid)
+    }
+
+    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The relay
+    /// keeps its key, which every invitation names.
+    pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
+        let mut grid = self.read_grid(false)?;
+        let is_old = |node: &&mut Node| folder_of(node) == old;
+        ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
+        let replaced = grid.coordinators.iter().filter(|node| folder_of(node) == old);
+        grid.former_coordinators.extend(replaced.map(|node| node.key.id()));
+        for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
+            for place in nodes.iter_mut().filter(is_old) {
+                let successor =
+                    Node { seat: place.seat, ..node(role, place.name.clone(), new, place.address.port()) };
+                grid.changes
+                    .draining
+                    .iter_mut()
+                    .filter(|id| **id == place.key.id())
+                    .for_each(|id| *id = successor.key.id());
+                *place = successor;
+            }
+        }
+        for relay in grid.relay.iter_mut().filter(is_old) {
+            (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
+        }
+        grid.changes.revision += 1;
+        ensure_distinct(&grid)?;
+        if grid.coordinators.iter().chain(&grid.notaries).any(|node| folder_of(node) == new.name) {
+            self.certify(&self.authority()?, new)?;
+        }
+        self.write_grid(&grid)?;
+        if new.name != old {
+            let _ = fs::remove_dir_all(self.0.join(old));
+        }
+        Ok(grid)
+    }
+
+    /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
+    pub fn add(&self, hosts: &[Host], notaries_only: bool) -> Result<Grid> {
+        let mut grid = self.read_grid(false)?;
+        let nodes = |role: &str, others: &[Node]| -> Vec<Node> {
+            let number = |node: &Node| node.name.rsplit('-').next()?.parse::<usize>().ok();
+            let first = others.iter().filter_map(number).max().map_or(others.len(), |last| last + 1);
+            let port = others[0].address.port();
+            hosts
+                .iter()
+                .zip(first..)
+                .map(|(host, number)| node(role, format!("{role}-{number}"), host, port))
+                .collect()
+        };
+        let coordinators = if notaries_only { Vec::new() } else { nodes("coordinator", &grid.coordinators) };
+        grid.add(coordinators, nodes("notary", &grid.notaries))?;
+        self.save(&grid).map(|()| grid)
+    }
+
+    /// Begins to take the coordinators and notaries of `hosts` out of the grid.
+    pub fn drain(&self, hosts: &[String]) -> Result<Grid> {
+        self.change(|grid| {
+            let mut nodes = Vec::new();
+            for host in hosts {
+                let here =
+                    grid.coordinators.iter().chain(&grid.notaries).filter(|node| folder_of(node) == host);
+                let here: Vec<_> = here.map(|node| node.key.id()).collect();
+                ensure!(!here.is_empty(), "this grid has no coordinator or notary on {host}");
+                nodes.extend(here);
+            }
+            grid.drain(&nodes)
+        })
+    }
+
+    /// Drops the drained hosts, and returns their names too. Of their folders, only a relay's part stays.
+    pub async fn remove_drained(&self) -> Result<(Grid, BTreeSet<String>)> {
+        let (status, mut hosts) = (self.status().await?, BTreeSet::new());
+        let grid = self.change(|grid| {
+            hosts.extend(grid.remove_drained(&status)?.iter().map(|node| folder_of(node).to_owned()));
+            Ok(())
+        })?;
+        for host in &hosts {
+            fs::remove_dir_all(self.0.join(host))
+                .with_context(|| format!("cannot delete the folder of {host}"))?;
+        }
+        self.write_grid(&grid)?;
+        Ok((grid, hosts))
+    }
+
+    /// Asks the running grid how it is.
+    pub async fn status(&self) -> Result<Status> {
+        self.read_grid(false)?.status(Some(self.0.join("ca.crt"))).await
+    }
+
+    /// Makes a change, and writes the hosts' folders anew. If it fails, nothing is written.
+    pub fn change(&self, change: impl FnOnce(&mut Grid) -> Result<()>) -> Result<Grid> {
+        let mut grid = self.read_grid(false)?;
+        change(&mut grid)?;
+        self.save(&grid).map(|()| grid)
+    }
+
+    /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
+    pub fn reconfigure(&self, forget_store: bool) -> Result<()> {
+        let mut grid = self.read_grid(forget_store)?;
+        grid.changes.revision += 1;
+        self.save(&grid)
+    }
+
+    /// A host that has a certificate keeps it, since it may be from a public authority.
+    fn save(&self, grid: &Grid) -> Result<()> {
+        ensure_distinct(grid)?;
+        for node in grid.coordinators.iter().chain(&grid.notaries) {
+            let host: Host =
+                format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
+            if !self.0.join(&host.name).join("tls.crt").exists() {
+                self.certify(&self.authority()?, &host)?;
+            }
+        }
+        self.write_grid(grid)
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        Ok(Authority::from_key(&self.read("ca.key")?)?)
+    }
+
+    /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
+    fn read_grid(&self, forget_store: bool) -> Result<Grid> {
+        // Only the message: the whole error quotes a line, which may hold a secret.
+        let parse = |name| {
+            toml::from_str(&self.read(name)?).map_err(|why| anyhow!("{name} is wrong: {}", why.message()))
+        };
+        let (edited, applied): (Grid, Grid) = (parse("grid.toml")?, parse(APPLIED)?);
+        edits::check(&applied, &edited, forget_store)
+            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
+        Ok(edited)
+    }
+
+    fn certify(&self, authority: &Authority, host: &Host) -> Result<()> {
+        let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
+        self.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
+        self.write(&format!("{}/tls.key", host.name), &credentials.key)
+    }
+
+    fn write_grid(&self, grid: &Grid) -> Result<()> {
+        grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
+        let settings = format!("{SECRETS_WARNING}{}", toml::to_string(grid)?);
+        ["grid.toml", APPLIED].into_iter().try_for_each(|name| self.write(name, &settings))?;
+        let api = grid.coordinators.iter().map(Node::url).collect();
+        let client =
+            ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.roster().first_key() };
+        self.write("client.toml", &format!("{ROOT_TOKEN_WARNING}{}", toml::to_string(&client)?))?;
+        for node in &grid.coordinators {
+            self.write_role("coordinator", node, &grid.coordinator_config(node))?;
+        }
+        for node in &grid.notaries {
+            self.write_role("notary", node, &grid.notary_config(node))?;
+        }
+        grid.relay.iter().try_for_each(|node| self.write_role("relay", node, &grid.relay_config(node)))
+    }
+
+    fn write_role(&self, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
+        let host = folder_of(node);
+        self.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
+        self.write(&format!("{host}/assay-{role}.service"), &unit(role))?;
+        self.write(&format!("{host}/install.sh"), include_str!("install.sh"))
+    }
+
+    fn read(&self, name: &str) -> Result<String> {
+        let path = self.0.join(name);
+        fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}; name the folder that `assay init` wrote", path.display())
+        })
+    }
+
+    /// For the owner's eyes only, and all or nothing: there may be no other copy of a key.
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.0.join(name);
+        let write = |dir: &Path| -> io::Result<()> {
+            fs::create_dir_all(dir)?;
+            let mut draft = NamedTempFile::new_in(dir)?;
+            draft.write_all(text.as_bytes())?;
+            draft.as_file().sync_all()?;
+            Ok(draft.persist(&path).map(drop)?)
+        };
+        write(&path.with_file_name("")).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// The relay faces strangers and needs none of the grid's secrets, so it has a user of its own, and no data folder.
+fn unit(role: &str) -> String {
+    let is_relay = role == "relay";
+    let lines = include_str!("assay.service").split_inclusive('\n');
+    let unit: String = lines.filter(|line| !(is_relay && line.starts_with("StateDirectory"))).collect();
+    // A coordinator serves the public page on ports 80 and 443.
+    let capabilities = if role == "coordinator" { "CAP_NET_BIND_SERVICE" } else { "" };
+    unit.replace("@CAPABILITIES@", capabilities)
+        .replace("@ROLE@", role)
+        .replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
+}
+
+fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
+    let config = Path::new(CONFIG_DIR);
+    let tls = Some(Tls { certificate: config.join("tls.crt"), key: config.join("tls.key") });
+    let plain = Node::new(name, SocketAddr::new(host.ip, port), Path::new(DATA_DIR).join(role));
+    Node { host: host.in_url(), tls, ..plain }
+}
+
+pub fn folder_of(node: &Node) -> &str {
+    node.host.trim_matches(['[', ']'])
+}
+
+fn ensure_distinct(grid: &Grid) -> Result<()> {
+    for nodes in [&grid.coordinators, &grid.notaries] {
+        for (at, node) in nodes.iter().enumerate() {
+            let is_same = |other: &Node| other.host == node.host || other.address == node.address;
+            ensure!(
+                !nodes[..at].iter().any(is_same),
+                "{} is named twice; each host must be a machine of its own",
+                node.host
+            );
+        }
+    }
+    let mut keys = BTreeSet::new();
+    match grid.nodes().find(|node| !keys.insert(node.key.id())) {
+        Some(node) => bail!("{} has another node's key; make one with `openssl rand -hex 32`", node.name),
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hosts(list: &str) -> Vec<Host> {
+        list.split(' ').map(|host| host.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_replaced_host_is_locked_out_and_the_rest_of_the_grid_stays() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let before = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400).unwrap().roster();
+        assert!(folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).is_err());
+        assert!(folder.replace("a.test", &hosts("192.0.2.2")[0]).is_err());
+
+        folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
+        for host in ["a.test", "d.test", "2001:db8::3"] {
+            let path = dir.path().join(host).join("coordinator.toml");
+            let after = assay_coordinator::Config::read(&path).unwrap().roster;
+            assert_eq!((after.grid_key, &after.relay), (before.grid_key, &before.relay));
+            assert_eq!(after.coordinators[2], before.coordinators[2]);
+            assert_eq!(after.coordinators[1].url, "https://d.test:7400");
+            assert!(!after.is_coordinator(before.coordinators[1].peer.id));
+            assert!(!after.is_notary(before.notaries[1].peer.id));
+        }
+        let relay: assay_relay::Config = toml::from_str(&folder.read("a.test/relay.toml").unwrap()).unwrap();
+        assert_eq!(relay.former_coordinators, [before.coordinators[1].peer.id]);
+    }
+
+    #[test]
+    fn an_added_host_gets_a_certificate_and_the_others_keep_theirs() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let mut grid = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let edit = |grid: &Grid| {
+            folder
+                .write("grid.toml", &toml::to_string(grid).unwrap())
+                .and_then(|()| folder.reconfigure(false))
+        };
+        let added = |role: &str| node(role, role.into(), &hosts("d.test=192.0.2.4")[0], 7401);
+        let certificate = folder.read("192.0.2.1/tls.crt").unwrap();
+
+        grid.notaries.push(Node { key: grid.notaries[0].key.clone(), ..added("notary") });
+        assert!(edit(&grid).unwrap_err().to_string().contains("another node's key"));
+        grid.notaries[3] = added("notary");
+        edit(&grid).unwrap();
+        assert!(
+            ["tls.crt", "tls.key", "notary.toml"].iter().all(|file| dir
+                .path()
+                .join("d.test")
+                .join(file)
+                .exists())
+        );
+        assert_eq!(folder.read("192.0.2.1/tls.crt").unwrap(), certificate);
+
+        let mut grid = folder.read_grid(false).unwrap();
+        grid.coordinators.push(added("coordinator"));
+        assert!(edit(&grid).unwrap_err().to_string().contains("assay add-host"));
+    }
+
+    #[test]
+    fn edits_that_would_lock_volunteers_out_are_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let grid = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let edit = |change: fn(&mut Grid)| {
+            let mut grid = grid.clone();
+            change(&mut grid);
+            folder.write("grid.toml", &toml::to_string(&grid).unwrap()).unwrap();
+            folder.reconfigure(false)
+        };
+        let refuses = |subject: &str, change| {
+            let why = edit(change).unwrap_err().to_string();
+            assert!(why.contains(subject), "{why}");
+            assert!(folder.replace("192.0.2.2", &hosts("192.0.2.4")[0]).is_err());
+        };
+        fn other_key() -> assay_commitment::SecretKey {
+            assay_commitment::SecretKey::from_bytes([7; 32])
+        }
+        refuses("grid_key", |grid| grid.grid_key = other_key());
+        refuses("tally_secret", |grid| grid.tally_secret.0[0] ^= 1);
+        refuses("tally_secret", |grid| grid.new_tally_secrets.push(grid.tally_secret));
+        refuses("[changes]", |grid| grid.changes.draining.push(grid.notaries[0].key.id()));
+        refuses("notary-2", |grid| drop(grid.notaries.pop()));
+        refuses("notary-1", |grid| grid.notaries[1].key = other_key());
+        refuses("[store]", |grid| grid.store = Some(toml::from_str("name = 'bucket'").unwrap()));
+        refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
+        refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
+        refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));
+        refuses("relay", |grid| grid.relay.as_mut().unwrap().key = other_key());
+        refuses("relay", |grid| grid.relay.as_mut().unwrap().host = "b.test".into());
+        refuses("relay", |grid| grid.relay = None);
+        edit(|grid| {
+            grid.root_token += "-new";
+            grid.coordinators[1].address.set_ip([192, 0, 2, 9].into());
+            grid.relay.as_mut().unwrap().address.set_ip([192, 0, 2, 8].into());
+        })
+        .unwrap();
+    }
+
+    #[test]
+    fn a_bad_configuration_is_refused_with_its_line_and_no_secret() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder(dir.path().to_owned());
+        let token = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap().root_token;
+        let name = "192.0.2.1/coordinator.toml";
+        folder.write(name, &folder.read(name).unwrap().replace("root_token", "root_toke")).unwrap();
+        let Err(why) = assay_coordinator::Config::read(&dir.path().join(name)) else {
+            panic!("it was taken")
+        };
+        let why = format!("{why:#}");
+        assert!(
+            why.contains("coordinator.toml:3") && why.contains("root_token") && !why.contains(&token),
+            "{why}"
+        );
+    }
+
+    /// systemd would hand the folder, and the ledger in it, to the relay's user.
+    #[test]
+    fn the_relays_unit_claims_no_data_folder() {
+        assert!(unit("notary").contains("StateDirectory=assay") && !unit("relay").contains("StateDirectory"));
+    }
+
+    #[test]
+    fn no_host_name_escapes_the_folder() {
+        for name in ["..=192.0.2.1", "a/b=192.0.2.1", "=192.0.2.1", "a b=192.0.2.1"] {
+            assert!(name.parse::<Host>().is_err(), "{name}");
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! A whole grid's trusted nodes with all their secrets, from which each node's configuration follows.
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use assay_api::server::Tls;
+use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_protocol::{Member, Peer, Roster, RosterChanges};
+use assay_store::Bucket;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grid {
+    pub grid_key: SecretKey,
+    pub root_token: String,
+    pub tally_secret: Hash,
+    /// Takes the place of `grid_key` when its rotation is finished.
+    pub next_grid_key: Option<SecretKey>,
+    /// Those that rotations have added, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_tally_secrets: Vec<Hash>,
+    /// How many coordinators it has had in all, once it has gained or lost any.
+    pub seats_used: Option<usize>,
+    /// The keys of coordinators that were replaced or retired. Old invitations still name them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_coordinators: Vec<NodeId>,
+    pub coordinators: Vec<Node>,
+    pub notaries: Vec<Node>,
+    pub relay: Option<Node>,
+    /// Gives the public page a domain name, and a certificate that browsers trust.
+    pub website: Option<assay_coordinator::WebsiteConfig>,
+    /// Keeps the store in this bucket, and not on the notaries' disks.
+    pub store: Option<Bucket>,
+    /// The buckets that clients may name in `s3://` URLs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub imports: Vec<Bucket>,
+    /// Kept by the operator's commands, and not to be edited.
+    #[serde(default)]
+    pub changes: RosterChanges,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    pub key: SecretKey,
+    /// What clients call its machine: a domain name, or an IP address as a URL writes it.
+    pub host: String,
+    /// Where the world reaches it. The port serves both UDP and TCP.
+    pub address: SocketAddr,
+    pub dir: PathBuf,
+    pub tls: Option<Tls>,
+    /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
+    pub seat: Option<usize>,
+}
+
+impl Grid {
+    /// Draws fresh secrets.
+    pub fn new(coordinators: Vec<Node>, notaries: Vec<Node>, relay: Option<Node>) -> Self {
+        let (root_token, tally_secret) = (Hash(rand::random()).to_string(), Hash(rand::random()));
+        Self {
+            grid_key: SecretKey::from_bytes(rand::random()),
+            root_token,
+            tally_secret,
+            next_grid_key: None,
+            new_tally_secrets: Vec::new(),
+            seats_used: None,
+            former_coordinators: Vec::new(),
+            coordinators,
+            notaries,
+            relay,
+            website: None,
+            store: None,
+            imports: Vec::new(),
+            changes: RosterChanges::default(),
+        }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.coordinators.iter().chain(&self.notaries).chain(&self.relay)
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster {
+            grid_key: self.grid_key.id(),
+            relay: self.relay.as_ref().map(|relay| assay_net::relay_url(&relay.authority(), relay.key.id())),
+            coordinators: self.coordinators.iter().map(Node::member).collect(),
+            notaries: self.notaries.iter().map(Node::member).collect(),
+            changes: self.changes.clone(),
+        }
+    }
+
+    pub fn coordinator_config(&self, node: &Node) -> assay_coordinator::Config {
+        let (key, grid_key, root_token) = (node.key.clone(), self.grid_key.clone(), self.root_token.clone());
+        let mut config = assay_coordinator::Config::new(
+            key,
+            grid_key,
+            root_token,
+            node.dir.clone(),
+            node.bind(),
+            self.coordinators.iter().map(Node::council_address).collect(),
+            self.roster(),
+        );
+        config.website = self.website.clone();
+        config.tls = node.tls.clone();
+        config.seats = self.coordinators.iter().filter_map(|node| node.seat).collect();
+        config
+    }
+
+    pub fn notary_config(&self, node: &Node) -> assay_notary::Config {
+        let (key, dir, bind) = (node.key.clone(), node.dir.clone(), node.bind());
+        let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster())
+            .with_new_tally_secrets(&self.new_tally_secrets);
+        assay_notary::Config {
+            tls: node.tls.clone(),
+            store: self.store.clone(),
+            imports: self.imports.clone(),
+            ..config
+        }
+    }
+
+    pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
+        let signed_roster = (self.changes.revision > 0).then(|| self.grid_key.sign(self.roster()));
+        assay_relay::Config {
+            key: node.key.clone(),
+            bind: node.bind(),
+            roster: self.roster(),
+            signed_roster,
+            former_coordinators: self.former_coordinators.clone(),
+        }
+    }
+}
+
+impl Node {
+    /// Coordinators talk among themselves on the UDP port this far above their own.
+    pub const COUNCIL_PORT_OFFSET: u16 = 3;
+
+    /// A node with a fresh key and no TLS, known by its IP address.
+    pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
+        let host = if address.is_ipv6() { format!("[{}]", address.ip()) } else { address.ip().to_string() };
+        Self { name, key: SecretKey::from_bytes(rand::random()), host, address, dir, tls: None, seat: None }
+    }
+
+    pub fn url(&self) -> String {
+        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.authority())
+    }
+
+    fn authority(&self) -> String {
+        format!("{}:{}", self.host, self.address.port())
+    }
+
+    fn council_address(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port().saturating_add(Self::COUNCIL_PORT_OFFSET))
+    }
+
+    fn member(&self) -> Member {
+        let peer = Peer { id: self.key.id(), addresses: vec![self.address] };
+        Member { name: self.name.clone(), peer, url: self.url() }
+    }
+
+    /// Every interface, since a cloud machine's public address is often on none of them.
+    fn bind(&self) -> SocketAddr {
+        match self.address {
+            local if local.ip().is_loopback() => local,
+            SocketAddr::V4(public) => (Ipv4Addr::UNSPECIFIED, public.port()).into(),
+            SocketAddr::V6(public) => (Ipv6Addr::UNSPECIFIED, public.port()).into(),
+        }
+    }
+}

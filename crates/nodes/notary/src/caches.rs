@@ -1,0 +1,82 @@
+//! All that a notary keeps in memory, and how much of each. Any of it can be had again from the ledger or the store.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
+use assay_dataflow::{JobId, Listing, TaskId};
+use assay_program::{Program, Tally};
+
+use crate::{
+    cache::{Cache, Evict},
+    job::Job,
+};
+
+/// A job of 36,000 parts takes 3 MB.
+const JOBS_BYTES_MAX: u64 = 256 << 20;
+const PROGRAMS_MAX: u64 = 32;
+/// A listing of 400,000 files takes 40 MB.
+const LISTINGS_BYTES_MAX: u64 = 128 << 20;
+/// An input costs 0.6% of its size in memory, for its hash tree, and its whole size in scratch space if another
+/// notary holds it. This is 64 of the largest parts.
+const INPUTS_BYTES_MAX: u64 = 8 << 30;
+/// Smaller inputs stay in memory, and count for 32 times this, so they take 256 MB at the most.
+pub(crate) const SMALL_INPUT_BYTES_MAX: usize = 256 << 10;
+/// Each reducer's column touches every table: 2,000 x 2,000 pieces are 160 MB, and 4,000 x 4,000 are 640 MB.
+const TABLES_BYTES_MAX: u64 = 768 << 20;
+/// What 2,000 tables imply for 400,000 graph tasks takes 7 MB.
+const TALLIES_BYTES_MAX: u64 = 128 << 20;
+
+const HOUR: Duration = Duration::from_secs(3600);
+/// Long enough for a mapper's auditors to follow it. After this a file is checked afresh, which is also how one
+/// that has rotted in the meantime comes to be repaired.
+const INPUT_LIFETIME: Duration = Duration::from_secs(60);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Caches {
+    pub jobs: Cache<(), Arc<Job>>,
+    /// By the digest of the pipeline, since a program is bound to its widths and a draft's may change.
+    pub programs: Cache<Hash, Arc<dyn Program>>,
+    pub listings: Cache<(), Arc<Listing>>,
+    pub inputs: Cache<PieceRef, Piece>,
+    pub tables: Cache<Root, Arc<PieceTable>>,
+    /// By round and implier: a tally for each consumer.
+    pub tallies: Cache<(u8, Implier), Arc<[Tally]>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Implier {
+    WholeInput,
+    Task(TaskId),
+}
+
+impl Caches {
+    pub fn new() -> Self {
+        Self {
+            jobs: Cache::new(JOBS_BYTES_MAX, HOUR, |job| 4096 + 2 * size_of_val(&job.parts[..])),
+            programs: Cache::new(PROGRAMS_MAX, HOUR, |_| 1),
+            listings: Cache::new(LISTINGS_BYTES_MAX, HOUR, |listing| 4096 + 100 * listing.files().len()),
+            inputs: Cache::new(INPUTS_BYTES_MAX, INPUT_LIFETIME, |piece| {
+                (piece.name().bytes as usize).max(32 * SMALL_INPUT_BYTES_MAX)
+            }),
+            tables: Cache::new(TABLES_BYTES_MAX, HOUR, |table| 256 + size_of_val(&table.0[..])),
+            tallies: Cache::new(TALLIES_BYTES_MAX, 24 * HOUR, |tallies| 256 + size_of_val(&tallies[..])),
+        }
+    }
+
+    /// Lets go of an ended job's memory.
+    pub fn evict(&self, job: JobId) {
+        self.all().iter().for_each(|cache| cache.evict(job));
+    }
+
+    /// The caches free memory only while they are used, and an idle notary should shrink too.
+    pub async fn keep_sweeping(&self) {
+        loop {
+            tokio::time::sleep(SWEEP_EVERY).await;
+            futures::future::join_all(self.all().map(Evict::sweep)).await;
+        }
+    }
+
+    fn all(&self) -> [&dyn Evict; 6] {
+        [&self.jobs, &self.programs, &self.listings, &self.inputs, &self.tables, &self.tallies]
+    }
+}

@@ -1,0 +1,28 @@
+//! `assay notary`.
+
+use std::{fs, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, anyhow};
+use assay_program::Catalog;
+
+use crate::{Config, Node};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run the notary until it is stopped
+    Run {
+        /// The file that `assay init` wrote
+        #[arg(long)]
+        config: PathBuf,
+    },
+}
+
+pub async fn run(Command::Run { config: path }: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let config = toml::from_str::<Config>(&text).map_err(|why| {
+        // The library's own rendering quotes the line, which may hold a secret.
+        let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
+        anyhow!("{}:{line}: this is not a notary's configuration: {}", path.display(), why.message())
+    })?;
+    Node::start(config, catalog).await?.run().await
+}

@@ -1,0 +1,137 @@
+//! A notary's configuration file. It holds the node's keys, so it lives outside the data directory.
+
+use std::{fmt, net::SocketAddr, path::PathBuf, thread};
+
+use anyhow::ensure;
+use assay_api::server::Tls;
+use assay_commitment::{Hash, SecretKey};
+use assay_protocol::Roster;
+use assay_store::Bucket;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub key: SecretKey,
+    pub tally_secret: TallySecret,
+    /// The secrets that rotations have added, oldest first. A job keeps the one that it began with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_tally_secrets: Vec<TallySecret>,
+    /// Written with the secrets. A notary whose secrets were edited since refuses to start.
+    pub tally_fingerprint: Option<Hash>,
+    /// Made if it is missing, and refilled from the other notaries if it is empty or old.
+    pub dir: PathBuf,
+    /// The UDP address for workers, coordinators and other notaries.
+    pub bind: SocketAddr,
+    /// The TCP address for clients.
+    pub http: SocketAddr,
+    /// Caps the traffic with workers, each way. Clients and other trusted nodes are not held back.
+    pub link_mbit: Option<f64>,
+    /// How many tallies and kernels run at once. By default, one for each core.
+    pub cores: Option<u32>,
+    pub tls: Option<Tls>,
+    /// Keeps the store in this bucket, and not on the notaries' disks. All notaries must agree.
+    pub store: Option<Bucket>,
+    /// The buckets that clients may name in `s3://` URLs. Whoever can submit a job can read these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub imports: Vec<Bucket>,
+    pub roster: Roster,
+}
+
+/// The source of every tally key. All notaries share it, and nobody else has it: with it, seals can be forged.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TallySecret(pub Hash);
+
+impl fmt::Debug for TallySecret {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the tally secret")
+    }
+}
+
+impl Config {
+    /// A configuration with every option at its default.
+    pub fn new(
+        key: SecretKey,
+        tally_secret: Hash,
+        dir: PathBuf,
+        bind: SocketAddr,
+        http: SocketAddr,
+        roster: Roster,
+    ) -> Self {
+        let (link_mbit, cores, tls, store, imports) = Default::default();
+        Self {
+            key,
+            tally_secret: TallySecret(tally_secret),
+            new_tally_secrets: Vec::new(),
+            tally_fingerprint: None,
+            dir,
+            bind,
+            http,
+            link_mbit,
+            cores,
+            tls,
+            store,
+            imports,
+            roster,
+        }
+        .with_new_tally_secrets(&[])
+    }
+
+    /// The same, for a grid that has rotated its tally secret.
+    pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {
+        self.new_tally_secrets = secrets.iter().copied().map(TallySecret).collect();
+        Self { tally_fingerprint: Some(self.fingerprint()), ..self }
+    }
+
+    /// Every tally secret, by its [number](assay_dataflow::JobId::tally_generation).
+    pub(crate) fn tally_secrets(&self) -> Vec<TallySecret> {
+        [&self.tally_secret].into_iter().chain(&self.new_tally_secrets).cloned().collect()
+    }
+
+    fn fingerprint(&self) -> Hash {
+        let first = Hash::of_value("tally fingerprint", &self.tally_secret.0);
+        self.new_tally_secrets
+            .iter()
+            .fold(first, |sum, next| Hash::of_value("tally fingerprint", &(sum, next.0)))
+    }
+
+    pub(crate) fn cores(&self) -> u32 {
+        self.cores.unwrap_or_else(|| thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let id = self.key.id();
+        ensure!(
+            self.roster.is_notary(id),
+            "the roster lists no notary with this node's id, {id}: add it there"
+        );
+        ensure!(
+            self.tally_fingerprint.is_none_or(|expected| expected == self.fingerprint()),
+            "tally_secret or new_tally_secrets is not this grid's: copy them from another notary"
+        );
+        ensure!(self.link_mbit.is_none_or(|mbit| mbit > 0.0), "link_mbit must be above 0, or left out");
+        ensure!(self.cores() > 0, "cores must be above 0, or left out");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_protocol::{Member, Peer};
+
+    use super::*;
+
+    #[test]
+    fn a_changed_tally_secret_is_refused_by_name() {
+        let (key, secret, at) = (SecretKey::from_bytes([1; 32]), Hash([2; 32]), ([127, 0, 0, 1], 0).into());
+        let peer = Peer { id: key.id(), addresses: vec![] };
+        let notaries = vec![Member { name: String::new(), peer, url: String::new() }];
+        let roster = Roster::new(key.id(), None, vec![], notaries);
+        let file = toml::to_string(&Config::new(key, secret, PathBuf::new(), at, at, roster)).unwrap();
+        let check = |file: &str| toml::from_str::<Config>(file).unwrap().check();
+
+        check(&file).unwrap();
+        let refusal = check(&file.replace(&secret.to_string(), &Hash([3; 32]).to_string())).unwrap_err();
+        assert!(refusal.to_string().contains("tally_secret"), "{refusal}");
+    }
+}

@@ -1,0 +1,97 @@
+//! Why a notary could not do something, sorted by what the asker should do next.
+
+use std::{io, sync::Arc};
+
+use assay_api::{Cause, Problem};
+use assay_dataflow::JobId;
+use assay_program::Fault;
+use assay_protocol::{AttemptError, FailureKind};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Error {
+    /// No notary would do it.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("job {job} is not {expected}")]
+    Phase { job: JobId, expected: &'static str },
+    /// The ledger does not allow it: the submitter is over their quota, or the result was deleted.
+    #[error("{0}")]
+    Refused(String),
+    /// Something that was confirmed as saved is on no notary any more.
+    #[error(
+        "DATA IS LOST: no notary has a good copy of {0}. Restore a notary from a backup, or submit the job again"
+    )]
+    Lost(assay_store::Key),
+    #[error(transparent)]
+    Store(#[from] assay_store::Error),
+    /// This notary cannot, now. It says nothing about the job or its workers.
+    #[error("{0}")]
+    Local(String),
+    /// A step of an attempt, or this machine, failed.
+    #[error(transparent)]
+    Attempt(AttemptError),
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Rejected(why) => Self::Invalid(why),
+            Fault::Local(cause) => cause.into(),
+        }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(cause: io::Error) -> Self {
+        match cause.downcast::<assay_store::Error>() {
+            Ok(error) => Self::Store(error),
+            Err(cause) => Self::Attempt(cause.into()),
+        }
+    }
+}
+
+impl From<assay_net::Error> for Error {
+    fn from(cause: assay_net::Error) -> Self {
+        Self::Local(cause.to_string())
+    }
+}
+
+/// A cache shares one failure among all who waited for the same entry.
+impl From<Arc<Self>> for Error {
+    fn from(shared: Arc<Self>) -> Self {
+        Arc::unwrap_or_clone(shared)
+    }
+}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        let kind = match &error {
+            Error::Attempt(error) => error.kind,
+            Error::Invalid(_) => FailureKind::Program,
+            Error::Lost(_) | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
+                FailureKind::InputsLost
+            }
+            Error::Store(_) | Error::Phase { .. } | Error::Refused(_) | Error::Local(_) => {
+                FailureKind::Unavailable
+            }
+        };
+        kind.because(error).into()
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let cause = match &error {
+            Error::Attempt(AttemptError { kind: FailureKind::DiskFull, .. }) => {
+                return Error::Store(assay_store::Error::Full).into();
+            }
+            Error::Invalid(_) => Cause::Invalid,
+            Error::Phase { .. } | Error::Refused(_) => Cause::Conflict,
+            Error::Lost(_) => Cause::Lost,
+            Error::Store(assay_store::Error::Full) => Cause::Full,
+            Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,
+            Error::Store(_) | Error::Local(_) | Error::Attempt(_) => Cause::Unavailable,
+        };
+        cause.because(error)
+    }
+}

@@ -1,0 +1,160 @@
+//! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a pass for it.
+
+mod buffers;
+mod download;
+mod hall;
+mod import;
+mod upload;
+mod withdrawal;
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use assay_api::{
+    Cause, Problem,
+    notary::{HEALTH_PATH, Health, TRAFFIC_PATH, Traffic, parse_bearer},
+};
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::JobId;
+use assay_protocol::{Access, Pass, Roster};
+use axum::{
+    Json, Router,
+    extract::{FromRequestParts, Path, State},
+    http::{header, request::Parts},
+    middleware::from_fn_with_state,
+    response::IntoResponse,
+    routing::{get, post, put},
+};
+use object_store::ObjectStore;
+use serde::{Deserialize, de::DeserializeOwned};
+use tower_http::cors::{Any, CorsLayer};
+
+use self::{hall::Hall, import::Turns};
+use crate::notary::Notary;
+
+struct Api {
+    notary: Arc<Notary>,
+    roster: Roster,
+    buckets: Buckets,
+    hall: Hall,
+    imports: Turns,
+}
+
+/// The buckets that input may be imported from, by name.
+pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
+
+pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> Router {
+    let (hall, imports) = (Hall::new(notary.scratch.clone()), Turns::default());
+    // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
+    let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
+    let saving = Router::new()
+        .route("/v1/jobs/{job}/parts/{hash}/{bytes}", get(upload::is_saved).put(upload::part))
+        .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
+        .route("/v1/jobs/{job}/import", post(import::start))
+        .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
+    let reading = Router::new()
+        .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
+        .route("/v1/jobs/{job}/files", post(download::many))
+        .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
+        .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_reads));
+    saving
+        .merge(reading)
+        .route(TRAFFIC_PATH, get(traffic))
+        .route("/metrics", get(metrics))
+        .route(HEALTH_PATH, get(health))
+        .route("/healthz", get(is_ready))
+        .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
+        .with_state(Arc::new(Api { notary, roster, buckets, hall, imports }))
+}
+
+async fn traffic(State(api): State<Arc<Api>>) -> Json<Traffic> {
+    Json(api.notary.metrics.traffic())
+}
+
+async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    (
+        [(header::CONTENT_TYPE, content_type)],
+        api.notary.metrics.render(&api.notary.store, api.notary.health(), &api.notary.scratch),
+    )
+}
+
+async fn health(State(api): State<Arc<Api>>) -> Json<Health> {
+    Json(api.notary.health())
+}
+
+async fn is_ready(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+    api.notary.health().not_ready.map_or(Ok("ok\n"), |why| Err(Cause::Unavailable.because(why)))
+}
+
+/// The job in the path, once the request has shown a pass to upload to it.
+struct Uploading {
+    job: JobId,
+    submitter: String,
+}
+/// Likewise, to download from it.
+struct Downloading(JobId);
+/// The piece in the path.
+struct Named(PieceRef);
+
+impl FromRequestParts<Arc<Api>> for Uploading {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        api.admit(request, Access::Upload).await.map(|Pass { job, submitter, .. }| Self { job, submitter })
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Downloading {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        api.admit(request, Access::Download).await.map(|pass| Self(pass.job))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Named {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
+        #[derive(Deserialize)]
+        struct Name {
+            hash: Hash,
+            bytes: u64,
+        }
+        in_path(request).await.map(|Name { hash, bytes }| Self(PieceRef { hash, bytes }))
+    }
+}
+
+impl Api {
+    async fn admit(&self, request: &mut Parts, access: Access) -> Result<Pass, Problem> {
+        #[derive(Deserialize)]
+        struct Scope {
+            job: JobId,
+        }
+        let Scope { job } = in_path(request).await?;
+        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
+        let Some(pass) = signed.as_ref().and_then(|signed| self.roster.verify_pass(signed).ok()) else {
+            return Err(Cause::Unauthorized.because("this needs a pass from one of this grid's coordinators"));
+        };
+        if pass.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {
+            return Err(Cause::Unauthorized.because("the pass has expired: ask a coordinator for a new one"));
+        }
+        if (pass.job, pass.access) != (job, access) {
+            return Err(Cause::Forbidden.because("the pass is for another job, or for another use of it"));
+        }
+        Ok(pass.clone())
+    }
+}
+
+async fn in_path<T: DeserializeOwned + Send>(request: &mut Parts) -> Result<T, Problem> {
+    Ok(Path::from_request_parts(request, &()).await.map_err(invalid)?.0)
+}
+
+fn invalid(why: impl ToString) -> Problem {
+    Cause::Invalid.because(why)
+}

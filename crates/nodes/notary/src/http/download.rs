@@ -1,0 +1,117 @@
+//! Result files, to a client. If one cannot be read in mid-answer the connection is cut, never padded.
+
+use std::sync::Arc;
+
+use assay_api::{Cause, Problem, notary::BATCH_FILES_MAX};
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use assay_store::{Kind, Object};
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, State, rejection::JsonRejection},
+    http::header,
+    response::{IntoResponse, Response},
+};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{self, BoxFuture},
+    stream,
+};
+
+use super::{Api, Downloading, Named, invalid};
+use crate::{error::Error, notary::Notary};
+
+/// Small files are read ahead, since their cost is all waiting. That holds 1 MiB for each download.
+const READ_AHEAD_FILES: usize = 16;
+const SMALL_BYTES_MAX: u64 = 64 << 10;
+
+pub async fn one(
+    State(api): State<Arc<Api>>,
+    Downloading(job): Downloading,
+    Named(name): Named,
+) -> Result<Response, Problem> {
+    send(&api, job, vec![name]).await
+}
+
+pub async fn many(
+    State(api): State<Arc<Api>>,
+    Downloading(job): Downloading,
+    names: Result<Json<Vec<PieceRef>>, JsonRejection>,
+) -> Result<Response, Problem> {
+    let Json(names) = names.map_err(invalid)?;
+    if names.len() > BATCH_FILES_MAX {
+        return Err(invalid(format!("ask for at most {BATCH_FILES_MAX} files at once")));
+    }
+    send(&api, job, names).await
+}
+
+pub async fn by_path(
+    State(api): State<Arc<Api>>,
+    Downloading(job): Downloading,
+    Path((_, path)): Path<(String, String)>,
+) -> Result<Response, Problem> {
+    let listing = api.notary.listing(job).await?;
+    let found = listing.files().binary_search_by(|file| file.path.cmp(&path));
+    let at = found.map_err(|_| Cause::NotFound.because("the result has no such file"))?;
+    send(&api, job, vec![listing.files()[at].piece]).await
+}
+
+async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
+    let notary = api.notary.clone();
+    check_for_loss(&notary, job, &names).await?;
+    let mut files = stream::iter(names)
+        .map(move |name| prepare(notary.clone(), job, name))
+        .buffered(READ_AHEAD_FILES)
+        .then(|opening| opening)
+        .boxed();
+    // Only the first file's failure can still be told as a status.
+    let first = files.try_next().await?;
+    let chunks =
+        stream::iter(first.map(Ok)).chain(files).map_ok(|file| file.chunks.err_into::<Error>()).try_flatten();
+    let sent = api.notary.metrics.download_bytes.clone();
+    let chunks = chunks.inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
+}
+
+/// Reads a small file now, and leaves a large one to be opened when its turn comes.
+async fn prepare(
+    notary: Arc<Notary>,
+    job: JobId,
+    name: PieceRef,
+) -> BoxFuture<'static, Result<Object, Error>> {
+    let opening = async move {
+        let file = open(&notary, job, name).await?;
+        if file.bytes != name.bytes {
+            return Err(Error::Invalid(format!("file {} has {} bytes", name.hash, file.bytes)));
+        }
+        Ok(file)
+    };
+    if name.bytes <= SMALL_BYTES_MAX { future::ready(opening.await).boxed() } else { opening.boxed() }
+}
+
+/// A client may ask for any name, so a file that nobody has is lost only if the listing names it.
+async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Error> {
+    let error = match notary.store.read(Kind::Result.key(job, name.hash)).await {
+        Ok(file) => return Ok(file),
+        Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Rotten(_))) => error,
+        Err(error) => return Err(error.into()),
+    };
+    notary.check_not_deleted(job).await?;
+    match notary.listing(job).await {
+        Ok(listing) if listing.files().iter().any(|file| file.piece == name) => Err(notary.lost_or(error)),
+        Err(lost @ Error::Lost(_)) => Err(lost),
+        _ => Err(error.into()),
+    }
+}
+
+/// A failure in mid-answer can only cut the connection. So where a job is known to have lost something, every file
+/// is looked for first, and the client is told which is lost.
+async fn check_for_loss(notary: &Notary, job: JobId, names: &[PieceRef]) -> Result<(), Error> {
+    if notary.store.health().lost.contains_key(&job) {
+        for &name in names {
+            open(notary, job, name).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! A job's parts and attachments, as pieces that can be served and read without being held in memory.
+
+use std::io::Write;
+
+use assay_commitment::{Extent, Mismatch, Piece, PieceRef, PieceWriter};
+use assay_dataflow::JobId;
+use assay_store::{Key, Kind};
+use futures::TryStreamExt;
+
+use crate::{
+    caches::SMALL_INPUT_BYTES_MAX,
+    error::Error,
+    notary::{Notary, blocking},
+};
+
+impl Notary {
+    pub async fn open_input(&self, job: JobId, name: PieceRef) -> Result<Piece, Error> {
+        self.open_stored(job, Kind::Input, name).await
+    }
+
+    /// Any object of the job, verified.
+    pub async fn open_stored(&self, job: JobId, kind: Kind, name: PieceRef) -> Result<Piece, Error> {
+        let key = kind.key(job, name.hash);
+        let open = async {
+            match self.own_copy(key, name).await {
+                Some(piece) => Ok(piece),
+                None => self.copy_from_store(key, name).await,
+            }
+        };
+        self.caches.inputs.get(job, name, open).await
+    }
+
+    async fn own_copy(&self, key: Key, name: PieceRef) -> Option<Piece> {
+        let file = Extent::start_of(self.store.file(key)?);
+        let _turn = self.verifications.acquire().await;
+        let verified = tokio::task::spawn_blocking(move || Piece::verify_file(name, file)).await.ok()?;
+        if let Err(cause) = &verified
+            && Mismatch::caused(cause)
+        {
+            self.store.distrust(key, cause);
+        }
+        verified.ok().map(Piece::sent_unchecked)
+    }
+
+    async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {
+        let _turn = self.fetches.acquire().await;
+        let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
+        let mut chunks = self.store.read(key).await.map_err(|error| self.lost_or(error))?.chunks;
+        while let Some(chunk) = chunks.try_next().await? {
+            writer = blocking(move || Ok(writer.write_all(&chunk).map(|()| writer)?)).await?;
+        }
+        blocking(move || Ok(writer.finish()?)).await
+    }
+}

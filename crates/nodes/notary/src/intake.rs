@@ -1,0 +1,60 @@
+//! Taking in a job's input. A slip is signed only for bytes that would survive the loss of this notary.
+
+use std::sync::Arc;
+
+use assay_commitment::{Piece, PieceRef, Signed};
+use assay_dataflow::{JobId, Pipeline};
+use assay_protocol::Saved;
+use assay_store::Kind;
+
+use crate::{error::Error, notary::Notary};
+
+impl Notary {
+    /// A new slip for a part that an earlier try saved.
+    pub async fn already_saved(&self, job: JobId, name: PieceRef) -> Option<Signed<Saved>> {
+        let is_saved = self.store.is_saved(job, Kind::Input, name).await;
+        is_saved.then(|| self.key.sign(Saved { job, piece: name }))
+    }
+
+    /// The tally comes first: it is also the check of the part's form, and a malformed part is not kept.
+    pub async fn take_part(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        part: Piece,
+    ) -> Result<Signed<Saved>, Error> {
+        self.tally_at_intake(job, draft, &part).await?;
+        let slip = self.save_input(job, draft, &part).await?;
+        // Nobody listens while the notary has withdrawn.
+        let _ = self.saved_parts.send(slip.body.clone());
+        Ok(slip)
+    }
+
+    pub async fn take_attachment(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        piece: Piece,
+    ) -> Result<Signed<Saved>, Error> {
+        if !draft.program.attachments.contains(&piece.name()) {
+            return Err(Error::Invalid(format!("the pipeline has no attachment {}", piece.name().hash)));
+        }
+        self.save_input(job, draft, &piece).await
+    }
+
+    /// A slip does not say what its piece is for, so a module is vetted even if it comes as a part.
+    async fn save_input(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        piece: &Piece,
+    ) -> Result<Signed<Saved>, Error> {
+        if draft.program.attachments.contains(&piece.name()) {
+            let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
+            self.compute(move || Ok(catalog.vet(&draft, &[module])?)).await?;
+        }
+        self.store.save(job, Kind::Input, piece).await?;
+        self.metrics.input_bytes.inc_by(piece.name().bytes);
+        Ok(self.key.sign(Saved { job, piece: piece.name() }))
+    }
+}

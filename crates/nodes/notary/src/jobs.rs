@@ -1,0 +1,173 @@
+//! What a notary knows of jobs. It decides nothing about them, and asks a coordinator.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{JobId, Listing, Pipeline};
+use assay_program::Program;
+use assay_protocol::{Ask, JobState, Reply};
+use assay_store::{Kind, Needed, Needs};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tokio::time::{error::Elapsed, timeout};
+
+use crate::{error::Error, job::Job, notary::Notary};
+
+/// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
+const CLIENT_HELD_MAX: Duration = Duration::from_secs(5);
+const ATTACHMENTS_AT_ONCE: usize = 4;
+
+/// An upload that was open when we last asked.
+pub(crate) struct OpenUpload {
+    pub job: JobId,
+    pub draft: Arc<Pipeline>,
+    is_metered: bool,
+}
+
+impl Notary {
+    async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
+        match self.asker.ask(&Ask::Job(job)).await? {
+            Reply::Job(state) => Ok(state),
+            _ => Err(off_topic()),
+        }
+    }
+
+    /// Asked afresh each time, so that no slip is signed for an upload that was abandoned.
+    pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
+        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
+            JobState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
+            _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
+        }
+    }
+
+    /// Counts a piece against its submitter's quota, if they have one. It must not be stored unless this succeeds.
+    pub async fn charge(&self, upload: &OpenUpload, piece: PieceRef) -> Result<(), Error> {
+        if !upload.is_metered {
+            return Ok(());
+        }
+        let ask = Ask::Charge { upload: upload.job, piece };
+        match timeout(CLIENT_HELD_MAX, self.asker.ask(&ask)).await.map_err(late)?? {
+            Reply::Charged(charged) => charged.map_err(Error::Refused),
+            _ => Err(off_topic()),
+        }
+    }
+
+    pub async fn job(&self, id: JobId) -> Result<Arc<Job>, Error> {
+        let load = async {
+            let JobState::Running { pipeline, draft, parts } = self.job_state(id).await? else {
+                return Err(Error::Phase { job: id, expected: "running" });
+            };
+            Ok(Arc::new(Job::new(id, pipeline, parts).drafted_as(draft)))
+        };
+        self.caches.jobs.get(id, (), load).await
+    }
+
+    pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
+        let load = async {
+            let listing = match self.job_state(job).await? {
+                JobState::Finalized { listing } => listing,
+                JobState::Discarded => return Err(deleted(job)),
+                _ => return Err(Error::Phase { job, expected: "finalized" }),
+            };
+            let bytes = match self.store.load(Kind::Result.key(job, listing.hash)).await {
+                Ok(bytes) => bytes,
+                Err(error) => {
+                    return Err(self
+                        .check_not_deleted(job)
+                        .await
+                        .err()
+                        .unwrap_or_else(|| self.lost_or(error)));
+                }
+            };
+            let garbled =
+                || Error::Local("the result's listing is in a form that this build cannot read".into());
+            self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
+        };
+        self.caches.listings.get(job, (), load).await
+    }
+
+    /// A pass to download outlives a deletion, and so may our caches. So the ledger is asked before a file of a result is
+    /// called lost.
+    pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
+        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
+            JobState::Discarded => Err(deleted(job)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes an error of a failure to read something that the ledger relies on. The store calls an object missing or
+    /// rotten only when every notary has answered, so either means that it is lost.
+    pub fn lost_or(&self, error: assay_store::Error) -> Error {
+        match error {
+            assay_store::Error::Missing(key) | assay_store::Error::Rotten(key) => {
+                self.store.survey_soon();
+                Error::Lost(key)
+            }
+            other => other.into(),
+        }
+    }
+
+    pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
+        let load = async {
+            let names = pipeline.program.attachments.clone();
+            let opening = stream::iter(names).map(|name| self.open_input(job, name));
+            let attachments: Vec<_> = opening.buffered(ATTACHMENTS_AT_ONCE).try_collect().await?;
+            let (catalog, pipeline) = (self.catalog.clone(), pipeline.clone());
+            self.compute(move || Ok(catalog.load(&pipeline, &attachments)?)).await
+        };
+        self.caches.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
+    }
+}
+
+impl Needs for Notary {
+    fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
+        Box::pin(async move {
+            let needed = match self.job_state(job).await.map_err(unanswered)? {
+                JobState::Unknown | JobState::Uploading { .. } | JobState::Running { .. } => {
+                    return Ok(Needed::Everything);
+                }
+                JobState::Finalized { listing } => Needed::Result { listing },
+                JobState::Discarded => Needed::Nothing,
+            };
+            self.caches.evict(job);
+            Ok(needed)
+        })
+    }
+
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, assay_store::Error>> {
+        Box::pin(async move {
+            let Reply::StoredJobs(jobs) = self.asker.ask(&Ask::StoredJobs).await.map_err(unanswered)? else {
+                return Err(unanswered(off_topic()));
+            };
+            let needed =
+                |listing: Option<_>| listing.map_or(Needed::Everything, |listing| Needed::Result { listing });
+            Ok(jobs.into_iter().map(|(job, listing)| (job, needed(listing))).collect())
+        })
+    }
+
+    fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
+        Box::pin(async move {
+            Ok(match self.job_state(job).await.map_err(unanswered)? {
+                JobState::Running { pipeline, parts, .. } => {
+                    [&parts[..], &pipeline.program.attachments].concat()
+                }
+                _ => Vec::new(),
+            })
+        })
+    }
+}
+
+fn deleted(job: JobId) -> Error {
+    Error::Refused(format!("job {job} was deleted"))
+}
+
+fn late(_: Elapsed) -> Error {
+    Error::Local("no coordinator answers this notary".into())
+}
+
+fn off_topic() -> Error {
+    Error::Local("a coordinator answered another question than was asked".into())
+}
+
+fn unanswered(why: impl ToString) -> assay_store::Error {
+    assay_store::Error::Unavailable(why.to_string())
+}

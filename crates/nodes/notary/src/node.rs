@@ -1,0 +1,159 @@
+//! Starting a notary. There is no orderly way to stop one, as none is needed: dropping it is like a crash.
+
+use std::{
+    convert::Infallible,
+    fs::{self, File},
+    io,
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, bail};
+use assay_api::server::Server;
+use assay_net::{Asker, Endpoint, KNOCK};
+use assay_program::Catalog;
+use assay_runner::{Limits, Role, Runner, Setup};
+use assay_store::Store;
+use tokio::task::JoinSet;
+
+use crate::{
+    Config, http,
+    links::{self, Links},
+    notary::Notary,
+};
+
+/// How often the notary's health takes note of whether it has a session.
+const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
+
+/// A running notary.
+pub struct Node {
+    notary: Arc<Notary>,
+    config: Config,
+    endpoint: Endpoint,
+    runner: Runner,
+    services: JoinSet<()>,
+    dir_lock: File,
+}
+
+impl Node {
+    /// Returns once it answers clients and workers. It waits for no coordinator, and for no other notary.
+    pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
+        config.check()?;
+        let unusable = || format!("cannot use {} as the data directory", config.dir.display());
+        let dir_lock = lock(&config.dir).with_context(unusable)?;
+        let roster = &config.roster;
+        let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
+        let endpoint = Endpoint::bind(&net, &config.key).await?;
+        let links = Arc::new(Links::new(&endpoint, &config.key, roster));
+        let store = Arc::new(open_store(&config, links.clone()).await?);
+        store.check_format().await.context("cannot use the store")?;
+        let mut services = JoinSet::new();
+        services.spawn(links::serve(&endpoint, roster, store.clone()));
+        services.spawn(store.clone().watch_fitness(&config.dir).with_context(unusable)?);
+        let buckets = open_imports(&config).await?;
+        let server = Server::bind(config.http, config.tls.as_ref()).await?;
+        let answering = store.clone();
+        let server =
+            server.share_port(KNOCK, move |socket| links.clone().answer_tunnel(socket, answering.clone()));
+
+        let asker =
+            Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));
+        let notary = Arc::new(Notary::new(&config, store, asker, catalog));
+        fs::remove_dir_all(&notary.scratch).ok();
+        fs::create_dir_all(&notary.scratch).with_context(unusable)?;
+        let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
+
+        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
+        let kept = notary.clone();
+        services.spawn(async move {
+            tokio::join!(
+                kept.store.maintain(&*kept),
+                kept.caches.keep_sweeping(),
+                kept.keep_store_migrated(),
+                kept.keep_reporting_troubles()
+            );
+        });
+        tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
+        Ok(Self { notary, config, endpoint, runner, services, dir_lock })
+    }
+
+    /// Returns only if the notary cannot go on.
+    ///
+    /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
+    /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self { notary, config, endpoint, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let serving = async {
+            loop {
+                let why = tokio::select! {
+                    refusal = runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
+                    why = notary.until_in_the_way() => why,
+                    never = note_session(&notary, &runner) => match never {},
+                    never = announce_parts(&notary, &runner) => match never {},
+                };
+                // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
+                tokio::task::spawn_blocking(move || drop(runner));
+                tracing::error!("this notary is {why}");
+                notary.until_useful().await;
+                tracing::info!("this notary rejoins");
+                runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
+            }
+        };
+        tokio::select! {
+            ended = serving => ended,
+            ended = services.join_next() => bail!("a part of the notary stopped: {ended:?}"),
+        }
+    }
+}
+
+async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
+    let role = Role::Notary { roster: config.roster.clone(), office: notary.clone() };
+    let mut setup =
+        Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), notary.catalog.clone(), role);
+    setup.limits = Limits::notary(config.cores());
+    (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
+    Runner::start(setup).await
+}
+
+async fn note_session(notary: &Notary, runner: &Runner) -> Infallible {
+    loop {
+        notary.has_session.store(runner.status().offline.is_none(), Relaxed);
+        tokio::time::sleep(SESSION_CHECK_EVERY).await;
+    }
+}
+
+async fn announce_parts(notary: &Notary, runner: &Runner) -> Infallible {
+    let mut parts = notary.saved_parts.subscribe();
+    loop {
+        if let Ok(part) = parts.recv().await {
+            runner.announce(part);
+        }
+    }
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(dir)?;
+    let file = File::create(dir.join("lock"))?;
+    file.try_lock().context("another notary is running in it")?;
+    Ok(file)
+}
+
+async fn open_store(config: &Config, links: Arc<Links>) -> anyhow::Result<Store> {
+    if let Some(bucket) = &config.store {
+        return Ok(Store::in_bucket(bucket, config.key.id()).await?);
+    }
+    let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
+    let dir = config.dir.join("store");
+    Store::on_disks(&dir, config.key.id(), &notaries, links)
+        .map(|store| store.without(&config.roster.changes.draining))
+        .with_context(|| format!("cannot keep the store in {}", dir.display()))
+}
+
+async fn open_imports(config: &Config) -> anyhow::Result<http::Buckets> {
+    let mut buckets = http::Buckets::new();
+    for bucket in &config.imports {
+        buckets.insert(bucket.name.clone(), bucket.connect().await?);
+    }
+    Ok(buckets)
+}

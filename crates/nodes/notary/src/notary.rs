@@ -1,0 +1,95 @@
+//! What every part of a notary shares.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use assay_commitment::SecretKey;
+use assay_dataflow::JobId;
+use assay_net::Asker;
+use assay_program::Catalog;
+use assay_protocol::Saved;
+use assay_store::Store;
+use tokio::sync::{Semaphore, broadcast};
+
+use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, vault::Vault};
+
+/// How many saved parts may wait to be announced. Any beyond that are not prefetched.
+const UNANNOUNCED_MAX: usize = 1024;
+
+/// Opening an object reads all of it. Only so many are opened at once, so that under a rush of requests the first are
+/// served soon, and those whose readers have turned elsewhere meanwhile cost nothing.
+const OPENS_PER_CORE: usize = 2;
+
+pub(crate) struct Notary {
+    pub key: SecretKey,
+    pub store: Arc<Store>,
+    pub asker: Asker,
+    pub catalog: Arc<dyn Catalog>,
+    /// For slow uploads, and pieces that are too large for memory. It is emptied at each start.
+    pub scratch: PathBuf,
+    pub metrics: Metrics,
+    pub caches: Caches,
+    /// Whether its runner is in touch with a coordinator.
+    pub has_session: AtomicBool,
+    /// Each part as it is saved, for the runner to announce to the leader.
+    pub saved_parts: broadcast::Sender<Saved>,
+    /// How many cores it was told to use.
+    pub core_count: usize,
+    /// Of the roster in its configuration.
+    pub revision: u64,
+    /// Turns at checking a stored object before it is read, and at fetching one from another notary.
+    pub verifications: Semaphore,
+    pub fetches: Semaphore,
+    tally_secrets: Vec<TallySecret>,
+    cores: Arc<Semaphore>,
+}
+
+impl Notary {
+    pub fn new(config: &Config, store: Arc<Store>, asker: Asker, catalog: Arc<dyn Catalog>) -> Self {
+        Self {
+            key: config.key.clone(),
+            store,
+            asker,
+            catalog,
+            scratch: config.dir.join("spool"),
+            metrics: Metrics::new(config.link_mbit),
+            caches: Caches::new(),
+            has_session: AtomicBool::new(false),
+            saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
+            core_count: config.cores() as usize,
+            revision: config.roster.changes.revision,
+            verifications: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
+            fetches: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
+            tally_secrets: config.tally_secrets(),
+            cores: Arc::new(Semaphore::new(config.cores() as usize)),
+        }
+    }
+
+    /// Fails if the job is newer than this notary's settings. Another notary then does the work.
+    pub fn vault(&self, job: JobId, round: u8) -> Result<Vault, Error> {
+        let secret = self.tally_secrets.get(usize::from(job.tally_generation())).ok_or_else(|| {
+            Error::Local(
+                "this notary has old settings, without the job's tally secret: install its folder".into(),
+            )
+        })?;
+        Ok(Vault::new(secret, job, round))
+    }
+
+    /// Runs `work` on a thread of its own once a core is free. The core stays taken even if the caller leaves.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let core = self.cores.clone().acquire_owned().await;
+        blocking(move || (work(), core).0).await
+    }
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+}

@@ -1,0 +1,76 @@
+//! The notary as a runner: the duties that only it is trusted with.
+//!
+//! An error here is a fault of this notary, and gives the attempt up. It is never a finding against a worker.
+
+mod judge;
+mod mappers;
+mod proven_inputs;
+mod publish;
+mod seal;
+
+use std::{io, sync::Arc};
+
+use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
+use assay_dataflow::JobId;
+use assay_protocol::{Deposit, Duty, Finding, Ticket};
+use assay_runner::{Attempt, Input, Office, async_trait};
+
+use crate::{error::Error, notary::Notary};
+
+#[async_trait]
+impl Office for Notary {
+    async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
+        let finding = match attempt.assignment().duty {
+            Duty::Judge => self.judge(attempt).await,
+            Duty::SpotCheck => self.spot_check(attempt).await,
+            Duty::Seal => self.seal(attempt).await,
+            Duty::Keep => self.keep(attempt).await,
+            Duty::Publish => self.publish(attempt.assignment()).await,
+            other => Err(Error::Invalid(format!("{other:?} is not a notary's own duty"))),
+        };
+        Ok(finding?)
+    }
+
+    async fn input(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        let job = self.job(job).await?;
+        let is_listed = match kind {
+            Input::Part => job.has_part(name),
+            Input::Attachment => job.pipeline.program.attachments.contains(&name),
+        };
+        // Otherwise a worker could keep every notary searching for names of its own invention.
+        if !is_listed {
+            return Err(Error::Invalid(format!("job {} has no such input as {}", job.id, name.hash)).into());
+        }
+        Ok(self.open_input(job.id, name).await?)
+    }
+
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        if kind == Input::Attachment
+            && !self.open_upload(job).await?.draft.program.attachments.contains(&name)
+        {
+            return Err(
+                Error::Invalid(format!("upload {job} has no such attachment as {}", name.hash)).into()
+            );
+        }
+        Ok(self.open_input(job, name).await?)
+    }
+
+    async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
+        Ok(self.load_table(job, root).await?)
+    }
+
+    async fn deposit(
+        &self,
+        ticket: &Ticket,
+        table: PieceTable,
+        replaces: Option<Root>,
+    ) -> io::Result<Signed<Deposit>> {
+        Ok(self.save_table(ticket, table, replaces).await?)
+    }
+
+    /// This is only a hint to the store, which asks the ledger before it deletes anything.
+    fn forget(&self, job: JobId) {
+        self.caches.evict(job);
+        self.store.a_job_ended();
+    }
+}

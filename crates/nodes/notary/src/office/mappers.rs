@@ -1,0 +1,161 @@
+//! Holding mappers' pieces against what their parts imply: a few of one mapper's, to catch a wide lie early, or one of
+//! every mapper's, to trace a broken seal. Neither convicts. They say whose task a notary should run.
+
+use std::sync::Arc;
+
+use assay_commitment::{Piece, PieceTable};
+use assay_dataflow::TaskId;
+use assay_program::{Fault, Tally};
+use assay_protocol::{Assignment, Finding, spot_check_pieces};
+use assay_runner::{Attempt, Fetched, Inputs};
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
+
+use crate::{
+    error::Error,
+    job::Job,
+    notary::Notary,
+    tallies::{cancellable, first_sealed, seal_of},
+    vault::Vault,
+};
+
+/// A mapper has few parts, so several mappers' tallies are read at once.
+const MAPPERS_AT_ONCE: usize = 8;
+
+/// The largest piece is read too, if it is over this many times the size of all that were drawn. A program's own
+/// limit on a piece may be loose, as where the reads repeat themselves, or it may have none. Only a piece that is read can serve as
+/// the measure, since the liar chooses the size of every other.
+const OUTLIER_FACTOR: u64 = 4;
+
+impl Notary {
+    pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
+        let Assignment { job, task, tally_round, .. } = *attempt.assignment();
+        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
+        let (due, program) =
+            (self.implied_by_mapper(&job, &vault, task.index).await?, attempt.program().await?);
+        let seal = seal_of(&*program)?;
+        // Every piece's length is in the table, so all are held to their limits before any is fetched.
+        let fits = |table: &PieceTable| {
+            let limits =
+                job.pipeline.consumers(task).zip(&due).map(|(to, &due)| seal.input_bytes_max(to, due));
+            table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
+        };
+        let wanted = |table: &PieceTable| if fits(table) { draw(table, &vault) } else { Vec::new() };
+        let Fetched { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
+        let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
+        let passed =
+            fits(&table) && drawn.iter().zip(found).all(|(&at, found)| is_as_due(found, due[at as usize]));
+        if !passed {
+            tracing::warn!(job = %job.id, ?task, %root, "a spot check failed");
+        }
+        Ok(Finding::SpotChecked { root, passed })
+    }
+
+    /// The mappers whose piece for this task does not tally. Later stages need no diagnosis, as their producers have
+    /// seals of their own.
+    pub(super) async fn diagnose(
+        &self,
+        attempt: &Attempt,
+        inputs: &Inputs,
+    ) -> Result<Option<Vec<u32>>, Error> {
+        let Assignment { job, task, ref pipeline, tally_round, diagnose, .. } = *attempt.assignment();
+        if !diagnose || !pipeline.is_sealed_against_input(task.stage) {
+            return Ok(None);
+        }
+        let (job, vault) = (&self.job(job).await?, &self.vault(job, tally_round)?);
+        let implied_by = |mapper| async move {
+            Ok(self.implied_by_mapper(job, vault, mapper).await?[task.index as usize])
+        };
+        let mappers = pipeline.reads(task).producers;
+        let due =
+            stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
+        let found = tally_each(attempt, vault, vec![task.index; mappers.len()], inputs.pieces.clone());
+        let (due, found) = tokio::try_join!(due, found)?;
+        Ok(Some(mappers.filter(|&at| !is_as_due(found[at as usize], due[at as usize])).collect()))
+    }
+
+    /// A tally for each reducer.
+    async fn implied_by_mapper(&self, job: &Job, vault: &Vault, mapper: u32) -> Result<Vec<Tally>, Error> {
+        self.implied_by_parts(job, vault, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
+    }
+}
+
+/// The right items are not enough. Written in another way they would break no seal, so their mapper could keep its
+/// false root until the reducers had finished, and then confess it.
+fn is_as_due(found: Option<Tally>, due: Tally) -> bool {
+    found.is_some_and(|found| found.has_same_runs(due))
+}
+
+/// The pieces that a spot check reads.
+fn draw(table: &PieceTable, vault: &Vault) -> Vec<u32> {
+    let (places, dice) = (0..table.0.len() as u32, &mut StdRng::from_seed(vault.lot(table.root())));
+    let mut drawn = places.clone().sample(dice, spot_check_pieces(places.end) as usize);
+    let bytes = |at: &u32| table.0[*at as usize].bytes;
+    let measure = drawn.iter().map(bytes).max().unwrap_or(0);
+    drawn.extend(places.max_by_key(bytes).filter(|largest| bytes(largest) / OUTLIER_FACTOR > measure));
+    drawn
+}
+
+/// Tallies each piece as an input of its reducer. `None` for one that is malformed.
+async fn tally_each(
+    attempt: &Attempt,
+    vault: &Vault,
+    reducers: Vec<u32>,
+    pieces: Arc<[Piece]>,
+) -> Result<Vec<Option<Tally>>, Error> {
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
+    let stage =
+        first_sealed(&attempt.assignment().pipeline).ok_or(Error::Invalid("nothing is sealed".into()))?;
+    let tallying = attempt.compute(move |_| {
+        let seal = seal_of(&*program)?;
+        let tally = |(reducer, piece)| match seal.tally_input(&key, TaskId::new(stage, reducer), piece) {
+            Ok(tally) => Ok(Some(tally)),
+            Err(Fault::Rejected(_)) => Ok(None),
+            Err(Fault::Local(cause)) => Err(cause.into()),
+        };
+        reducers.into_iter().zip(pieces.iter()).map(tally).collect()
+    });
+    tallying.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::{Hash, PieceRef};
+    use assay_dataflow::JobId;
+
+    use super::*;
+    use crate::TallySecret;
+
+    fn table(pieces: usize) -> PieceTable {
+        PieceTable(vec![PieceRef::of(&[0; 1000]); pieces])
+    }
+
+    /// What a notary with this tally secret reads.
+    fn drawn(table: &PieceTable, secret: u8) -> Vec<u32> {
+        draw(table, &Vault::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
+    }
+
+    #[test]
+    fn a_spot_checks_draw_is_secret_and_cannot_be_rolled_again() {
+        let (first, mut second) = (table(2000), table(2000));
+        assert_eq!(drawn(&first, 0), drawn(&first, 0), "stalling until another notary tries buys a new draw");
+        assert_ne!(drawn(&first, 0), drawn(&first, 1), "a mapper can work it out from what it knows");
+        second.0[0].hash = Hash([0; 32]);
+        assert_ne!(drawn(&first, 0), drawn(&second, 0), "one draw tells a mapper where its next lie is safe");
+    }
+
+    #[test]
+    fn a_padded_piece_is_always_read() {
+        let mut table = table(2000);
+        assert_eq!(drawn(&table, 0).len(), 32);
+        table.0[7].bytes = 1 << 30;
+        assert!((0..10).all(|secret| drawn(&table, secret).contains(&7)));
+    }
+
+    #[test]
+    fn a_padded_piece_is_read_even_if_most_are_padded() {
+        let mut table = table(5);
+        table.0[2..].iter_mut().for_each(|piece| piece.bytes = 1 << 30);
+        assert!((0..50).all(|secret| drawn(&table, secret).iter().any(|&piece| piece >= 2)));
+    }
+}

@@ -1,0 +1,129 @@
+//! Checking a seal, and keeping an output's share of the result.
+//!
+//! The finding comes last. By the time the ledger hears that a seal holds, all that later steps need of this
+//! output is in the store, so they do not depend on this notary's staying alive.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use assay_commitment::{Piece, PieceTable};
+use assay_dataflow::{Cover, Extra};
+use assay_program::{Fault, Tally};
+use assay_protocol::{Assignment, Finding};
+use assay_runner::{Attempt, Fetched};
+use assay_store::Kind;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    error::Error,
+    notary::Notary,
+    tallies::{cancellable, seal_of},
+    vault::Vault,
+};
+
+const SAVES_AT_ONCE: usize = 16;
+
+/// What an output is held against.
+enum Basis {
+    /// The sum of what proven bytes imply for its task.
+    Tally(Tally),
+    /// Its task's proven inputs.
+    Inputs(Vec<Piece>),
+}
+
+impl Notary {
+    pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
+        let Assignment { job, task, tally_round, is_judged, .. } = *attempt.assignment();
+        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
+        let program = attempt.program().await?;
+        let seal = seal_of(&*program)?;
+        let (basis, bytes_max) = if seal.reads_inputs(task.stage) {
+            (Basis::Inputs(self.proven_inputs(&job, task).await?), u64::MAX)
+        } else {
+            let expected = self.expected(&job, &vault, task).await?;
+            (Basis::Tally(expected), seal.output_bytes_max(task, expected))
+        };
+        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_judged;
+        let wanted =
+            |table: &PieceTable| (0..if is_oversized(table) { 0 } else { table.0.len() as u32 }).collect();
+        let Fetched { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;
+        if is_oversized(&table) {
+            tracing::warn!(job = %job.id, ?task, %root, bytes = table.bytes(), bytes_max, "an output is too long");
+            return Ok(Finding::Oversized { root });
+        }
+        let Some(implied) = examine(attempt, &vault, basis, pieces.clone()).await? else {
+            tracing::warn!(job = %job.id, ?task, %root, "a seal is broken");
+            self.metrics.seals_broken.inc();
+            return Ok(Finding::Sealed { root, tally_round, holds: false });
+        };
+        let next = job.pipeline.consumer_stage(task.stage);
+        match next.filter(|&next| job.pipeline.stage(next).cover == Cover::Seal) {
+            Some(next) if !seal.reads_inputs(next) => {
+                let saving = self.save_implied(&job, &vault, task, &implied);
+                tokio::try_join!(saving, self.hold(attempt, pieces, false))?;
+            }
+            sealed => self.hold(attempt, pieces, sealed.is_some()).await?,
+        }
+        self.metrics.seals_held.inc();
+        Ok(Finding::Sealed { root, tally_round, holds: true })
+    }
+
+    pub(super) async fn keep(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
+        let Fetched { root, pieces, .. } = attempt.output().await?;
+        let Assignment { task, ref pipeline, .. } = *attempt.assignment();
+        self.hold(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
+        Ok(Finding::Kept { root })
+    }
+
+    /// Saves an output's result files, and shelves it for the next stage to read. If that stage's seal reads its
+    /// inputs, they are saved too, until the job ends.
+    async fn hold(&self, attempt: &Attempt, pieces: Vec<Piece>, is_read_by_seal: bool) -> Result<(), Error> {
+        let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
+        let pieces = &pieces;
+        let files = pipeline.extras(task).filter(|(_, extra)| **extra != Extra::Witness).map(|(at, _)| at);
+        let consumers = if is_read_by_seal { pipeline.consumers(task).len() as u32 } else { 0 };
+        let places: Vec<u32> = files.chain(0..consumers).collect();
+        let save = |at: u32| async move {
+            let file = pieces.get(at as usize).ok_or(Error::Invalid("the output lacks a piece".into()))?;
+            self.store.save(job, Kind::Result, file).await?;
+            self.metrics.result_bytes.inc_by(file.name().bytes);
+            Ok::<_, Error>(())
+        };
+        let saving = stream::iter(places).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>();
+        tokio::try_join!(saving, async { Ok(attempt.shelve(pieces.clone()).await?) }).map(drop)
+    }
+}
+
+/// What the output implies for its consumers, or `None` if its seal is broken.
+async fn examine(
+    attempt: &Attempt,
+    vault: &Vault,
+    basis: Basis,
+    pieces: Vec<Piece>,
+) -> Result<Option<Vec<Tally>>, Error> {
+    let Assignment { task, ref pipeline, .. } = *attempt.assignment();
+    if pieces.len() != pipeline.pieces(task) as usize {
+        return Ok(None);
+    }
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
+    let examining = attempt.compute(move |room| {
+        let seal = seal_of(&*program)?;
+        let examine = || match &basis {
+            Basis::Inputs(inputs) => seal.check(&key, task, inputs, &pieces).map(Some),
+            Basis::Tally(expected) => {
+                let tallied = seal.tally_output(&key, task, &pieces, room)?;
+                Ok((tallied.tally == *expected).then_some(tallied.implied))
+            }
+        };
+        // A broken seal convicts nobody and has the task run again, so it is a safe answer to a bug of our own.
+        let examined = catch_unwind(AssertUnwindSafe(examine));
+        match examined.unwrap_or_else(|_| Err(Fault::Rejected("it makes the seal panic".into()))) {
+            Ok(implied) => Ok(implied),
+            Err(Fault::Rejected(why)) => {
+                tracing::info!(?task, why, "an output is malformed");
+                Ok(None)
+            }
+            Err(Fault::Local(cause)) => Err(cause.into()),
+        }
+    });
+    examining.await?
+}

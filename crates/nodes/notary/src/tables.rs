@@ -1,0 +1,137 @@
+//! Deposited piece tables. A table is saved before its commitment counts, so no liar can withhold it later.
+
+use std::sync::Arc;
+
+use assay_commitment::{Piece, PieceTable, Root, Signed};
+use assay_dataflow::JobId;
+use assay_protocol::{Deposit, Ticket};
+use assay_store::Kind;
+
+use crate::{error::Error, job::Job, notary::Notary};
+
+/// An attempt has one output, or a few if its inputs are replaced under it. More is an attempt to fill the store.
+const TABLES_PER_ATTEMPT_MAX: usize = 4;
+
+impl Notary {
+    pub async fn load_table(&self, job: JobId, root: Root) -> Result<Arc<PieceTable>, Error> {
+        let load = async {
+            let key = Kind::Table.key(job, root.0);
+            let table = PieceTable::decode(&self.store.load(key).await?);
+            Ok(Arc::new(table.ok_or(assay_store::Error::Rotten(key))?))
+        };
+        self.caches.tables.get(job, root, load).await
+    }
+
+    /// The ticket's signature, bearer and duty must have been checked.
+    pub async fn save_table(
+        &self,
+        ticket: &Ticket,
+        table: PieceTable,
+        replaces: Option<Root>,
+    ) -> Result<Signed<Deposit>, Error> {
+        let job = self.job(ticket.job).await?;
+        let stored = Piece::from_bytes(table.encode());
+        let root = Root(stored.name().hash);
+        admit(&job, ticket, &table, root)?;
+        self.store.save(job.id, Kind::Table, &stored).await?;
+        let deposit = Deposit {
+            job: job.id,
+            root,
+            pieces: table.0.len() as u32,
+            bytes: table.bytes(),
+            changed: self.changes(job.id, &table, replaces).await,
+        };
+        self.caches.tables.insert(job.id, root, Arc::new(table)).await;
+        self.metrics.tables_deposited.inc();
+        Ok(self.key.sign(deposit))
+    }
+
+    /// Saying nothing is always safe: the ledger then refuses to let the table replace another.
+    async fn changes(
+        &self,
+        job: JobId,
+        table: &PieceTable,
+        replaces: Option<Root>,
+    ) -> Option<(Root, Vec<u32>)> {
+        let earlier = replaces.filter(|&root| root != Root::REJECTED)?;
+        Some((earlier, table.changed_since(&*self.load_table(job, earlier).await.ok()?)))
+    }
+}
+
+fn admit(job: &Job, ticket: &Ticket, table: &PieceTable, root: Root) -> Result<(), Error> {
+    let (task, pipeline) = (ticket.task, &job.pipeline);
+    if !pipeline.contains(task) || table.0.len() != pipeline.pieces(task) as usize {
+        return Err(Error::Invalid(format!("task {task:?} does not write {} pieces", table.0.len())));
+    }
+    if table.bytes() > pipeline.stage(task.stage).output_bytes_max {
+        return Err(Error::Invalid(format!("task {task:?} may not write {} bytes", table.bytes())));
+    }
+    let mut deposits = job.deposits.lock().unwrap();
+    let roots = deposits.entry(ticket.attempt).or_default();
+    if !roots.contains(&root) {
+        if roots.len() == TABLES_PER_ATTEMPT_MAX {
+            return Err(Error::Invalid("this attempt has deposited too many tables".into()));
+        }
+        roots.push(root);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::{Hash, NodeId, PieceRef};
+    use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
+    use assay_protocol::{AttemptId, Duty, Grant};
+
+    use super::*;
+
+    /// One task, which writes five pieces and at most 100 bytes.
+    fn job() -> Job {
+        let (extras, cover) = (vec![Extra::Witness; 5], Cover::NotaryRun);
+        let stage =
+            Stage { name: "s".into(), tasks: 1, edge: Edge::FanIn, extras, output_bytes_max: 100, cover };
+        let program = ProgramRef {
+            name: "p".into(),
+            version: 1,
+            params: "{}".into(),
+            attachments: vec![],
+            seals: Vec::new(),
+        };
+        let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
+        Job::new(JobId(1), pipeline.into(), Arc::default())
+    }
+
+    fn is_admitted(job: &Job, attempt: u64, index: u32, sizes: &[u64]) -> bool {
+        let (task, attempt, bearer) =
+            (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
+        let ticket = Ticket {
+            job: job.id,
+            task,
+            attempt,
+            duty: Duty::Produce,
+            bearer,
+            grant: Grant::Output,
+            is_background: false,
+            expires: 0,
+        };
+        let table = PieceTable(sizes.iter().map(|&bytes| PieceRef { hash: Hash([0; 32]), bytes }).collect());
+        admit(job, &ticket, &table, table.root()).is_ok()
+    }
+
+    #[test]
+    fn a_table_must_fit_its_task() {
+        assert!(is_admitted(&job(), 0, 0, &[20; 5]));
+        assert!(!is_admitted(&job(), 0, 1, &[20; 5]));
+        for sizes in [&[1; 4][..], &[1; 6], &[21, 20, 20, 20, 20], &[u64::MAX, 1, 0, 0, 0]] {
+            assert!(!is_admitted(&job(), 0, 0, sizes), "{sizes:?}");
+        }
+    }
+
+    #[test]
+    fn one_ticket_cannot_fill_the_store_but_may_repeat_itself() {
+        let job = job();
+        let admitted = (0..20).filter(|&bytes| is_admitted(&job, 0, 0, &[bytes; 5]));
+        assert_eq!(admitted.count(), TABLES_PER_ATTEMPT_MAX);
+        assert!(is_admitted(&job, 0, 0, &[0; 5]) && is_admitted(&job, 1, 0, &[19; 5]));
+    }
+}

@@ -1,0 +1,180 @@
+//! What each sealed task's output must tally to.
+//!
+//! For the first sealed stage it is the sum of what the input parts imply. For a later one it is the sum of what
+//! its producers' outputs imply, and that is saved only once their own seals hold. So every expected tally goes
+//! back, seal by seal, to the input, and none rests on a worker's word.
+
+use std::sync::Arc;
+
+use assay_commitment::{Piece, PieceRef};
+use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
+use assay_program::{Cancellation, Program, Seal, Tally};
+use assay_protocol::FailureKind;
+use assay_store::Kind;
+use futures::{StreamExt, TryStreamExt, future, stream};
+
+use crate::{
+    caches::Implier,
+    error::Error,
+    job::Job,
+    notary::Notary,
+    vault::{Subject, Vault},
+};
+
+const LOADS_AT_ONCE: usize = 16;
+
+/// The stage that is sealed against the input across a shuffle, if there is one.
+pub(crate) fn first_sealed(pipeline: &Pipeline) -> Option<u8> {
+    pipeline.consumer_stage(pipeline.input_stage()).filter(|&stage| pipeline.is_sealed_against_input(stage))
+}
+
+/// How many tallies an input part implies: one for each task across the shuffle, or one for the task that reads it.
+fn width(pipeline: &Pipeline) -> u32 {
+    first_sealed(pipeline).map_or(1, |stage| pipeline.stage(stage).tasks)
+}
+
+pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
+    program.seal().ok_or(Error::Invalid("the pipeline asks for a seal, but its program has none".into()))
+}
+
+/// `program`, with a seal that stops once the guard is dropped. A seal runs on a thread of its own, so without this it would
+/// keep its core after its job was cancelled or its uploader had left.
+pub(crate) fn cancellable(program: Arc<dyn Program>) -> (Arc<dyn Program>, impl Send) {
+    let cancellation = Cancellation::default();
+    let guard = cancellation.on_drop();
+    (program.with_cancellation(cancellation).unwrap_or(program), guard)
+}
+
+fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
+    Subject::Part { part: part.hash, program: pipeline.program.digest(), width: width(pipeline) }
+}
+
+impl Notary {
+    pub async fn expected(&self, job: &Job, vault: &Vault, task: TaskId) -> Result<Tally, Error> {
+        if job.pipeline.is_sealed_against_input(task.stage) {
+            let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
+            let sums = self.caches.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
+            return Ok(sums[task.index as usize]);
+        }
+        if job.pipeline.producer_stage(task.stage).is_none() {
+            return Ok(self.implied_by_parts(job, vault, job.parts_of(task)).await?[0]);
+        }
+        let piece = job.pipeline.reads(task).piece as usize;
+        stream::iter(job.pipeline.producers(task))
+            .map(|producer| self.implied_by_task(vault, producer))
+            .buffer_unordered(LOADS_AT_ONCE)
+            .try_fold(Tally::default(), |sum, implied| future::ok(sum + implied[piece]))
+            .await
+    }
+
+    /// What these parts together imply for each task of the first sealed stage.
+    pub async fn implied_by_parts(
+        &self,
+        job: &Job,
+        vault: &Vault,
+        parts: &[PieceRef],
+    ) -> Result<Vec<Tally>, Error> {
+        let zeros = vec![Tally::default(); width(&job.pipeline) as usize];
+        stream::iter(0..parts.len())
+            .map(|at| self.implied_by_part(job, vault, parts[at]))
+            .buffer_unordered(LOADS_AT_ONCE)
+            .try_fold(zeros, |mut sums, implied| {
+                sums.iter_mut().zip(implied).for_each(|(sum, tally)| *sum = *sum + tally);
+                future::ok(sums)
+            })
+            .await
+    }
+
+    /// Made at intake, but made again from the part in a new round, or if they are lost.
+    async fn implied_by_part(&self, job: &Job, vault: &Vault, part: PieceRef) -> Result<Vec<Tally>, Error> {
+        let nests = seal_of(&*self.program(job.id, &job.pipeline).await?)?.tallies_nest();
+        let tallied_for = if nests { &job.draft } else { &job.pipeline };
+        let subject = subject_of(tallied_for, part);
+        let stored = self.store.find(Kind::Tally.key(job.id, vault.name(subject))).await;
+        let tallies = match stored.and_then(|stored| vault.decrypt(subject, &stored)) {
+            Some(tallies) => tallies,
+            None => self.tally_part(tallied_for, vault, self.open_input(job.id, part).await?).await?,
+        };
+        // The ledger has seen to it that the one width divides the other.
+        let each = tallies.len() / width(&job.pipeline) as usize;
+        Ok(tallies.chunks(each).map(|neighbours| neighbours.iter().copied().sum()).collect())
+    }
+
+    /// Tallies a part that has just been uploaded, if a seal will need that.
+    pub async fn tally_at_intake(
+        &self,
+        job: JobId,
+        draft: &Arc<Pipeline>,
+        part: &Piece,
+    ) -> Result<(), Error> {
+        let stage = draft.input_stage();
+        let is_tallied = match draft.stage(stage).cover {
+            Cover::NextSeal => true,
+            Cover::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
+            Cover::NotaryRun | Cover::FullAudit(_) => false,
+        };
+        if is_tallied {
+            self.tally_part(draft, &self.vault(job, 0)?, part.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Tallies a part, and saves what it implies.
+    async fn tally_part(
+        &self,
+        pipeline: &Arc<Pipeline>,
+        vault: &Vault,
+        part: Piece,
+    ) -> Result<Vec<Tally>, Error> {
+        let ((program, _guard), key) =
+            (cancellable(self.program(vault.job, pipeline).await?), vault.tally_key());
+        let subject = subject_of(pipeline, part.name());
+        let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
+        self.metrics.parts_tallied.inc();
+        self.save_tallies(vault, subject, &tallies, width(pipeline) as usize).await?;
+        Ok(tallies)
+    }
+
+    async fn implied_by_task(&self, vault: &Vault, task: TaskId) -> Result<Arc<[Tally]>, Error> {
+        let load = async {
+            let key = Kind::Tally.key(vault.job, vault.name(Subject::Implied(task)));
+            let stored = self.store.load(key).await.map_err(|why| match why {
+                assay_store::Error::Missing(_) => Error::Attempt(FailureKind::InputsLost.because(format!(
+                    "no tallies of task {task:?} are stored: do all notaries have the same tally_secret?"
+                ))),
+                other => other.into(),
+            })?;
+            let tallies = vault.decrypt(Subject::Implied(task), &stored);
+            Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
+        };
+        self.caches.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await
+    }
+
+    /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
+    /// Below an audited stage there may be several, so those seals read their inputs instead ([`Seal::reads_inputs`]).
+    pub async fn save_implied(
+        &self,
+        job: &Job,
+        vault: &Vault,
+        task: TaskId,
+        implied: &[Tally],
+    ) -> Result<(), Error> {
+        self.save_tallies(vault, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
+    }
+
+    async fn save_tallies(
+        &self,
+        vault: &Vault,
+        subject: Subject,
+        tallies: &[Tally],
+        due: usize,
+    ) -> Result<(), Error> {
+        if tallies.len() != due {
+            return Err(Error::Invalid(format!(
+                "the program gave {} tallies for {due} tasks",
+                tallies.len()
+            )));
+        }
+        Ok(self.store.save_tally(vault.job, vault.name(subject), &vault.encrypt(subject, tallies)).await?)
+    }
+}

@@ -1,0 +1,122 @@
+//! Tally keys, and tallies at rest.
+//!
+//! A few leaked tallies are enough to forge a table, so they are as secret as the key. Keys are derived when
+//! needed and never stored. Tallies reach the store only encrypted, under a key of their own that depends on the
+//! job, the round and the subject: one cannot be read there, altered, or passed off as another.
+
+use assay_commitment::{Hash, Root};
+use assay_dataflow::{JobId, TaskId};
+use assay_program::{Tally, TallyKey};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
+use serde::Serialize;
+
+use crate::TallySecret;
+
+const NONCE_BYTES: usize = 24;
+
+/// One job's keys in one round.
+#[derive(Clone)]
+pub(crate) struct Vault {
+    pub job: JobId,
+    pub round: u8,
+    secret: [u8; 32],
+}
+
+/// What a list of tallies is about.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) enum Subject {
+    /// What an input part implies for each of the `width` tasks of the first sealed stage. The program and
+    /// the width are named too, so that tallies made for a draft cannot serve a pipeline that differs from it.
+    Part { part: Hash, program: Hash, width: u32 },
+    /// What a task's output, once its seal holds, implies for each of its consumers.
+    Implied(TaskId),
+}
+
+impl Vault {
+    pub fn new(secret: &TallySecret, job: JobId, round: u8) -> Self {
+        Self { job, round, secret: derive(&secret.0.0, "assay tally round", &(job, round)) }
+    }
+
+    pub fn tally_key(&self) -> TallyKey {
+        let derived = derive(&self.secret, "assay tally key", &());
+        TallyKey::new(*derived.first_chunk().expect("16 of 32 bytes"))
+    }
+
+    /// Secret dice that fall the same way for one output every time, so that stalling buys no second throw.
+    pub fn lot(&self, root: Root) -> [u8; 32] {
+        derive(&self.secret, "assay spot check", &root)
+    }
+
+    /// The subject's name in the store. It depends on the secret, so a notary that was given the wrong one
+    /// cannot overwrite the others' tallies.
+    pub fn name(&self, subject: Subject) -> Hash {
+        Hash(derive(&self.secret, "assay tally name", &subject))
+    }
+
+    pub fn encrypt(&self, subject: Subject, tallies: &[Tally]) -> Vec<u8> {
+        let clear: Vec<_> = tallies.iter().map(|tally| tally.to_secret_bytes()).collect();
+        let nonce: [u8; NONCE_BYTES] = rand::random();
+        let ciphertext = self.cipher(subject).encrypt(&nonce.into(), clear.as_flattened());
+        [&nonce[..], &ciphertext.expect("tallies are far below the cipher's limit")].concat()
+    }
+
+    pub fn decrypt(&self, subject: Subject, stored: &[u8]) -> Option<Vec<Tally>> {
+        let (nonce, ciphertext) = stored.split_first_chunk::<NONCE_BYTES>()?;
+        let clear = self.cipher(subject).decrypt(nonce.into(), ciphertext).ok()?;
+        Some(clear.as_chunks().0.iter().copied().map(Tally::from_secret_bytes).collect())
+    }
+
+    fn cipher(&self, subject: Subject) -> XChaCha20Poly1305 {
+        XChaCha20Poly1305::new(&derive(&self.secret, "assay tallies at rest", &subject).into())
+    }
+}
+
+fn derive(secret: &[u8; 32], purpose: &str, context: &impl Serialize) -> [u8; 32] {
+    blake3::keyed_hash(secret, &Hash::of_value(purpose, context).0).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SUBJECT: Subject = Subject::Implied(TaskId::new(1, 0));
+
+    fn vault(secret: u8, job: u64, round: u8) -> Vault {
+        Vault::new(&TallySecret(Hash([secret; 32])), JobId(job), round)
+    }
+
+    fn others() -> [Vault; 3] {
+        [vault(1, 0, 0), vault(0, 1, 0), vault(0, 0, 1)]
+    }
+
+    #[test]
+    fn every_grid_job_and_round_has_its_own_key_and_all_notaries_agree_on_it() {
+        let key = |vault: Vault| *vault.tally_key().secret();
+        let keys: BTreeSet<_> =
+            others().into_iter().chain([vault(0, 0, 0), vault(0, 0, 0)]).map(key).collect();
+        assert_eq!(keys.len(), 4);
+    }
+
+    #[test]
+    fn tallies_open_only_for_the_job_round_and_subject_that_they_were_saved_for() {
+        let tallies = vec![Tally::from_secret_bytes([7; Tally::BYTES]); 3];
+        let stored = vault(0, 0, 0).encrypt(SUBJECT, &tallies);
+        assert!(vault(0, 0, 0).decrypt(SUBJECT, &stored) == Some(tallies));
+        assert!(others().iter().all(|other| other.decrypt(SUBJECT, &stored).is_none()));
+        assert!(vault(0, 0, 0).decrypt(Subject::Implied(TaskId::new(1, 1)), &stored).is_none());
+    }
+
+    proptest! {
+        #[test]
+        fn altered_or_invented_tallies_do_not_open(invented: Vec<u8>, at: usize) {
+            let mut altered = vault(0, 0, 0).encrypt(SUBJECT, &[Tally::default(); 2]);
+            let at = at % altered.len();
+            altered[at] ^= 1;
+            prop_assert!([invented, altered].iter().all(|stored| vault(0, 0, 0).decrypt(SUBJECT, stored).is_none()));
+        }
+    }
+}

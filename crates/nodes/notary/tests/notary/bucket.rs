@@ -1,0 +1,204 @@
+//! The store in an S3 bucket, and imports from one, against a real server.
+//!
+//! The server is Garage. If it is not on the `PATH`, the first run builds it, which takes some minutes.
+
+use std::{
+    fs,
+    net::TcpStream,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use assay_api::{
+    Cause, Problem,
+    notary::{Import, Imported, bearer, import_path},
+};
+use assay_program::Share;
+use assay_protocol::{Access, JobState, Pass, ToRunner};
+use assay_store::Bucket;
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use reqwest::{Method, Response};
+use tempfile::TempDir;
+
+use crate::{
+    grid::{Grid, free_address, parts, until},
+    seals::{download, finish},
+    toy,
+};
+
+struct Garage {
+    bucket: Bucket,
+    process: Child,
+    _dir: TempDir,
+}
+
+impl Garage {
+    async fn start() -> Self {
+        let (program, dir) = (installed(), TempDir::new().unwrap());
+        let (api, rpc) = (free_address(), free_address());
+        let (id, secret) = (format!("GK{}", "0".repeat(32)), "1".repeat(64));
+        let config = format!(
+            "metadata_dir = 'meta'\ndata_dir = 'data'\nreplication_factor = 1\n\
+             rpc_bind_addr = '{rpc}'\nrpc_public_addr = '{rpc}'\nrpc_secret = '{secret}'\n\
+             [s3_api]\ns3_region = 'garage'\napi_bind_addr = '{api}'\n"
+        );
+        fs::write(dir.path().join("garage.toml"), config).unwrap();
+        let process = Command::new(program)
+            .args(["-c", "garage.toml", "server", "--single-node", "--default-bucket"])
+            .envs([("GARAGE_DEFAULT_ACCESS_KEY", &id), ("GARAGE_DEFAULT_SECRET_KEY", &secret)])
+            .env("GARAGE_DEFAULT_BUCKET", "commons")
+            .current_dir(&dir)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        let bucket = Bucket {
+            name: "commons".into(),
+            endpoint: Some(format!("http://{api}")),
+            region: Some("garage".into()),
+            access_key_id: Some(id),
+            secret_access_key: Some(secret),
+        };
+        let garage = Self { bucket, process, _dir: dir };
+        until(|| TcpStream::connect(api).is_ok()).await;
+        garage
+    }
+}
+
+impl Drop for Garage {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+fn installed() -> PathBuf {
+    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("garage");
+    let built = root.join("bin/garage");
+    if Command::new("garage").arg("--version").output().is_ok() {
+        return "garage".into();
+    }
+    if !built.exists() {
+        let mut install = Command::new(env!("CARGO"));
+        install.args(["install", "garage", "--version", "2.5.0", "--locked", "--root"]).arg(root);
+        assert!(install.status().unwrap().success(), "cannot install Garage");
+    }
+    built
+}
+
+async fn import(grid: &Grid, url: &str) -> Response {
+    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: Some(Share::ALL) };
+    grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
+}
+
+async fn news(response: Response) -> Vec<Imported> {
+    response.text().await.unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+async fn keys(objects: &dyn ObjectStore) -> Vec<String> {
+    objects.list(None).map_ok(|object| object.location.into()).try_collect().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
+    let (garage, mut grid) = (Garage::start().await, Grid::plan(2).await);
+    let objects = garage.bucket.connect().await.unwrap();
+    let files = [parts(1, 10 << 20).remove(0), b"second".into()];
+    for (key, bytes) in [("reads/b", &files[1]), ("reads/a", &files[0]), ("bad", &vec![0])] {
+        objects.put(&key.into(), bytes.clone().into()).await.unwrap();
+    }
+    for at in 0..2 {
+        grid.configs[at].store =
+            Some(Bucket { secret_access_key: Some("2".repeat(64)), ..garage.bucket.clone() });
+        assert!(
+            grid.start_notary(at)
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("check its endpoint, region and keys")
+        );
+        grid.configs[at].store = Some(garage.bucket.clone());
+        grid.configs[at].imports = vec![garage.bucket.clone()];
+        grid.start_notary(at).await.unwrap();
+    }
+
+    for url in ["s3://other/reads/", "s3://commons/none", "s3://commons/none/", "http://commons/reads/a"] {
+        assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Invalid, "{url}");
+    }
+    let last = news(import(&grid, "s3://commons/bad").await).await.pop();
+    assert!(matches!(last, Some(Imported::Failed { retry: false, .. })));
+
+    let mut lines = news(import(&grid, "s3://commons/reads/").await).await;
+    assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
+    let Some(Imported::Done(summaries)) = lines.pop() else { panic!("the import failed") };
+    assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
+    let slip = |line| if let Imported::Part(_, slip) = line { Some(slip.body.piece) } else { None };
+    grid.begin(lines.into_iter().filter_map(slip).collect());
+
+    grid.destroy_notary(0);
+    grid.start_notary(0).await.unwrap();
+    let worker = grid.worker(None).await;
+    grid.produce_stage(&worker, 0).await;
+    let (_, listing) = finish(&mut grid, &worker, &[0, 1]).await;
+    grid.set_state(JobState::Finalized { listing });
+    grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;
+    let is_garbage = |key: &String| key.starts_with(&grid.job.to_string()) && !key.contains("/result/");
+    let collected = async {
+        while keys(&*objects).await.iter().any(is_garbage) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(crate::grid::PATIENCE, collected).await.expect("the garbage stays");
+    assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
+    assert!(keys(&*objects).await.contains(&"reads/a".into()));
+
+    grid.set_state(JobState::Discarded);
+    let deleted = async {
+        while keys(&*objects).await.iter().any(|key| key.starts_with(&grid.job.to_string())) {
+            grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(crate::grid::PATIENCE, deleted).await.expect("a deleted result stays");
+}
+
+#[tokio::test]
+async fn one_submitter_cannot_take_every_turn_to_import() {
+    let (garage, mut grid) = (Garage::start().await, Grid::plan(1).await);
+    let objects = garage.bucket.connect().await.unwrap();
+    objects.put(&"reads".into(), parts(1, 200_000).remove(0).into()).await.unwrap();
+    grid.configs[0].imports = vec![garage.bucket.clone()];
+    grid.start_notary(0).await.unwrap();
+    let start = async |submitter: &str, part_bytes| {
+        let pass = grid.key.sign(Pass { submitter: submitter.into(), ..grid.pass(Access::Upload) });
+        let request = grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&pass));
+        request
+            .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: Some(Share::ALL) })
+            .send()
+            .await
+            .unwrap()
+    };
+
+    // Its news, 200,000 lines, is more than the network holds.
+    let _unread = (start("hog", 1).await, start("hog", 1).await);
+    for _ in 0..2 {
+        let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is hogged");
+        assert!(matches!(news(honest).await.pop(), Some(Imported::Done(_))));
+    }
+}
+
+#[tokio::test]
+async fn an_unreachable_bucket_stops_the_start_with_advice_and_no_secret() {
+    let mut grid = Grid::plan(1).await;
+    grid.configs[0].store = Some(Bucket {
+        name: "commons".into(),
+        endpoint: Some(format!("http://{}", free_address())),
+        region: None,
+        access_key_id: Some("id".into()),
+        secret_access_key: Some("hunter2".into()),
+    });
+    let error = format!("{:#}", grid.start_notary(0).await.unwrap_err());
+    assert!(
+        error.contains("bucket \"commons\" at http://127.0.0.1") && !error.contains("hunter2"),
+        "{error}"
+    );
+}

@@ -1,0 +1,320 @@
+//! Real notaries and workers on loopback, driven one attempt at a time.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{SocketAddr, TcpListener, UdpSocket},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_api::{
+    Problem,
+    notary::{bearer, part_path},
+};
+use assay_commitment::{Hash, PieceRef, SecretKey, Signed};
+use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_net::Endpoint;
+use assay_notary::{Config, Node};
+use assay_protocol::{
+    Access, Answer, Assignment, AttemptId, Duty, Finding, JobState, Member, Pass, Peer, Report, Roster,
+    Saved, Source, Table, ToRunner,
+};
+use assay_runner::{Role, Runner, Setup};
+use assay_store::Kind;
+use reqwest::{Method, RequestBuilder};
+use tempfile::TempDir;
+use tokio::{runtime::Runtime, sync::oneshot};
+
+use crate::{
+    coordinator::{self, Coordinator},
+    toy::{self, Lie, Toy},
+};
+
+/// It only turns a hang into a failure.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+pub struct Grid {
+    pub job: JobId,
+    pub key: SecretKey,
+    pub configs: Vec<Config>,
+    pub coordinator: Arc<Mutex<Coordinator>>,
+    pub pipeline: Arc<Pipeline>,
+    pub parts: Vec<PieceRef>,
+    pub outputs: BTreeMap<TaskId, Source>,
+    pub tally_round: u8,
+    pub is_judged: bool,
+    notaries: Vec<Option<Process>>,
+    workers: Vec<Runner>,
+    http: reqwest::Client,
+    dir: TempDir,
+}
+
+/// A notary on a runtime of its own, so that dropping it stops all of it at once, as a kill does.
+struct Process(Option<Runtime>);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        std::thread::spawn(|| drop(runtime)).join().unwrap();
+    }
+}
+
+pub fn new_key() -> SecretKey {
+    SecretKey::from_bytes(rand::random())
+}
+
+/// Below the range that the system hands out, so that nobody takes it while its node is down.
+pub fn free_address() -> SocketAddr {
+    let addresses =
+        std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..30000))));
+    addresses.take(1000).find(|at| UdpSocket::bind(at).is_ok() && TcpListener::bind(at).is_ok()).unwrap()
+}
+
+impl Grid {
+    pub async fn start(notaries: usize) -> Self {
+        let mut grid = Self::plan(notaries).await;
+        for at in 0..notaries {
+            grid.start_notary(at).await.unwrap();
+        }
+        grid
+    }
+
+    /// Leaves the notaries to be configured and started.
+    pub async fn plan(notaries: usize) -> Self {
+        #[allow(deprecated, reason = "the provider that the binary uses")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let (key, dir, job) = (new_key(), TempDir::new().unwrap(), JobId::new(rand::random(), 0));
+        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &new_key()).await.unwrap();
+        let member = |peer| Member { name: String::new(), peer, url: String::new() };
+        let seats: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();
+        let roster = Roster {
+            changes: Default::default(),
+            grid_key: key.id(),
+            relay: None,
+            coordinators: vec![member(endpoint.peer())],
+            notaries: seats
+                .iter()
+                .map(|(key, at)| member(Peer { id: key.id(), addresses: vec![*at] }))
+                .collect(),
+        };
+        let configure = |(key, at): (SecretKey, SocketAddr)| {
+            let dir = dir.path().join(key.id().to_string());
+            Config { cores: Some(2), ..Config::new(key, Hash([9; 32]), dir, at, at, roster.clone()) }
+        };
+        let (coordinator, pipeline) = (Arc::<Mutex<Coordinator>>::default(), Arc::new(toy::pipeline(0)));
+        tokio::spawn(coordinator::serve(coordinator.clone(), endpoint, roster.clone()));
+        let grid = Self {
+            job,
+            key,
+            configs: seats.into_iter().map(configure).collect(),
+            coordinator,
+            pipeline,
+            parts: Vec::new(),
+            outputs: BTreeMap::new(),
+            tally_round: 0,
+            is_judged: false,
+            notaries: (0..notaries).map(|_| None).collect(),
+            workers: Vec::new(),
+            http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
+            dir,
+        };
+        grid.set_state(JobState::Uploading { draft: grid.pipeline.clone(), is_metered: false });
+        grid
+    }
+
+    pub async fn start_notary(&mut self, at: usize) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (config, process) = (self.configs[at].clone(), Process(Some(runtime)));
+        let started = process.0.as_ref().unwrap().spawn(async {
+            Node::start(config, Arc::new(Toy::default())).await.map(|node| drop(tokio::spawn(node.run())))
+        });
+        started.await??;
+        self.notaries[at] = Some(process);
+        Ok(())
+    }
+
+    pub fn destroy_notary(&mut self, at: usize) {
+        self.notaries[at] = None;
+        self.coordinator.lock().unwrap().sessions.remove(&self.notary(at).id);
+        fs::remove_dir_all(&self.configs[at].dir).unwrap();
+    }
+
+    pub fn notary(&self, at: usize) -> Peer {
+        self.configs[0].roster.notaries[at].peer.clone()
+    }
+
+    pub async fn worker(&mut self, lie: Option<Lie>) -> Peer {
+        let key = new_key();
+        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
+        let (peer, dir) = (endpoint.peer(), self.dir.path().join(key.id().to_string()));
+        let role = Role::Worker(self.configs[0].roster.invitation(Hash([0; 32])));
+        self.workers
+            .push(Runner::start(Setup::new(key, endpoint, dir, Arc::new(Toy(lie)), role)).await.unwrap());
+        peer
+    }
+
+    pub fn set_state(&self, state: JobState) {
+        self.coordinator.lock().unwrap().jobs.insert(self.job, state);
+    }
+
+    pub fn pass(&self, access: Access) -> Pass {
+        Pass { job: self.job, access, submitter: "lab".into(), expires: u64::MAX }
+    }
+
+    pub fn bare_request(&self, notary: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("http://{}{path}", self.configs[notary].http))
+    }
+
+    pub fn request(&self, notary: usize, method: Method, path: &str, access: Access) -> RequestBuilder {
+        self.bare_request(notary, method, path).bearer_auth(bearer(&self.key.sign(self.pass(access))))
+    }
+
+    /// Sends a part, and checks the slip.
+    pub async fn upload(&self, notary: usize, part: &[u8]) -> Result<PieceRef, Problem> {
+        let (job, piece) = (self.job, PieceRef::of(part));
+        let request = self.request(notary, Method::PUT, &part_path(job, piece), Access::Upload);
+        let response = request.body(part.to_vec()).send().await.unwrap();
+        if !response.status().is_success() {
+            return Err(response.json().await.unwrap());
+        }
+        let slip: Signed<Saved> = response.json().await.unwrap();
+        assert_eq!(slip.verify(self.notary(notary).id).unwrap(), &Saved { job, piece });
+        Ok(piece)
+    }
+
+    /// Uploads the parts to each notary in turn, and starts the job.
+    pub async fn submit(&mut self, parts: &[Vec<u8>]) {
+        let mut names = Vec::new();
+        for (at, part) in parts.iter().enumerate() {
+            names.push(self.upload(at % self.configs.len(), part).await.unwrap());
+        }
+        self.begin(names);
+    }
+
+    pub fn begin(&mut self, parts: Vec<PieceRef>) {
+        self.pipeline = Arc::new(toy::pipeline(parts.len() as u32));
+        self.parts = parts;
+        self.set_state(JobState::Running {
+            draft: self.pipeline.clone(),
+            pipeline: self.pipeline.clone(),
+            parts: self.parts.clone().into(),
+        });
+    }
+
+    pub fn assignment(&self, duty: Duty, task: TaskId) -> Assignment {
+        let part = |index| {
+            let table = assay_commitment::PieceTable(vec![self.parts[index as usize]]);
+            Source { index, root: table.root(), table: Some(table), holders: Vec::new() }
+        };
+        let sources: Vec<_> = match (duty.runs_kernel(), task.stage) {
+            (false, _) => self.outputs.get(&task).cloned().into_iter().collect(),
+            (true, 0) => self.pipeline.reads(task).producers.map(part).collect(),
+            (true, _) => {
+                self.pipeline.producers(task).map(|producer| self.outputs[&producer].clone()).collect()
+            }
+        };
+        Assignment {
+            job: self.job,
+            task,
+            attempt: AttemptId(rand::random()),
+            duty,
+            pipeline: self.pipeline.clone(),
+            sources: sources.into(),
+            replaces: self.outputs.get(&task).map(|output| output.root),
+            tally_round: self.tally_round,
+            diagnose: duty == Duty::Judge,
+            is_judged: self.is_judged,
+            attachment_holders: Vec::new(),
+        }
+    }
+
+    pub async fn tell(&self, runner: &Peer, message: ToRunner) {
+        until(|| self.coordinator.lock().unwrap().sessions.contains_key(&runner.id)).await;
+        self.coordinator.lock().unwrap().sessions[&runner.id].send(message).unwrap();
+    }
+
+    pub async fn attempt(&self, runner: &Peer, duty: Duty, task: TaskId) -> Report {
+        let (assignment, (waiter, report)) = (Box::new(self.assignment(duty, task)), oneshot::channel());
+        self.coordinator.lock().unwrap().awaited.insert(assignment.attempt, waiter);
+        let ticket = Box::new(self.key.sign(assignment.ticket(runner.id, 0)));
+        self.tell(runner, ToRunner::Assign { assignment, ticket }).await;
+        tokio::time::timeout(PATIENCE, report).await.expect("the attempt hangs").unwrap()
+    }
+
+    /// Has a worker run a task, and takes its answer for the task's output.
+    pub async fn produce(&mut self, worker: &Peer, task: TaskId) -> Answer {
+        let answer = match self.attempt(worker, Duty::Produce, task).await {
+            Report::Answer(answer) => *answer,
+            other => panic!("{other:?}"),
+        };
+        let table = if let Table::Inline(table) = &answer.table { Some(table.clone()) } else { None };
+        let (root, holders) = (answer.commitment.body.root, vec![worker.clone()]);
+        self.outputs.insert(task, Source { index: task.index, root, table, holders });
+        answer
+    }
+
+    pub async fn produce_stage(&mut self, worker: &Peer, stage: u8) {
+        for task in self.stage(stage) {
+            self.produce(worker, task).await;
+        }
+    }
+
+    pub fn stage(&self, stage: u8) -> Vec<TaskId> {
+        self.pipeline.tasks().filter(|task| task.stage == stage).collect()
+    }
+
+    pub async fn finding(&self, notary: usize, duty: Duty, task: TaskId) -> Finding {
+        match self.attempt(&self.notary(notary), duty, task).await {
+            Report::Finding { finding, .. } => finding,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub async fn seal_holds(&self, notary: usize, task: TaskId) -> bool {
+        let Finding::Sealed { root, tally_round, holds } = self.finding(notary, Duty::Seal, task).await
+        else {
+            panic!("a seal ends in another finding")
+        };
+        assert_eq!((root, tally_round), (self.outputs[&task].root, self.tally_round));
+        holds
+    }
+
+    /// The names of the objects of one kind in a notary's store.
+    pub fn stored(&self, notary: usize, kind: Kind) -> Vec<Hash> {
+        let keys = assay_store::inventory(&self.configs[notary].dir.join("store")).into_iter();
+        keys.filter(|key| (key.job, key.kind) == (self.job, kind)).map(|key| key.name).collect()
+    }
+
+    /// The files that hold them.
+    pub fn files(&self, notary: usize, kind: &str) -> Vec<PathBuf> {
+        files_under(&self.configs[notary].dir.join(format!("store/{}/{kind}", self.job)))
+    }
+}
+
+pub fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => path.is_file().then(|| path.to_owned()).into_iter().collect(),
+    }
+}
+
+/// Bytes that the toy accepts.
+pub fn parts(count: usize, bytes: usize) -> Vec<Vec<u8>> {
+    let part = |seed: usize| {
+        let mut part = vec![0; bytes];
+        blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut part);
+        part.iter().map(|&byte| byte.max(1)).collect()
+    };
+    (0..count).map(part).collect()
+}
+
+pub async fn until(holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.expect("it never came to pass");
+}

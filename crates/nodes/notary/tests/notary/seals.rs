@@ -1,0 +1,245 @@
+//! From stored parts to a published result, with liars.
+
+use std::fs;
+
+use assay_api::notary::{file_path, files_path};
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{Listing, TaskId};
+use assay_program::{Tally, TallyKey};
+use assay_protocol::{Access, Duty, Finding, JobState, KeptOutput, Peer, Report, Table, ToRunner};
+use assay_store::Kind;
+use futures::{FutureExt, future};
+use reqwest::Method;
+
+use crate::{
+    grid::{Grid, files_under, parts, until},
+    toy::{self, KEYS_SEEN, Lie},
+};
+
+const MAPPER: TaskId = TaskId::new(0, 1);
+const REDUCER: TaskId = TaskId::new(1, 0);
+const SHARD: TaskId = TaskId::new(2, 0);
+
+/// Well-formed, and it keeps every total: the largest byte of the first piece is swapped for another.
+const ONE_BYTE: Lie = |pieces| {
+    let is_shard = pieces[0] == pieces[1];
+    pieces[..=usize::from(is_shard)].iter_mut().for_each(|piece| *piece.last_mut().unwrap() ^= 1);
+};
+
+/// A job whose mappers have run, honestly.
+async fn mapped(notaries: usize) -> (Grid, Peer) {
+    let mut grid = Grid::start(notaries).await;
+    grid.submit(&parts(5, 40_000)).await;
+    let worker = grid.worker(None).await;
+    grid.produce_stage(&worker, 0).await;
+    (grid, worker)
+}
+
+/// Runs and proves all that follows the mappers, on each notary in turn. Gives the root and the listing.
+pub async fn finish(grid: &mut Grid, worker: &Peer, notaries: &[usize]) -> (Hash, PieceRef) {
+    let mut turns = notaries.iter().copied().cycle();
+    for task in [grid.stage(1), grid.stage(2)].concat() {
+        let notary = turns.next().unwrap();
+        grid.produce(worker, task).await;
+        assert!(grid.seal_holds(notary, task).await);
+        // From here on the worker is taken for gone.
+        grid.outputs.get_mut(&task).unwrap().holders = vec![grid.notary(notary)];
+    }
+    let (last, notary) = (TaskId::new(3, 0), turns.next().unwrap());
+    let root = grid.produce(worker, last).await.commitment.body.root;
+    let judged = grid.finding(notary, Duty::Judge, last).await;
+    assert!(
+        matches!(judged, Finding::Ran { answer, blame: None, .. } if answer.commitment.body.root == root)
+    );
+    assert_eq!(grid.finding(notary, Duty::Keep, last).await, Finding::Kept { root });
+
+    let kept = grid.outputs.range(SHARD..).map(|(&task, of)| KeptOutput {
+        task,
+        root: of.root,
+        table: of.table.clone(),
+    });
+    grid.coordinator.lock().unwrap().kept = kept.collect();
+    match grid.finding(turns.next().unwrap(), Duty::Publish, last).await {
+        Finding::Published { revision: 1, root, listing, .. } => (root, listing),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Every file of the result, end to end.
+pub async fn download(grid: &Grid, notary: usize, listing: PieceRef) -> Vec<u8> {
+    let request = grid.request(notary, Method::GET, &file_path(grid.job, listing), Access::Download);
+    let listing = Listing::decode(&request.send().await.unwrap().bytes().await.unwrap()).unwrap();
+    let names: Vec<_> = listing.files().iter().map(|file| file.piece).collect();
+    let request = grid.request(notary, Method::POST, &files_path(grid.job), Access::Download);
+    request.json(&names).send().await.unwrap().bytes().await.unwrap().into()
+}
+
+#[tokio::test]
+async fn a_result_outlives_its_workers_and_a_notary_and_all_else_is_then_deleted() {
+    let (mut grid, worker) = mapped(4).await;
+    let (root, listing) = finish(&mut grid, &worker, &[0, 1, 2, 3]).await;
+    let expected = toy::shards(&parts(5, 40_000).concat()).concat();
+    assert_eq!(root, Hash::of(&expected));
+
+    grid.set_state(JobState::Finalized { listing });
+    for at in 0..4 {
+        grid.tell(&grid.notary(at), ToRunner::Forget(grid.job)).await;
+        until(|| ["input", "table", "tally"].iter().all(|kind| grid.files(at, kind).is_empty())).await;
+    }
+    grid.destroy_notary(1);
+    grid.start_notary(1).await.unwrap();
+    assert_eq!(download(&grid, 1, listing).await, expected);
+}
+
+#[tokio::test]
+async fn a_listing_that_lacks_an_output_is_not_published() {
+    let (mut grid, worker) = mapped(1).await;
+    finish(&mut grid, &worker, &[0]).await;
+    grid.coordinator.lock().unwrap().kept.remove(7);
+    assert!(matches!(grid.attempt(&grid.notary(0), Duty::Publish, SHARD).await, Report::GaveUp { .. }));
+}
+
+#[tokio::test]
+async fn a_lie_breaks_the_seal_and_implies_nothing() {
+    let (mut grid, worker) = mapped(1).await;
+    let tallies = grid.stored(0, Kind::Tally).len();
+    for lie in [ONE_BYTE, |pieces| pieces[0].reverse(), |pieces| pieces[0].clear()] {
+        let liar = grid.worker(Some(lie)).await;
+        grid.produce(&liar, REDUCER).await;
+        assert!(!grid.seal_holds(0, REDUCER).await);
+        assert_eq!(grid.stored(0, Kind::Tally).len(), tallies);
+    }
+    // Its consumer has nothing to be checked against. That is no finding, least of all that its seal holds.
+    grid.produce(&worker, SHARD).await;
+    assert!(matches!(grid.attempt(&grid.notary(0), Duty::Seal, SHARD).await, Report::GaveUp { .. }));
+
+    grid.produce(&worker, REDUCER).await;
+    assert!(grid.seal_holds(0, REDUCER).await);
+    let liar = grid.worker(Some(ONE_BYTE)).await;
+    grid.produce(&liar, SHARD).await;
+    assert!(!grid.seal_holds(0, SHARD).await);
+    assert!(grid.files(0, "result").is_empty());
+}
+
+#[tokio::test]
+async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
+    let (mut grid, worker) = mapped(3).await;
+    let truth = grid.outputs[&MAPPER].root;
+    for lie in [ONE_BYTE, |pieces| pieces[0].push(0)] {
+        let liar = grid.worker(Some(lie)).await;
+        let lie = grid.produce(&liar, MAPPER).await.commitment.body.root;
+        let blame = async |reducer| match grid.finding(1, Duty::Judge, TaskId::new(1, reducer)).await {
+            Finding::Ran { blame, .. } => blame,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!((blame(0).await, blame(1).await), (Some(vec![MAPPER.index]), Some(vec![])));
+
+        let Finding::Ran { answer, .. } = grid.finding(2, Duty::Judge, MAPPER).await else { panic!() };
+        let Table::Deposited(deposit) = answer.table else { panic!("a mapper's table is not inline") };
+        assert_eq!((deposit.body.root, deposit.body.changed), (truth, Some((lie, vec![0]))));
+    }
+    let liar = grid.worker(Some(ONE_BYTE)).await;
+    grid.produce(&liar, MAPPER).await;
+    grid.produce(&worker, REDUCER).await;
+    assert!(!grid.seal_holds(0, REDUCER).await);
+}
+
+#[tokio::test]
+async fn lost_tallies_and_those_of_a_new_round_are_made_again_from_the_parts() {
+    let (mut grid, worker) = mapped(1).await;
+    grid.files(0, "tally").iter().try_for_each(fs::remove_file).unwrap();
+    grid.produce(&worker, REDUCER).await;
+    for round in 0..2 {
+        grid.tally_round = round;
+        assert!(grid.seal_holds(0, REDUCER).await);
+        assert_eq!(grid.stored(0, Kind::Tally).len(), (5 + 1) * usize::from(round + 1));
+    }
+}
+
+#[tokio::test]
+async fn no_key_or_tally_reaches_a_disk_a_log_or_a_coordinator() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    tracing_subscriber::fmt().with_env_filter("assay=trace").with_writer(log.reopen().unwrap()).init();
+    let (mut grid, worker) = mapped(1).await;
+    let liar = grid.worker(Some(ONE_BYTE)).await;
+    grid.produce(&liar, REDUCER).await;
+    assert!(!grid.seal_holds(0, REDUCER).await);
+    grid.finding(0, Duty::Judge, REDUCER).await;
+    grid.produce(&worker, REDUCER).await;
+    assert!(grid.seal_holds(0, REDUCER).await);
+
+    let keys = KEYS_SEEN.lock().unwrap().clone();
+    let dealt = toy::deal(&parts(1, 40_000)[0]).remove(0);
+    let implied = toy::shards(&parts(5, 40_000).concat()).remove(0);
+    let tallies =
+        keys.iter().flat_map(|&key| [&dealt, &implied].map(|of| toy::tally(&TallyKey::new(key), of)));
+    let mut secrets: Vec<Vec<u8>> = tallies.map(|tally| Tally::to_secret_bytes(tally).into()).collect();
+    secrets.extend(keys.iter().map(Vec::from).chain([grid.configs[0].tally_secret.0.0.into()]));
+    let disk: Vec<u8> = files_under(&grid.configs[0].dir).iter().flat_map(fs::read).flatten().collect();
+    let heard = assay_net::encode_frame(&grid.coordinator.lock().unwrap().heard).to_vec();
+    for (place, bytes) in [("disk", disk), ("log", fs::read(&log).unwrap()), ("coordinator", heard)] {
+        let holds = |form: Vec<u8>| bytes.windows(form.len()).any(|window| window == form);
+        assert!(!bytes.is_empty() && !secrets.iter().flat_map(|secret| forms(secret)).any(holds), "{place}");
+    }
+}
+
+/// The ways in which a careless line might write a secret.
+fn forms(secret: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let hex = secret.iter().map(|byte| format!("{byte:02x}")).collect();
+    let number = u128::from_le_bytes(*secret.first_chunk().unwrap());
+    let texts = [hex, format!("{secret:?}"), number.to_string(), format!("{number:x}")];
+    texts.into_iter().map(String::into_bytes).chain([secret.to_vec()])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spot_check_passes_an_honest_mapper_and_fails_one_that_spoils_every_piece() {
+    const EVERY_PIECE: Lie = |pieces| pieces.iter_mut().for_each(|piece| *piece.last_mut().unwrap() ^= 1);
+    let (mut grid, _) = mapped(1).await;
+    for passed in [true, false] {
+        let found = grid.finding(0, Duty::SpotCheck, MAPPER).await;
+        assert_eq!(found, Finding::SpotChecked { root: grid.outputs[&MAPPER].root, passed });
+        let liar = grid.worker(Some(EVERY_PIECE)).await;
+        grid.produce(&liar, MAPPER).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
+    const PADDED: Lie = |pieces| pieces[1].resize(toy::BYTES_MAX as usize + 1, u8::MAX);
+    let (mut grid, _) = mapped(1).await;
+    let liar = grid.worker(Some(PADDED)).await;
+    let root = grid.produce(&liar, REDUCER).await.commitment.body.root;
+    grid.is_judged = true;
+    assert!(!grid.seal_holds(0, REDUCER).await, "what a notary's run gave is fetched at any length");
+
+    // With no holder, an attempt that asked for a byte would hang.
+    grid.is_judged = false;
+    grid.outputs.get_mut(&REDUCER).unwrap().holders.clear();
+    assert_eq!(grid.finding(0, Duty::Seal, REDUCER).await, Finding::Oversized { root });
+    let root = grid.produce(&liar, MAPPER).await.commitment.body.root;
+    grid.outputs.get_mut(&MAPPER).unwrap().holders.clear();
+    assert_eq!(grid.finding(0, Duty::SpotCheck, MAPPER).await, Finding::SpotChecked { root, passed: false });
+}
+
+#[tokio::test]
+async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_wanted_whole() {
+    let (mut grid, worker) = mapped(2).await;
+    for task in grid.stage(1) {
+        grid.produce(&worker, task).await;
+        assert!(grid.seal_holds(0, task).await);
+    }
+    let shelf = grid.configs[0].dir.join("shelf");
+    let shelved = || files_under(&shelf).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
+    let (before, answer) = (shelved(), grid.produce(&worker, SHARD).await);
+    let Table::Inline(table) = answer.table else { panic!("two pieces fit inline") };
+    assert!(grid.seal_holds(0, SHARD).await);
+    assert!((table.0[0].bytes..table.bytes()).contains(&(shelved() - before)));
+
+    grid.outputs.get_mut(&SHARD).unwrap().holders = vec![grid.notary(0)];
+    let (other, dropped) = (grid.notary(1), Report::Dropped { job: grid.job, task: SHARD });
+    let sealing_again = grid.attempt(&other, Duty::Seal, SHARD).then(|_| future::pending());
+    tokio::select! {
+        () = sealing_again => {}
+        () = until(|| grid.coordinator.lock().unwrap().heard.contains(&dropped)) => {}
+    }
+}

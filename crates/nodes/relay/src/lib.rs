@@ -1,0 +1,120 @@
+//! The grid's own relay: how nodes behind NAT find each other, and the path of last resort between them.
+//!
+//! What passes through is encrypted from end to end, so the relay is trusted with nothing but the secrets of
+//! the invitations that it is shown. It keeps no state, and can be restarted or moved at any time.
+
+pub mod cli;
+mod directory;
+mod door;
+mod lobby;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use assay_commitment::{NodeId, SecretKey, Signed};
+use assay_net::Endpoint;
+use assay_protocol::Roster;
+use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::door::Door;
+
+/// Four times the fleet. The library's default reserves room for a million.
+const KEYS_CACHED_MAX: usize = 100_000;
+/// Between two rounds of asking who has been revoked or suspended. For 25,000 members, that is under 100 a second.
+const REVIEW_PAUSE: Duration = Duration::from_secs(300);
+/// What comes before an Ed25519 seed in PKCS #8 (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub key: SecretKey,
+    /// Used for both TCP and UDP.
+    pub bind: SocketAddr,
+    pub roster: Roster,
+    /// The same, signed with the grid key, for workers that know only coordinators which have since been retired. A grid
+    /// that has never been changed needs none.
+    pub signed_roster: Option<Signed<Roster>>,
+    /// The keys of coordinators that were replaced or retired. They are refused, whatever invitation they show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_coordinators: Vec<NodeId>,
+}
+
+/// A running relay. It stops when dropped.
+pub struct Relay {
+    server: Server,
+    service: RelayService,
+    door: Arc<Door>,
+    lobby: JoinSet<()>,
+}
+
+impl Relay {
+    pub async fn start(config: Config) -> anyhow::Result<Self> {
+        let Config { key, bind, roster, signed_roster, former_coordinators } = config;
+        let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
+        let expected = named.parse::<assay_net::Relay>()?.id;
+        ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
+
+        let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
+        let endpoint = Endpoint::bind(&asking, &key).await?;
+        let (door, tls) = (Arc::new(Door::new(endpoint, roster, former_coordinators)), tls(&key)?);
+        // The library insists on a TCP port of its own. Nobody uses it.
+        let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
+        relay.key_cache_capacity = Some(KEYS_CACHED_MAX);
+        relay.access = door.clone();
+        let mut discovery = QuicConfig::new(bind);
+        discovery.server_config = Some(tls.clone());
+        let mut server = ServerConfig::default();
+        (server.relay, server.quic) = (Some(relay), Some(discovery));
+
+        let taken = || format!("cannot relay on {bind}; is that port free for TCP and UDP?");
+        let listener = TcpListener::bind(bind).await.with_context(taken)?;
+        let server = Server::spawn(server).await.with_context(taken)?;
+        let service = server.relay_service().expect("it was configured to relay").clone();
+        let mut lobby = JoinSet::new();
+        lobby.spawn(lobby::serve(
+            listener,
+            Arc::new(tls).into(),
+            service.clone(),
+            server.metrics().server.clone(),
+        ));
+        if let Some(roster) = signed_roster {
+            lobby.spawn(directory::serve(&key, bind, roster).await?);
+        }
+        Ok(Self { server, service, door, lobby })
+    }
+
+    /// Returns only if the relay fails.
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let review = async {
+            loop {
+                tokio::time::sleep(REVIEW_PAUSE).await;
+                self.door.put_out_the_lapsed(self.service.clients()).await;
+            }
+        };
+        tokio::select! {
+            ended = self.server.join() => Ok(ended??),
+            Some(ended) = self.lobby.join_next() => Ok(ended?),
+            never = review => never,
+        }
+    }
+
+    /// Hangs up on those who would no longer be admitted, as [`Self::run`] does every few minutes.
+    pub async fn put_out_the_lapsed(&self) {
+        self.door.put_out_the_lapsed(self.service.clients()).await;
+    }
+}
+
+/// Endpoints check the key and nothing else, so a self-signed certificate does.
+fn tls(key: &SecretKey) -> anyhow::Result<rustls::ServerConfig> {
+    let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
+    let signer = rcgen::KeyPair::try_from(&key)?;
+    let certificate = rcgen::CertificateParams::new(["relay".to_owned()])?.self_signed(&signer)?;
+    Ok(rustls::ServerConfig::builder_with_provider(iroh_relay::tls::default_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.into()], key.into())?)
+}

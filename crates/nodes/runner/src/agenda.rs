@@ -1,0 +1,325 @@
+//! The attempts that a runner has been given, and what it last said of each.
+//!
+//! An attempt stays until a coordinator ends it. A report made with no session, or lost with one, is repeated
+//! after the next inventory, so finished work is never lost to a failover.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use assay_commitment::Signed;
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::{
+    Assignment, AttemptId, Duty, FailureKind, Grant, Inventory, Missing, Peer, Progress, Report, Source,
+    Ticket, ToCoordinator,
+};
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{progress::Tracker, shelf::Shelf};
+
+pub struct Agenda {
+    state: Mutex<State>,
+    started: Instant,
+    progressed: Notify,
+}
+
+struct State {
+    entries: BTreeMap<AttemptId, Entry>,
+    /// Set once the present session has had its inventory.
+    outbox: Option<mpsc::UnboundedSender<ToCoordinator>>,
+    cores: u32,
+    /// It asks for no more attempts, but still runs any that were on their way.
+    draining: bool,
+    leaving: bool,
+    closed: bool,
+    finished: u64,
+}
+
+struct Entry {
+    ticket: Signed<Ticket>,
+    phase: Phase,
+}
+
+enum Phase {
+    Running {
+        program: String,
+        stage: String,
+        tracker: Option<Tracker>,
+        news: mpsc::UnboundedSender<Arc<Vec<Source>>>,
+        _task: AbortOnDropHandle<()>,
+    },
+    Prefetching {
+        _task: AbortOnDropHandle<()>,
+    },
+    Reported(Report),
+}
+
+/// An attempt under way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub job: JobId,
+    /// The name of the job's program.
+    pub program: String,
+    pub stage: String,
+    pub task: TaskId,
+    pub duty: Duty,
+}
+
+impl Agenda {
+    pub fn new(cores: u32, started: Instant) -> Self {
+        let entries = BTreeMap::new();
+        let state = State {
+            entries,
+            outbox: None,
+            cores,
+            draining: false,
+            leaving: false,
+            closed: false,
+            finished: 0,
+        };
+        Self { state: Mutex::new(state), started, progressed: Notify::new() }
+    }
+
+    /// Starts `run` if the attempt is new. It is handed the news of the attempt's sources.
+    pub fn assign<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        assignment: Assignment,
+        ticket: Signed<Ticket>,
+        run: impl FnOnce(Assignment, Signed<Ticket>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
+    ) {
+        let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
+        match state.entries.get(&id).map(|entry| &entry.phase) {
+            // A new leader repeats an assignment, since news of its sources may have been missed.
+            Some(Phase::Running { news, .. }) => drop(news.send(assignment.sources)),
+            Some(Phase::Reported(report)) => state.send(report.clone()),
+            Some(Phase::Prefetching { .. }) => {}
+            None if state.closed => {}
+            None if state.cores == 0 => {
+                state.send(paused(id));
+                state.entries.insert(id, Entry { ticket, phase: Phase::Reported(paused(id)) });
+            }
+            None => {
+                let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
+                let program = assignment.pipeline.program.name.clone();
+                let is_watched = ticket.body.fetched_stage().is_some() && !ticket.body.is_background;
+                let sources = match &ticket.body.grant {
+                    Grant::Inputs { reads, .. } => reads.producers.len() as u32,
+                    Grant::Output | Grant::Prefetch(_) => 1,
+                };
+                let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
+                let (news, heard) = mpsc::unbounded_channel();
+                let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, ticket.clone(), heard)));
+                state.entries.insert(
+                    id,
+                    Entry { ticket, phase: Phase::Running { program, stage, tracker, news, _task } },
+                );
+            }
+        }
+    }
+
+    /// Starts a prefetch if it is new. It is not counted among the runner's tasks.
+    pub fn prefetch<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        ticket: Signed<Ticket>,
+        run: impl FnOnce() -> F,
+    ) {
+        let (id, mut state) = (ticket.body.attempt, self.state.lock().unwrap());
+        if state.closed || state.entries.contains_key(&id) {
+            return;
+        }
+        let phase = if state.cores == 0 {
+            state.send(paused(id));
+            Phase::Reported(paused(id))
+        } else {
+            Phase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
+        };
+        state.entries.insert(id, Entry { ticket, phase });
+    }
+
+    pub fn renew(&self, ticket: Signed<Ticket>) {
+        self.state
+            .lock()
+            .unwrap()
+            .entries
+            .entry(ticket.body.attempt)
+            .and_modify(|entry| entry.ticket = ticket);
+    }
+
+    /// The latest ticket of an attempt that has not ended.
+    pub fn ticket(&self, attempt: AttemptId) -> Option<Signed<Ticket>> {
+        self.state.lock().unwrap().entries.get(&attempt).map(|entry| entry.ticket.clone())
+    }
+
+    /// Passes news of a stage's outputs to the attempts that read that stage.
+    pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
+        for Entry { ticket: Signed { body: ticket, .. }, phase } in
+            self.state.lock().unwrap().entries.values()
+        {
+            if let Phase::Running { news, .. } = phase
+                && (ticket.job, ticket.fetched_stage()) == (job, Some(stage))
+            {
+                let _ = news.send(sources.clone());
+            }
+        }
+    }
+
+    pub fn finish(&self, attempt: AttemptId, report: Report) {
+        let mut state = self.state.lock().unwrap();
+        if let Some(entry) = state.entries.get_mut(&attempt)
+            && entry.is_running()
+        {
+            entry.phase = Phase::Reported(report.clone());
+            state.finished += u64::from(!matches!(report, Report::GaveUp { .. } | Report::Prefetched(_)));
+            state.send(report);
+        }
+    }
+
+    /// Changes what an attempt's next progress report will say.
+    pub fn note_progress(&self, attempt: AttemptId, change: impl FnOnce(&mut Missing)) {
+        let mut state = self.state.lock().unwrap();
+        if state
+            .entries
+            .get_mut(&attempt)
+            .and_then(Entry::tracker)
+            .is_some_and(|tracker| tracker.update(change))
+        {
+            self.progressed.notify_one();
+        }
+    }
+
+    /// Waits until [`progress_due`](Self::progress_due) may have become sooner.
+    pub async fn progressed(&self) {
+        self.progressed.notified().await;
+    }
+
+    /// When the next progress report is due.
+    pub fn progress_due(&self, beat: Duration) -> Option<Duration> {
+        self.state.lock().unwrap().entries.values_mut().filter_map(|entry| entry.tracker()?.due(beat)).min()
+    }
+
+    /// Sends the progress reports that are due or nearly so, and returns their size in bytes.
+    pub fn send_progress(&self, now: Duration, beat: Duration) -> usize {
+        let mut state = self.state.lock().unwrap();
+        let reports = state.entries.iter_mut().filter_map(|(&attempt, entry)| {
+            Some(Progress { attempt, missing: entry.tracker()?.take_report(now, beat)? })
+        });
+        let report = Report::Progress(reports.take(Progress::BATCH_MAX).collect());
+        let bytes = postcard::serialize_with_flavor(&report, Size::default()).unwrap_or(0);
+        state.send(report);
+        bytes
+    }
+
+    /// Says something that need not be repeated.
+    pub fn send(&self, report: Report) {
+        self.state.lock().unwrap().send(report);
+    }
+
+    pub fn end(&self, attempt: AttemptId) {
+        self.state.lock().unwrap().entries.remove(&attempt);
+    }
+
+    pub fn forget(&self, job: JobId) {
+        self.state.lock().unwrap().entries.retain(|_, entry| entry.ticket.body.job != job);
+    }
+
+    pub fn set_cores(&self, cores: u32) {
+        let mut state = self.state.lock().unwrap();
+        let was_draining = std::mem::take(&mut state.draining);
+        if std::mem::replace(&mut state.cores, cores) == cores && !was_draining {
+            return;
+        }
+        state.send(Report::Cores(cores));
+        if cores == 0 {
+            let running = state.entries.iter().filter(|(_, entry)| entry.is_running());
+            let running: Vec<_> = running.map(|(&id, _)| id).collect();
+            drop(state);
+            running.into_iter().for_each(|id| self.finish(id, paused(id)));
+        }
+    }
+
+    pub fn drain(&self) {
+        let mut state = self.state.lock().unwrap();
+        if state.cores > 0 && !std::mem::replace(&mut state.draining, true) {
+            state.send(Report::Draining);
+        }
+    }
+
+    pub fn leave(&self) {
+        let mut state = self.state.lock().unwrap();
+        state.leaving = true;
+        state.send(Report::Leaving);
+    }
+
+    /// The shelf is listed under the lock, so that no `Dropped` or answer can fall between it and the reports.
+    pub fn take_inventory(&self, peer: Peer, shelf: &Shelf, outbox: mpsc::UnboundedSender<ToCoordinator>) {
+        let mut state = self.state.lock().unwrap();
+        let running = state.entries.values().map(|entry| entry.ticket.clone()).collect();
+        let disk_bytes = shelf.disk_bytes_max();
+        let cores = if state.draining { 0 } else { state.cores };
+        let inventory = Inventory { peer, cores, disk_bytes, running, holding: shelf.holdings() };
+        let _ = outbox.send(ToCoordinator::Inventory(inventory));
+        state.outbox = Some(outbox);
+        for entry in state.entries.values() {
+            if let Phase::Reported(report) = &entry.phase {
+                state.send(report.clone());
+            }
+        }
+        state.entries.values_mut().filter_map(Entry::tracker).for_each(Tracker::repeat);
+        self.progressed.notify_one();
+        if state.leaving {
+            state.send(Report::Leaving);
+        }
+    }
+
+    pub fn disconnect(&self) {
+        self.state.lock().unwrap().outbox = None;
+    }
+
+    /// Stops every attempt, and takes no more.
+    pub fn close(&self) {
+        let mut state = self.state.lock().unwrap();
+        state.closed = true;
+        state.entries.clear();
+    }
+
+    /// The attempts under way, and how many have finished.
+    pub fn activity(&self) -> (Vec<Activity>, u64) {
+        let state = self.state.lock().unwrap();
+        let running = state.entries.values().filter_map(|entry| {
+            let Phase::Running { program, stage, .. } = &entry.phase else { return None };
+            let Ticket { job, task, duty, .. } = entry.ticket.body;
+            Some(Activity { job, program: program.clone(), stage: stage.clone(), task, duty })
+        });
+        (running.collect(), state.finished)
+    }
+}
+
+impl Entry {
+    fn is_running(&self) -> bool {
+        !matches!(self.phase, Phase::Reported(_))
+    }
+
+    fn tracker(&mut self) -> Option<&mut Tracker> {
+        match &mut self.phase {
+            Phase::Running { tracker, .. } => tracker.as_mut(),
+            Phase::Prefetching { .. } | Phase::Reported(_) => None,
+        }
+    }
+}
+
+impl State {
+    fn send(&self, report: Report) {
+        if let Some(outbox) = &self.outbox {
+            let _ = outbox.send(ToCoordinator::Report(report));
+        }
+    }
+}
+
+fn paused(attempt: AttemptId) -> Report {
+    Report::GaveUp { attempt, error: FailureKind::Machine.because("the worker is paused") }
+}

@@ -1,0 +1,269 @@
+//! One attempt, and the steps from which every duty is put together.
+//!
+//! Any error is a fault of this machine: the attempt is given up, and nothing is signed.
+
+use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
+
+use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
+use assay_program::{Program, Room, Scratch};
+use assay_protocol::{
+    Answer, Assignment, Commitment, Deposit, Duty, INLINE_PIECES_MAX, Report, Source, Table, Ticket,
+};
+use futures::FutureExt;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Outcome, Output,
+    fetch::{Fetcher, Sources},
+    gate::Turn,
+    kernel::Run,
+    node::Node,
+    peer::Errand,
+    shelf::{Rack, Stash},
+};
+
+pub struct Attempt {
+    node: Arc<Node>,
+    assignment: Arc<Assignment>,
+    ticket: Signed<Ticket>,
+    turn: Turn,
+    sources: Sources,
+    rack: Arc<Rack>,
+    stash: Arc<Stash>,
+}
+
+/// A task's inputs, in their producers' order.
+#[derive(Clone)]
+pub struct Inputs {
+    pub pieces: Arc<[Piece]>,
+    /// Pins the roots that the pieces really came from, which may be newer than the assignment's.
+    pub manifest: Hash,
+}
+
+/// A task's committed output, or those of its pieces that were asked for.
+pub struct Fetched {
+    pub root: Root,
+    pub table: Arc<PieceTable>,
+    /// Where each of `pieces` is in the table.
+    pub places: Vec<u32>,
+    pub pieces: Vec<Piece>,
+}
+
+impl Attempt {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        assignment: Assignment,
+        ticket: Signed<Ticket>,
+        news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
+    ) -> Self {
+        // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
+        // kept for the task's other runners, who would otherwise ask a notary.
+        let is_worth_keeping = assignment.duty.runs_kernel()
+            && (ticket.body.fetched_stage().is_none()
+                || assignment.pipeline.producers(assignment.task).count() > 1);
+        Self {
+            turn: Turn::of(assignment.duty, Instant::now()),
+            sources: Sources::new(&assignment, news),
+            rack: node.shelf.rack(assignment.job),
+            stash: node.shelf.stash(is_worth_keeping.then_some((assignment.job, assignment.task))),
+            assignment: Arc::new(assignment),
+            ticket,
+            node,
+        }
+    }
+
+    pub(crate) async fn see_through(mut self) {
+        let attempt = self.assignment.attempt;
+        let outcome = AssertUnwindSafe(self.perform()).catch_unwind().await;
+        let report = match outcome.unwrap_or_else(|_| Err(io::Error::other("the attempt panicked"))) {
+            Ok(report) => report,
+            Err(error) => {
+                let Assignment { job, task, duty, .. } = *self.assignment;
+                tracing::warn!(%job, ?task, ?duty, %error, "gave up an attempt");
+                self.look_for_rot().await;
+                Report::GaveUp { attempt, error: error.into() }
+            }
+        };
+        #[cfg(feature = "lab")]
+        let report = match &self.node.mischief {
+            Some(mischief) => match mischief.report(report) {
+                Some(report) => report,
+                None => return,
+            },
+            None => report,
+        };
+        self.node.agenda.finish(attempt, report);
+    }
+
+    async fn perform(&mut self) -> io::Result<Report> {
+        let (node, attempt) = (self.node.clone(), self.assignment.attempt);
+        #[cfg(feature = "lab")]
+        if let Some(mischief) = &node.mischief
+            && let Some(outcome) = mischief.perform(self).await
+        {
+            return outcome;
+        }
+        match self.assignment.duty {
+            Duty::Produce | Duty::Audit | Duty::Restore => self.run_and_answer().await,
+            Duty::Copy => {
+                let Fetched { root, pieces, .. } = self.output().await?;
+                self.shelve(pieces).await?;
+                Ok(Report::Copied { attempt, root })
+            }
+            Duty::Prefetch => Err(io::Error::other("a prefetch is not a task's duty")),
+            Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => {
+                let office = node.office().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
+                Ok(Report::Finding { attempt, finding: office.perform(self).await? })
+            }
+        }
+    }
+
+    /// A piece that has rotted here would fail the next attempt too, so it is found and thrown out.
+    async fn look_for_rot(&self) {
+        let (node, stash) = (self.node.clone(), self.stash.clone());
+        let _ = tokio::task::spawn_blocking(move || {
+            stash.drop_unreadable(|output, error| node.note_unreadable(output, error));
+        })
+        .await;
+    }
+
+    /// All of a worker's duties that run the kernel.
+    pub async fn run_and_answer(&mut self) -> io::Result<Report> {
+        let began = Instant::now();
+        let inputs = self.inputs().await?;
+        let fetched = began.elapsed();
+        let outcome = self.run(&inputs).await?;
+        let Assignment { task, duty, .. } = *self.assignment;
+        tracing::debug!(?task, ?duty, ?fetched, ran = ?began.elapsed(), "finished an attempt");
+        Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
+    }
+
+    pub fn assignment(&self) -> &Assignment {
+        &self.assignment
+    }
+
+    /// The job's program, loaded once for all its attempts.
+    pub async fn program(&self) -> io::Result<Arc<dyn Program>> {
+        let Assignment { job, pipeline, attachment_holders, .. } = &*self.assignment;
+        let attachments =
+            || Box::pin(self.fetcher().attachments(&pipeline.program.attachments, attachment_holders));
+        self.node.programs.get(*job, pipeline, attachments).await
+    }
+
+    /// Fetches what the task reads, waiting for as long as some of it has no holder. For duties that run a kernel.
+    pub async fn inputs(&mut self) -> io::Result<Inputs> {
+        let Self { node, assignment, ticket, sources, stash, .. } = self;
+        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
+        Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await
+    }
+
+    /// Fetches what the task wrote. For the other duties.
+    pub async fn output(&mut self) -> io::Result<Fetched> {
+        self.some_of_output(|table| (0..table.0.len() as u32).collect()).await
+    }
+
+    /// Fetches the pieces of it that are chosen from its table.
+    pub async fn some_of_output(&mut self, choose: impl Fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
+        let Self { node, assignment, ticket, sources, stash, .. } = self;
+        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
+        Box::pin(fetcher.output(assignment.task, choose, sources)).await
+    }
+
+    /// Runs the kernel and shelves its output, unless this runner has already run it on these very pieces.
+    pub async fn run(&self, inputs: &Inputs) -> io::Result<Outcome> {
+        let stopped = CancellationToken::new();
+        let _stop_when_dropped = stopped.clone().drop_guard();
+        let run = Run {
+            program: self.program().await?,
+            node: self.node.clone(),
+            rack: self.rack.clone(),
+            assignment: self.assignment.clone(),
+            inputs: inputs.pieces.clone(),
+            stopped,
+        };
+        match run.remembered() {
+            Some(output) => Ok(Outcome::Output(output)),
+            None => self.compute(move |room| run.execute(room)).await?,
+        }
+    }
+
+    /// Waits its turn for a core, and works on a thread that may block. A panic is an error.
+    pub async fn compute<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Room) -> R + Send + 'static,
+    ) -> io::Result<R> {
+        // A worker keeps to one order for all jobs, since being overtaken could make it look late.
+        let job = self.node.office().map(|_| self.assignment.job);
+        let core = self.node.cores.enter_for(job, self.turn).await;
+        let node = self.node.clone();
+        let scratch = Scratch::limited(self.node.shelf.scratch(), move |bytes| node.shelf.lease_disk(bytes));
+        let room = Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
+        // The thread holds the core, since it works on even if the attempt is ended.
+        let thread = tokio::task::spawn_blocking(move || {
+            let _core = core;
+            work(&room)
+        });
+        Ok(thread.await?)
+    }
+
+    /// Holds these pieces as the task's output, in place of any other, and serves them.
+    ///
+    /// After a seal, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
+    /// what a notary takes in. The result's files are in the store.
+    pub async fn shelve(&self, pieces: Vec<Piece>) -> io::Result<Arc<Output>> {
+        let (node, rack, task) = (self.node.clone(), self.rack.clone(), self.assignment.task);
+        let is_sealed = self.assignment.duty == Duty::Seal;
+        let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
+        tokio::task::spawn_blocking(move || node.shelf.put_without_last(omitted, &rack, task, None, pieces))
+            .await?
+    }
+
+    /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.
+    pub async fn answer(&self, manifest: Hash, outcome: &Outcome) -> io::Result<Answer> {
+        let Outcome::Output(output) = outcome else {
+            return Ok(self.sign(manifest, Root::REJECTED, Table::Omitted));
+        };
+        let table = if output.table().0.len() <= INLINE_PIECES_MAX as usize {
+            Table::Inline(PieceTable::clone(output.table()))
+        } else if matches!(self.assignment.duty, Duty::Produce | Duty::Judge) {
+            Table::Deposited(Box::new(self.deposit(output.table()).await?))
+        } else {
+            Table::Omitted
+        };
+        Ok(self.sign(manifest, output.root(), table))
+    }
+
+    pub async fn deposit(&self, table: &PieceTable) -> io::Result<Signed<Deposit>> {
+        Box::pin(self.fetcher().errand.deposit(table, self.assignment.replaces)).await
+    }
+
+    fn sign(&self, manifest: Hash, root: Root, table: Table) -> Answer {
+        let Assignment { job, task, attempt, ref pipeline, .. } = *self.assignment;
+        let commitment =
+            Commitment { job, task, attempt, program: pipeline.program.digest(), manifest, root };
+        Answer { commitment: self.node.key.sign(commitment), table }
+    }
+
+    fn fetcher(&self) -> Fetcher<'_> {
+        Fetcher { errand: Errand { node: &self.node, ticket: &self.ticket }, stash: &self.stash }
+    }
+}
+
+#[cfg(feature = "lab")]
+impl Attempt {
+    /// Signs anything at all.
+    pub fn claim(&self, manifest: Hash, root: Root, table: Table) -> Answer {
+        self.sign(manifest, root, table)
+    }
+
+    /// Says anything at all, at once.
+    pub fn report(&self, report: Report) {
+        self.node.agenda.send(report);
+    }
+
+    /// Waits to hear of every source, and fetches none. Gives the manifest that an honest run would sign.
+    pub async fn manifest(&mut self) -> Hash {
+        self.sources.manifest().await
+    }
+}

@@ -1,0 +1,347 @@
+//! Carrying out a [`Plan`] over the network, to fill a list of slots with one piece each.
+
+use std::{collections::HashMap, io, pin::Pin, time::Duration};
+
+use assay_commitment::{NodeId, Piece, PieceRef};
+use assay_fetch::{Action, Holder, Plan, params::PATIENCE};
+use assay_net::Connection;
+use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES};
+use futures::{
+    FutureExt, StreamExt,
+    future::{AbortHandle, BoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use tokio::{sync::mpsc, time::Sleep};
+
+use super::Fetcher;
+use crate::peer::{Place, PullError, PullEvent, Want};
+
+/// What a download's progress reports speak of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reporting {
+    /// Nothing: these are the client's uploads, which the scheduler cannot make again.
+    Silent,
+    /// Each slot is a source.
+    BySlot,
+    /// The slots together are the one source, of this many bytes.
+    Together { bytes: u64 },
+}
+
+/// Kinds of holder, in order of preference.
+#[derive(Clone, Copy)]
+enum Rank {
+    Own,
+    /// A notary that the scheduler lists first, or that has a piece which is smaller than a dial to a worker.
+    PreferredNotary,
+    Worker,
+    /// The notaries' links are the scarcest in the grid.
+    Notary,
+    /// It has lately failed to answer.
+    DoubtedNotary,
+}
+
+/// Notaries of one rank, and the holders of an input, are preferred in their listed order, this far down the list.
+const PLACES_IN_RANK: u8 = 32;
+
+pub struct Download<'a> {
+    fetcher: Fetcher<'a>,
+    reporting: Reporting,
+    plan: Plan<NodeId>,
+    wants: Vec<Option<Want>>,
+    pieces: Vec<Option<Piece>>,
+    arrived_bytes: u64,
+    /// Each holder's latest addresses.
+    peers: HashMap<NodeId, Peer>,
+    requests: HashMap<NodeId, Request>,
+    next_request_id: u64,
+    /// The holder whose request waits for our uplink while that is deep in debt. No other is opened meanwhile: a
+    /// request's deadline runs from its opening, so hundreds in that queue would each time out just as they were sent.
+    unpaid: Option<NodeId>,
+    pulls: FuturesUnordered<BoxFuture<'a, ()>>,
+    events: mpsc::UnboundedReceiver<(NodeId, u64, Event)>,
+    event_sender: mpsc::UnboundedSender<(NodeId, u64, Event)>,
+    timer: Pin<Box<Sleep>>,
+}
+
+struct Request {
+    /// Tells its events from those of an earlier request to the same holder.
+    id: u64,
+    slots: Vec<(u32, PieceRef)>,
+    sent: Duration,
+    is_answered: bool,
+    /// The slot whose piece is partly here.
+    arriving: Option<u32>,
+    connection: Option<Connection>,
+    pull: AbortHandle,
+}
+
+enum Event {
+    Pull(PullEvent),
+    Ended(Result<(), PullError>),
+}
+
+impl<'a> Download<'a> {
+    pub fn new(fetcher: Fetcher<'a>, slots: usize, reporting: Reporting) -> Self {
+        let own = fetcher.errand.node.key.id();
+        let seed = u64::from_le_bytes(*own.as_bytes().first_chunk().expect("an id is 32 bytes"));
+        let (event_sender, events) = mpsc::unbounded_channel();
+        Self {
+            fetcher,
+            reporting,
+            plan: Plan::new(slots as u32, seed),
+            wants: vec![None; slots],
+            pieces: vec![None; slots],
+            arrived_bytes: 0,
+            peers: HashMap::new(),
+            requests: HashMap::new(),
+            next_request_id: 0,
+            unpaid: None,
+            pulls: FuturesUnordered::new(),
+            events,
+            event_sender,
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.plan.is_complete()
+    }
+
+    pub fn into_pieces(self) -> Vec<Piece> {
+        self.pieces.into_iter().map(|piece| piece.expect("every slot is filled")).collect()
+    }
+
+    /// Says which piece belongs in a slot, and who holds it.
+    pub fn want(&mut self, slot: usize, want: Want, holders: &[Peer]) {
+        if self.wants[slot] != Some(want) {
+            self.forget(slot);
+            self.wants[slot] = Some(want);
+        }
+        if self.pieces[slot].is_some() {
+            return;
+        }
+        if let Some(piece) = self.at_hand(want) {
+            return self.fill(slot as u32, piece);
+        }
+        holders.iter().for_each(|holder| self.note_addresses(holder));
+        let holders = self.rank(want, holders);
+        self.plan.list(self.now(), slot as u32, want.name.bytes, holders);
+    }
+
+    /// It is no longer known which piece belongs in a slot.
+    pub fn forget(&mut self, slot: usize) {
+        if self.wants[slot].take().is_some() {
+            self.plan.forget(self.now(), slot as u32);
+            self.arrived_bytes -= self.pieces[slot].take().map_or(0, |piece| piece.name().bytes);
+            self.report(slot as u32);
+        }
+    }
+
+    /// Does what the plan asks for, and waits for something to happen. Cancel-safe.
+    pub async fn advance(&mut self) -> io::Result<()> {
+        let node = self.fetcher.errand.node;
+        let downlink = &node.peers.metered.down;
+        let held_until = loop {
+            let (now, load) = (self.now(), downlink.load());
+            let held_until = Some(downlink.next_request_at()).filter(|&at| at > now);
+            let action = match held_until {
+                None if self.unpaid.is_none() => self.plan.poll(now, load),
+                _ => self.plan.poll_without_requests(now, load),
+            };
+            let Some(action) = action else { break held_until };
+            match action {
+                Action::Request { holder, pieces } => self.open(holder, pieces),
+                Action::Close(holder) => drop(self.close(holder)),
+                // A holder that has restarted ignores its old connections.
+                Action::TimedOut(holder) => {
+                    self.close(holder).inspect(|connection| node.peers.pool.forget(connection));
+                }
+            }
+        };
+        let wake = self.plan.next_wake().into_iter().chain(held_until).min();
+        let wake = wake.map(|wake| tokio::time::Instant::from_std(node.started + wake));
+        if let Some(wake) = wake.filter(|&wake| wake != self.timer.deadline()) {
+            self.timer.as_mut().reset(wake);
+        }
+        // What has arrived is taken in before the timer, or a pause of our own would look like the holders'.
+        let mut event = tokio::select! {
+            biased;
+            Some(()) = self.pulls.next() => None,
+            event = self.events.recv() => event,
+            () = &mut self.timer, if wake.is_some() => None,
+        };
+        while let Some((holder, id, event)) = event.take().or_else(|| self.events.try_recv().ok()) {
+            if self.requests.get(&holder).is_some_and(|request| request.id == id) {
+                self.handle(holder, event)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn now(&self) -> Duration {
+        self.fetcher.errand.node.started.elapsed()
+    }
+
+    fn at_hand(&self, Want { place, name }: Want) -> Option<Piece> {
+        let Fetcher { errand, stash } = self.fetcher;
+        if name.bytes == 0 && name == PieceRef::of(&[]) {
+            return Some(Piece::from_bytes(Vec::new()));
+        }
+        stash.get(name).or_else(|| {
+            let (shelf, job) = (&errand.node.shelf, errand.ticket.body.job);
+            let (task, index) = match place {
+                Place::Output { task, piece } => (task, piece),
+                Place::Input(kind) => {
+                    return stash.borrow_prefetched(shelf.prefetched(job, kind, name)?, name);
+                }
+            };
+            let output = shelf.get(job, task)?;
+            let piece = output.ready(index).filter(|piece| piece.name() == name)?.clone();
+            stash.borrow_from(output, piece.clone());
+            Some(piece)
+        })
+    }
+
+    fn rank(&self, want: Want, holders: &[Peer]) -> Vec<Holder<NodeId>> {
+        let node = self.fetcher.errand.node;
+        let roster = node.roster();
+        let prefers_notaries =
+            want.name.bytes < DIAL_BYTES || holders.first().is_some_and(|first| roster.is_notary(first.id));
+        // An input is listed with every notary, those that store it first.
+        let workers = holders.iter().take_while(|holder| !roster.is_notary(holder.id)).count();
+        let first_proxy =
+            if matches!(want.place, Place::Input(_)) { workers + INPUT_COPIES } else { usize::MAX };
+        let rank = |(place, &Peer { id, .. }): (usize, &Peer)| {
+            let is_notary = roster.is_notary(id);
+            let rank = match id {
+                _ if id == node.key.id() => Rank::Own,
+                _ if !is_notary => Rank::Worker,
+                _ if node.peers.doubts(id) => Rank::DoubtedNotary,
+                _ if prefers_notaries => Rank::PreferredNotary,
+                _ => Rank::Notary,
+            };
+            let is_proxy = place >= first_proxy;
+            let is_ordered = is_notary || matches!(want.place, Place::Input(_));
+            let place = if is_ordered { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
+            Holder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary, is_proxy }
+        };
+        holders.iter().enumerate().map(rank).collect()
+    }
+
+    /// A holder at new addresses has restarted, and will never answer what it was asked at the old ones.
+    fn note_addresses(&mut self, holder: &Peer) {
+        if self.peers.get(&holder.id) != Some(holder) {
+            self.peers.insert(holder.id, holder.clone());
+            self.fail(holder.id);
+        }
+    }
+
+    fn open(&mut self, holder: NodeId, slots: Vec<u32>) {
+        let want = |&slot: &u32| self.wants[slot as usize].expect("the plan asks only for what was listed");
+        let wants: Vec<_> = slots.iter().map(want).collect();
+        let slots = slots.into_iter().zip(wants.iter().map(|want| want.name)).collect();
+        let (Fetcher { errand, stash }, peer) = (self.fetcher, self.peers[&holder].clone());
+        if holder != errand.node.key.id() {
+            let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
+            let link = errand.node.link_with(holder);
+            link.down.charge_request(self.now(), bytes);
+            self.unpaid = link.up.is_deep_in_debt().then_some(holder);
+        }
+        let (id, events) = (self.next_request_id, self.event_sender.clone());
+        self.next_request_id += 1;
+        let (pull, handle) = abortable(async move {
+            let send = |event| drop(events.send((holder, id, event)));
+            send(Event::Ended(errand.pull(&peer, &wants, stash, |event| send(Event::Pull(event))).await));
+        });
+        self.pulls.push(pull.map(drop).boxed());
+        let sent = self.now();
+        let request =
+            Request { id, slots, sent, is_answered: false, arriving: None, connection: None, pull: handle };
+        self.requests.insert(holder, request);
+    }
+
+    /// Stops a request, and returns the connection that it used.
+    fn close(&mut self, holder: NodeId) -> Option<Connection> {
+        let request = self.requests.remove(&holder)?;
+        request.pull.abort();
+        self.unpaid.take_if(|unpaid| *unpaid == holder);
+        if !request.is_answered && self.now() >= request.sent + PATIENCE {
+            self.doubt(holder);
+        }
+        request.arriving.inspect(|&slot| self.report(slot));
+        request.connection
+    }
+
+    fn fail(&mut self, holder: NodeId) {
+        self.plan.failed(self.now(), holder);
+        self.close(holder);
+    }
+
+    fn handle(&mut self, holder: NodeId, event: Event) -> io::Result<()> {
+        let now = self.now();
+        let request = self.requests.get_mut(&holder).expect("the event is of an open request");
+        request.is_answered |= !matches!(event, Event::Pull(PullEvent::Paid | PullEvent::Connected(_)));
+        match event {
+            Event::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
+            Event::Pull(PullEvent::Connected(connection)) => request.connection = Some(connection),
+            Event::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
+            Event::Pull(PullEvent::Receiving { at, bytes }) => {
+                let slot = *request.arriving.insert(request.slots[at].0);
+                self.plan.receiving(now, holder, slot, bytes);
+                self.report(slot);
+            }
+            Event::Pull(PullEvent::Arrived { at }) => {
+                let (slot, name) = request.slots[at];
+                request.arriving = None;
+                let is_wanted = self.wants[slot as usize].is_some_and(|want| want.name == name);
+                if is_wanted && let Some(piece) = self.fetcher.stash.get(name) {
+                    self.plan.arrived(now, holder, slot);
+                    self.fill(slot, piece);
+                }
+            }
+            Event::Ended(Err(PullError::Local(error))) => return Err(error),
+            Event::Ended(outcome) => {
+                if let Err(why) = outcome {
+                    tracing::debug!(?holder, %why, "a request failed");
+                    if matches!(why, PullError::Lost(_)) {
+                        self.doubt(holder);
+                    }
+                }
+                // If all that was wanted has arrived, the plan has closed the request already, and this is no failure.
+                self.fail(holder);
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, slot: u32, piece: Piece) {
+        self.plan.have(self.now(), slot);
+        let bytes = piece.name().bytes;
+        if self.pieces[slot as usize].replace(piece).is_none() {
+            self.arrived_bytes += bytes;
+            self.report(slot);
+        }
+    }
+
+    fn doubt(&self, holder: NodeId) {
+        let node = self.fetcher.errand.node;
+        if node.roster().is_notary(holder) {
+            node.peers.doubt(holder);
+        }
+    }
+
+    /// Brings the attempt's next progress report up to date, after a change in this slot.
+    fn report(&self, slot: u32) {
+        let (source, missing_bytes, bytes) = match (self.reporting, self.wants[slot as usize]) {
+            (Reporting::Silent, _) => return,
+            (Reporting::BySlot, None) => (slot, 1, 1),
+            (Reporting::BySlot, Some(want)) => (slot, self.plan.missing_bytes(slot), want.name.bytes),
+            (Reporting::Together { bytes }, _) => {
+                let partial: u64 = self.plan.partial().map(|(_, missing, bytes)| bytes - missing).sum();
+                (0, bytes.saturating_sub(self.arrived_bytes + partial), bytes)
+            }
+        };
+        let update = |missing: &mut Missing| missing.set_bytes(source, missing_bytes, bytes);
+        self.fetcher.errand.node.agenda.note_progress(self.fetcher.errand.ticket.body.attempt, update);
+    }
+}

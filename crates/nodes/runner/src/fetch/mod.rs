@@ -1,0 +1,175 @@
+//! Fetching what an attempt reads, from holders that come and go.
+//!
+//! A fetch keeps what it has and never polls: the coordinator tells it of new outputs, new holders and replaced
+//! roots, and it acts at once. It ends only when it has every piece of the latest roots that it has heard of.
+
+mod download;
+mod names;
+mod sources;
+
+use std::{io, sync::Arc};
+
+use assay_commitment::{Piece, PieceRef, PieceTable, Root};
+use assay_dataflow::{Reads, TaskId};
+use assay_protocol::{Peer, Source, is_shared_attachment};
+use futures::{StreamExt, TryStreamExt, stream};
+
+pub use self::sources::Sources;
+use self::{
+    download::{Download, Reporting},
+    names::Names,
+    sources::Lead,
+};
+use crate::{
+    Fetched, Input, Inputs,
+    peer::{Errand, Place, Want},
+    shelf::Stash,
+};
+
+/// How many input parts a notary reads from the store at once, for a run of its own.
+const STORE_READS_MAX: usize = 4;
+
+#[derive(Clone, Copy)]
+pub struct Fetcher<'a> {
+    pub errand: Errand<'a>,
+    pub stash: &'a Stash,
+}
+
+impl Fetcher<'_> {
+    pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<Inputs> {
+        let pieces = match self.errand.ticket.body.fetched_stage() {
+            Some(stage) => self.produced(stage, reads.piece, sources).await?,
+            None => {
+                let part = |source: &Option<Lead>| {
+                    let source = source.as_ref()?;
+                    Some((*source.table.as_ref()?.0.first()?, source.holders.clone()))
+                };
+                let parts: Option<Vec<_>> = sources.known().iter().map(part).collect();
+                let parts =
+                    parts.ok_or_else(|| io::Error::other("the assignment does not name every part"))?;
+                self.uploaded(Input::Part, parts).await?
+            }
+        };
+        // No news is taken in between the last piece and this, so the manifest pins exactly what was fetched.
+        Ok(Inputs { pieces: pieces.into(), manifest: sources.manifest().await })
+    }
+
+    /// Each large attachment is asked of another of the `holders` first, so that their uplinks add up.
+    pub async fn attachments(self, names: &[PieceRef], holders: &[Peer]) -> io::Result<Vec<Piece>> {
+        let with_holders = |(at, &name): (usize, &PieceRef)| {
+            let count = if is_shared_attachment(&name) { holders.len() } else { 0 };
+            (name, holders.iter().cycle().skip(at).take(count).cloned().collect())
+        };
+        self.uploaded(Input::Attachment, names.iter().enumerate().map(with_holders).collect()).await
+    }
+
+    /// The same piece of every source.
+    async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
+        let places = sources.known().len();
+        let mut download = Download::new(self, places, Reporting::BySlot);
+        let mut names = Names::new(self.errand, stage, piece, places);
+        let mut changed: Vec<_> = (0..places).collect();
+        loop {
+            for place in changed.drain(..).chain(sources.catch_up()) {
+                let Some(lead) = &sources.known()[place] else { continue };
+                let task = TaskId::new(stage, lead.index);
+                match names.look_up(place, lead)? {
+                    Some(name) => download.want(
+                        place,
+                        Want { place: Place::Output { task, piece }, name },
+                        &lead.holders,
+                    ),
+                    None => download.forget(place),
+                }
+            }
+            if download.is_complete() {
+                return Ok(download.into_pieces());
+            }
+            tokio::select! {
+                places = sources.changed() => changed = places,
+                places = names.learn() => changed = places?,
+                step = download.advance() => step?,
+            }
+        }
+    }
+
+    /// The chosen pieces of the one source.
+    pub async fn output(
+        self,
+        task: TaskId,
+        choose: impl Fn(&PieceTable) -> Vec<u32>,
+        sources: &mut Sources,
+    ) -> io::Result<Fetched> {
+        loop {
+            sources.manifest().await;
+            let lead = sources.known()[0].clone().expect("the source was waited for");
+            let table = self.table(task, &lead).await?;
+            let places = choose(&table);
+            let want =
+                |&piece: &u32| Want { place: Place::Output { task, piece }, name: table.0[piece as usize] };
+            let wants: Vec<_> = places.iter().map(want).collect();
+            if let Some(pieces) = self.under_root(lead.root, &wants, sources).await? {
+                return Ok(Fetched { root: lead.root, table, places, pieces });
+            }
+        }
+    }
+
+    async fn table(self, task: TaskId, source: &Source) -> io::Result<Arc<PieceTable>> {
+        let own = self.errand.node.shelf.get(self.errand.ticket.body.job, task);
+        match (&source.table, own.filter(|output| output.root() == source.root)) {
+            (Some(table), _) => Ok(Arc::new(table.clone())),
+            (None, Some(output)) => Ok(output.table().clone()),
+            (None, None) => self.errand.table(source.root).await,
+        }
+    }
+
+    /// `None` if the root is replaced first.
+    async fn under_root(
+        self,
+        root: Root,
+        wants: &[Want],
+        sources: &mut Sources,
+    ) -> io::Result<Option<Vec<Piece>>> {
+        let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
+        let mut download = Download::new(self, wants.len(), Reporting::Together { bytes });
+        self.errand
+            .node
+            .agenda
+            .note_progress(self.errand.ticket.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
+        sources.catch_up();
+        while let Some(lead) = sources.known()[0].clone().filter(|lead| lead.root == root) {
+            for (place, &want) in wants.iter().enumerate() {
+                download.want(place, want, &lead.holders);
+            }
+            loop {
+                if download.is_complete() {
+                    return Ok(Some(download.into_pieces()));
+                }
+                tokio::select! {
+                    changed = sources.changed() => if !changed.is_empty() { break },
+                    step = download.advance() => step?,
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// What the client uploaded, each with the volunteers that probably have it. Any notary is the last resort.
+    pub async fn uploaded(self, kind: Input, inputs: Vec<(PieceRef, Vec<Peer>)>) -> io::Result<Vec<Piece>> {
+        let (node, job) = (self.errand.node, self.errand.ticket.body.job);
+        if let Some(office) = node.office() {
+            let reads = stream::iter(inputs).map(|(name, _)| office.input(job, kind, name));
+            return reads.buffered(STORE_READS_MAX).try_collect().await;
+        }
+        let mut download = Download::new(self, inputs.len(), Reporting::Silent);
+        for (place, (name, mut holders)) in inputs.into_iter().enumerate() {
+            holders.retain(|holder| holder.id != node.key.id());
+            holders.extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
+            download.want(place, Want { place: Place::Input(kind), name }, &holders);
+        }
+        while !download.is_complete() {
+            download.advance().await?;
+        }
+        Ok(download.into_pieces())
+    }
+}

@@ -1,0 +1,286 @@
+//! A runner's uplink, shared among the readers that it serves in the order of [`Queue`].
+//!
+//! One dispatcher pays the rate limiter for a quantum, and only then chooses who sends it. The reply that sent the last
+//! quantum has that long to come back for the next, so it keeps the link for as long as its reader keeps up. If it does
+//! not come back, the quantum goes to the next in the queue, so the link is never idle for a slow reader or disk.
+//!
+//! The runner's own requests and deposits go to the limiter directly. They take turns with the dispatcher, and so
+//! overtake all pieces. Without a limit there is no moment at which to choose, and all is sent as QUIC allows.
+
+use std::{collections::HashMap, io, sync::Mutex};
+
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use assay_fetch::{Class, History, Priority, Queue, params::BATCH_BYTES};
+use assay_net::Limiter;
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    sync::{Notify, oneshot},
+};
+
+/// QUIC copies a write up to this length, and then nothing tells when it has arrived.
+pub const COPIED_BYTES_MAX: usize = 1452;
+
+/// The default has no limit.
+#[derive(Default)]
+pub struct Uplink {
+    /// All but pieces use it directly.
+    pub limiter: Limiter,
+    waiting: Mutex<Waiting>,
+    history: Mutex<History>,
+    has_waiters: Notify,
+}
+
+#[derive(Default)]
+struct Waiting {
+    queue: Queue<JobId, u64>,
+    /// How many bytes each waiter wants to send, and how to tell it that it may.
+    turns: HashMap<u64, (usize, oneshot::Sender<()>)>,
+    next_id: u64,
+}
+
+impl From<Limiter> for Uplink {
+    fn from(limiter: Limiter) -> Self {
+        Self { limiter, ..Self::default() }
+    }
+}
+
+impl Uplink {
+    /// Hands out turns, for ever. A link with a limit sends no piece unless this is running.
+    pub async fn dispatch(&self) {
+        let mut paid_bytes = 0;
+        loop {
+            match self.grant_first(&mut paid_bytes) {
+                None => self.has_waiters.notified().await,
+                Some(0) => tokio::task::yield_now().await,
+                Some(unpaid_bytes) => {
+                    self.limiter.take(unpaid_bytes).await;
+                    paid_bytes += unpaid_bytes;
+                }
+            }
+        }
+    }
+
+    /// Gives the first waiter its turn if that is paid for. Returns how many bytes are unpaid, if anybody waits.
+    fn grant_first(&self, paid_bytes: &mut usize) -> Option<usize> {
+        let Waiting { queue, turns, .. } = &mut *self.waiting.lock().unwrap();
+        let (job, priority, id) = queue.first()?;
+        let bytes = turns[&id].0;
+        if bytes > *paid_bytes {
+            return Some(bytes - *paid_bytes);
+        }
+        *paid_bytes -= bytes;
+        queue.remove(job, priority, id);
+        queue.charge(job, bytes as u64);
+        turns.remove(&id).map(|(_, grant)| grant.send(()));
+        Some(0)
+    }
+
+    /// Starts a reply to one request.
+    pub fn reply(&self, job: JobId, class: Class, attempt: u64) -> Reply<'_> {
+        let priority = Priority { is_repeat: false, class, has_begun: false, attempt };
+        Reply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
+    }
+
+    /// Whether over a second's worth of bytes has left unpaid. Even a short request then takes a long turn, to repay some.
+    pub fn is_deep_in_debt(&self) -> bool {
+        self.limiter.bytes_per_second().is_some_and(|rate| self.limiter.debt_bytes() > rate)
+    }
+
+    fn is_limited(&self) -> bool {
+        self.limiter.bytes_per_second().is_some()
+    }
+}
+
+/// One request's use of the uplink.
+pub struct Reply<'a> {
+    link: &'a Uplink,
+    job: JobId,
+    priority: Priority,
+    /// What is left of its last turn.
+    granted_bytes: usize,
+    /// The size of the pieces that it has begun since it last queued as one that has not begun.
+    run_bytes: u64,
+}
+
+impl Reply<'_> {
+    /// Waits until the reply's first piece may begin. Until then the caller need hold no buffer.
+    pub async fn wait_for_first_turn(&mut self, piece: PieceRef) {
+        if self.link.is_limited() {
+            self.priority.is_repeat =
+                self.link.history.lock().unwrap().is_repeat(self.priority.attempt, piece);
+            self.wait_for_turn(piece.bytes.saturating_add(1).min(self.link.limiter.quantum() as u64) as usize).await;
+        }
+    }
+
+    /// Notes that this piece is written next.
+    pub fn begin(&mut self, piece: PieceRef) {
+        if !self.link.is_limited() {
+            return;
+        }
+        let mut history = self.link.history.lock().unwrap();
+        self.priority.is_repeat = history.is_repeat(self.priority.attempt, piece);
+        history.record(self.priority.attempt, piece);
+        // Having begun keeps the link for as much as an honest reader asks for at once.
+        if self.run_bytes >= BATCH_BYTES {
+            (self.priority.has_begun, self.run_bytes) = (false, 0);
+        }
+        self.run_bytes = self.run_bytes.saturating_add(piece.bytes);
+    }
+
+    /// Writes these bytes, a turn at a time.
+    pub async fn write(&mut self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
+        if !self.link.is_limited() {
+            return self.link.limiter.write_all(to, bytes).await;
+        }
+        while !bytes.is_empty() {
+            // The last turn takes in a short remainder, so that the write ends with one that QUIC does not copy.
+            let quantum = self.link.limiter.quantum();
+            let length = if bytes.len() > quantum + COPIED_BYTES_MAX { quantum } else { bytes.len() };
+            if length > self.granted_bytes {
+                self.wait_for_turn(length - self.granted_bytes).await;
+            }
+            self.granted_bytes -= length;
+            to.write_all(bytes.split_off(..length).expect("it is within the slice")).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_turn(&mut self, bytes: usize) {
+        let (grant, granted) = oneshot::channel();
+        let place = {
+            let waiting = &mut *self.link.waiting.lock().unwrap();
+            waiting.next_id += 1;
+            waiting.queue.push(self.job, self.priority, waiting.next_id);
+            waiting.turns.insert(waiting.next_id, (bytes, grant));
+            Place { link: self.link, job: self.job, priority: self.priority, id: waiting.next_id }
+        };
+        self.link.has_waiters.notify_one();
+        granted.await.expect("only its own place removes a turn that was not granted");
+        drop(place);
+        self.granted_bytes += bytes;
+        self.priority.has_begun = true;
+    }
+}
+
+/// A place in the queue, which is given up when dropped.
+struct Place<'a> {
+    link: &'a Uplink,
+    job: JobId,
+    priority: Priority,
+    id: u64,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut waiting = self.link.waiting.lock().unwrap();
+        waiting.queue.remove(self.job, self.priority, self.id);
+        waiting.turns.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const RATE: usize = 250_000;
+
+    fn uplink() -> Uplink {
+        Limiter::new(Some(RATE as u64)).into()
+    }
+
+    async fn dispatching<T>(link: &Uplink, work: impl Future<Output = T>) -> T {
+        tokio::select! { () = link.dispatch() => unreachable!(), done = work => done }
+    }
+
+    /// Sends a piece that takes one second.
+    async fn send(link: &Uplink, job: u64, class: Class, attempt: u64, mut to: impl AsyncWrite + Unpin) {
+        let (mut reply, bytes) = (link.reply(JobId(job), class, attempt), vec![0; RATE]);
+        let piece = PieceRef::of(&bytes);
+        reply.wait_for_first_turn(piece).await;
+        reply.begin(piece);
+        reply.write(&mut to, &bytes).await.unwrap();
+    }
+
+    /// The second at which each of these replies ends.
+    async fn endings(link: &Uplink, replies: &[(u64, Class, u64)]) -> Vec<u32> {
+        let start = Instant::now();
+        let serve = async |&(job, class, attempt): &(u64, Class, u64)| {
+            send(link, job, class, attempt, tokio::io::sink()).await;
+            start.elapsed().as_secs_f64().round() as u32
+        };
+        dispatching(link, join_all(replies.iter().map(serve))).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pieces_leave_whole_and_in_order_and_a_stalled_reader_holds_up_nobody() {
+        let (link, (stalled, _unread)) = (uplink(), tokio::io::duplex(1000));
+        let replies = [
+            (1, Class::Background, 1),
+            (1, Class::Ordinary, 3),
+            (1, Class::Ordinary, 2),
+            (1, Class::Notary, 4),
+        ];
+        tokio::select! {
+            biased;
+            () = send(&link, 1, Class::Notary, 0, stalled) => unreachable!(),
+            seconds = endings(&link, &replies) => assert_eq!(seconds, [4, 3, 2, 1]),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_notary_interrupts_a_piece_that_has_begun() {
+        for (class, expected) in [(Class::Ordinary, [1, 2]), (Class::Notary, [2, 1])] {
+            let (link, start) = (uplink(), Instant::now());
+            let serve = async |class, attempt, delay_ms| {
+                tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+                send(&link, 1, class, attempt, tokio::io::sink()).await;
+                start.elapsed().as_secs_f64().round() as u32
+            };
+            let both = join_all([serve(Class::Background, 2, 0), serve(class, 1, 200)]);
+            assert_eq!(dispatching(&link, both).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_job_shares_the_link_evenly_with_a_large_one() {
+        let replies: Vec<_> = (0..=20).map(|attempt| (attempt / 20, Class::Ordinary, attempt)).collect();
+        assert_eq!(endings(&uplink(), &replies).await[19..], [21, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_attempt_cannot_keep_the_link_by_asking_again() {
+        let mut replies = vec![(1, Class::Ordinary, 1); 10];
+        replies.push((1, Class::Ordinary, 2));
+        assert_eq!(endings(&uplink(), &replies).await[10], 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deposit_does_not_wait_behind_hundreds_of_pieces() {
+        let (link, replies) = (uplink(), [(1, Class::Ordinary, 1); 200]);
+        tokio::select! {
+            biased;
+            _ = endings(&link, &replies) => panic!("the pieces went first"),
+            () = link.limiter.take(20_000) => assert!(link.limiter.bytes() < 50_000),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_ends_with_a_turn_that_quic_does_not_copy() {
+        let (link, (mut to, mut from)) = (uplink(), tokio::io::duplex(1 << 20));
+        let turns = async {
+            let (mut turns, mut buffer) = (Vec::new(), [0; 19_000]);
+            while turns.iter().sum::<usize>() < buffer.len() {
+                turns.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
+            }
+            turns
+        };
+        let mut reply = link.reply(JobId(1), Class::Ordinary, 1);
+        let (_, turns) =
+            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), turns) }).await;
+        assert_eq!(turns, [9200, 9800]);
+    }
+}

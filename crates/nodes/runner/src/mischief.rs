@@ -1,0 +1,73 @@
+//! The places where a test may make an honest runner misbehave. Shipped builds do not contain them.
+
+use std::io;
+
+use assay_commitment::{NodeId, Piece};
+use assay_dataflow::{JobId, TaskId};
+use assay_net::Limiter;
+use assay_protocol::{Assignment, Report, Ticket};
+use async_trait::async_trait;
+
+use crate::Attempt;
+
+/// Every default is honest.
+#[async_trait]
+pub trait Mischief: Send + Sync {
+    /// Does the attempt in the runner's place, or returns `None` to let it go on.
+    async fn perform(&self, _attempt: &mut Attempt) -> Option<io::Result<Report>> {
+        None
+    }
+
+    /// Changes the output of an honest run, before it is signed. Called on a thread that may block.
+    fn alter(&self, _assignment: &Assignment, _inputs: &[Piece], _output: &mut Vec<Piece>) {}
+
+    fn serve(&self, _job: JobId, _task: TaskId, _piece: u32) -> Serving {
+        Serving::Honest
+    }
+
+    /// The rate at which each reader is sent this task's output, if that is to be slow. Asked again as it is sent.
+    fn bytes_per_second(&self, _job: JobId, _task: TaskId) -> Option<u32> {
+        None
+    }
+
+    /// How it serves the parts and attachments that it has.
+    fn serve_input(&self) -> Serving {
+        Serving::Honest
+    }
+
+    /// The rate at which it sends those to each reader, if that is to be slow.
+    fn input_bytes_per_second(&self) -> Option<u32> {
+        None
+    }
+
+    /// Is shown a worker's rate limiters as it starts.
+    fn started(&self, _up: &Limiter, _down: &Limiter) {}
+
+    /// Rewrites or drops what an attempt reports.
+    fn report(&self, report: Report) -> Option<Report> {
+        Some(report)
+    }
+
+    /// Observes each piece that crosses the network, with the ticket of the attempt that wanted it.
+    fn moved(&self, _ticket: &Ticket, _peer: NodeId, _direction: Direction, _bytes: u64) {}
+
+    /// Observes each connection with another runner, whichever end dialled.
+    fn connected(&self, _peer: NodeId, _was_dialled: bool) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Serving {
+    Honest,
+    /// Sends the piece with one bit changed.
+    Corrupt,
+    /// Says that it does not have the piece.
+    Withhold,
+    /// Sends nothing more, and keeps the stream open.
+    Stall,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Served,
+    Fetched,
+}

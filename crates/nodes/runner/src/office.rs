@@ -1,0 +1,46 @@
+//! What a notary adds to a runner.
+
+use std::{io, sync::Arc};
+
+use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
+use assay_dataflow::JobId;
+use assay_protocol::{Deposit, Finding, Ticket};
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use crate::Attempt;
+
+/// The notary's own attempts call these directly. A peer's request gets here only with a ticket that allows it.
+#[async_trait]
+pub trait Office: Send + Sync {
+    /// Does a `Judge`, `Seal`, `Keep` or `Publish`. An error gives the attempt up. The future is dropped if the
+    /// attempt is ended first.
+    async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
+
+    /// One of the job's input parts or attachments, and nothing else that the store holds.
+    async fn input(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
+
+    /// A part or attachment of an upload that may not be a job yet. The name of a part is one that the grid has signed.
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
+
+    /// A deposited table. One request may ask for thousands, so keep them at hand.
+    async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>>;
+
+    /// Saves a table, which is still only the bearer's claim, and compares it with the one that it replaces.
+    async fn deposit(
+        &self,
+        ticket: &Ticket,
+        table: PieceTable,
+        replaces: Option<Root>,
+    ) -> io::Result<Signed<Deposit>>;
+
+    /// The job is over.
+    fn forget(&self, job: JobId);
+}
+
+/// What a client uploads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    Part,
+    Attachment,
+}

@@ -1,0 +1,125 @@
+//! The protocol between runners.
+//!
+//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a
+//! frame with a [`Query`]. Pieces come back in the order asked for, each as one byte that says whether it follows,
+//! then its bao encoding. That byte is all that a small piece costs. A holder that cannot begin soon first sends one
+//! byte to say that the request is queued. The queries that only notaries answer come back as one frame.
+
+mod attend;
+mod budget;
+mod callers;
+mod notaries;
+mod outflow;
+mod pull;
+mod serve;
+#[cfg(feature = "lab")]
+mod trickle;
+
+use std::io;
+
+use assay_commitment::{PieceRef, Root, Signed};
+use assay_dataflow::TaskId;
+use assay_net::encode_frame;
+use assay_protocol::Ticket;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    attend::serve,
+    pull::{PullError, PullEvent},
+};
+use crate::{Input, node::Node};
+
+pub const ALPN: &[u8] = b"assay/peer";
+
+/// The most pieces or roots in one query. At under 50 bytes each they fit in [`QUERY_BYTES_MAX`].
+pub const BATCH_MAX: usize = assay_fetch::params::BATCH_PIECES_MAX;
+const QUERY_BYTES_MAX: usize = 64 << 10;
+/// The longest piece table is 2.7 MB.
+const TABLE_BYTES_MAX: usize = 3 << 20;
+
+pub const PIECE_MISSING: u8 = 0;
+pub const PIECE_FOLLOWS: u8 = 1;
+pub const REQUEST_QUEUED: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    Pieces(Vec<Want>),
+    /// One row of each of these deposited tables. A reducer needs 2,000 names, and not 4 million.
+    Column {
+        piece: u32,
+        roots: Vec<Root>,
+    },
+    Table(Root),
+    /// The table follows in a frame of its own.
+    Deposit {
+        replaces: Option<Root>,
+    },
+}
+
+/// A piece is asked for by name as well as by place, so an output whose root is out of date still serves the
+/// pieces that have not changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub place: Place,
+    pub name: PieceRef,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Output { task: TaskId, piece: u32 },
+    Input(Input),
+}
+
+/// A runner acting on one ticket.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    pub node: &'a Node,
+    pub ticket: &'a Signed<Ticket>,
+}
+
+impl Errand<'_> {
+    /// A whole request: the attempt's latest ticket, and then these frames.
+    fn with_ticket(self, frames: &[u8]) -> Vec<u8> {
+        let latest = self.node.agenda.ticket(self.ticket.body.attempt);
+        [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat()
+    }
+}
+
+fn refusal(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn the_longest_honest_query_is_admitted() {
+        let name = PieceRef { bytes: u64::MAX, ..PieceRef::of(&[]) };
+        let place = Place::Output { task: TaskId::new(u8::MAX, u32::MAX), piece: u32::MAX };
+        assert!(encode_frame(&Query::Pieces(vec![Want { place, name }; BATCH_MAX])).len() < QUERY_BYTES_MAX);
+    }
+
+    proptest! {
+        #[test]
+        fn no_request_makes_a_decoder_panic(variant in 0..5u8, rest: Vec<u8>) {
+            let _ = postcard::from_bytes::<Query>(&[&[variant], &rest[..]].concat());
+            let _ = postcard::from_bytes::<Signed<Ticket>>(&rest);
+            let _ = postcard::from_bytes::<assay_commitment::PieceTable>(&rest);
+        }
+    }
+
+    #[test]
+    fn requests_between_peers_keep_their_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Signed<Ticket>>("ticket")
+            .with::<Query>("query")
+            .with::<Result<Vec<PieceRef>, String>>("column")
+            .with::<Result<assay_commitment::PieceTable, String>>("table")
+            .with::<Result<Signed<assay_protocol::Deposit>, String>>("deposit")
+            .check("peer", VersionedBy::Protocol);
+    }
+}

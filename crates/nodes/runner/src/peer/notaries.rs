@@ -1,0 +1,117 @@
+//! Questions that any notary can answer. A notary puts them to its own office.
+
+use std::{io, sync::Arc, time::Duration};
+
+use assay_commitment::{PieceRef, PieceTable, Root, Signed};
+use assay_dataflow::JobId;
+use assay_net::{Error, encode_frame, read_frame_bytes};
+use assay_protocol::{Deposit, FailureKind, Peer};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+
+use super::{Errand, Query, TABLE_BYTES_MAX};
+use crate::Office;
+
+/// The time given to each notary is short at first, to get past a dead one, and doubles every round.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+/// The pauses alone outlast a notary's restart. After that the attempt is given up.
+const ROUNDS: u32 = 6;
+/// Tables that a notary has not seen yet come from another's disk, so several are read at once.
+const TABLES_AT_ONCE: usize = 16;
+
+impl Errand<'_> {
+    /// The name of this piece in each of these tables.
+    pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
+        match self.node.office() {
+            Some(office) => column(office, self.ticket.body.job, piece, roots).await,
+            None => self.ask(&encode_frame(&Query::Column { piece, roots })).await,
+        }
+    }
+
+    pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
+        let table: Arc<PieceTable> = match self.node.office() {
+            Some(office) => office.table(self.ticket.body.job, root).await?,
+            None => self.ask(&encode_frame(&Query::Table(root))).await?,
+        };
+        if table.root() == root { Ok(table) } else { Err(io::Error::other("a notary gave the wrong table")) }
+    }
+
+    pub async fn deposit(self, table: &PieceTable, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
+        match self.node.office() {
+            Some(office) => office.deposit(&self.ticket.body, table.clone(), replaces).await,
+            None => {
+                self.ask(&[encode_frame(&Query::Deposit { replaces }), encode_frame(table)].concat()).await
+            }
+        }
+    }
+
+    async fn ask<R: DeserializeOwned>(self, frames: &[u8]) -> io::Result<R> {
+        let mut why = "the grid has none".to_owned();
+        for round in 0..ROUNDS {
+            for notary in self.notaries() {
+                match self.ask_one(&notary, frames, FIRST_PATIENCE * (1 << round)).await {
+                    Ok(Ok(answer)) => return Ok(answer),
+                    Ok(Err(refusal)) => why = refusal,
+                    Err(error) => {
+                        self.node.peers.doubt(notary.id);
+                        why = error.to_string();
+                    }
+                }
+                tracing::debug!(notary = ?notary.id, why, "a notary did not answer");
+            }
+            sleep((FIRST_PAUSE * (1 << round)).mul_f64(0.5 + rand::random::<f64>())).await;
+        }
+        Err(FailureKind::Unavailable.because(format!("no notary could answer: {why}")).into())
+    }
+
+    /// Each worker has its own order, which spreads the load and keeps it to one connection.
+    fn notaries(self) -> Vec<Peer> {
+        let mut notaries: Vec<_> =
+            self.node.roster().notaries.iter().map(|member| member.peer.clone()).collect();
+        let own =
+            u16::from_le_bytes(*self.node.key.id().as_bytes().first_chunk().expect("an id is 32 bytes"));
+        let first = usize::from(own).checked_rem(notaries.len()).unwrap_or(0);
+        notaries.rotate_left(first);
+        notaries.sort_by_key(|notary| self.node.peers.doubts(notary.id));
+        notaries
+    }
+
+    /// Sending is not held to `patience`, since it shares our uplink with everything that we serve.
+    async fn ask_one<R: DeserializeOwned>(
+        self,
+        notary: &Peer,
+        frames: &[u8],
+        patience: Duration,
+    ) -> Result<Result<R, String>, Error> {
+        let (pool, late) = (&self.node.peers.pool, |_| Error::Timeout(patience));
+        let connection = timeout(patience, pool.connection(notary)).await.map_err(late)??;
+        let exchange = async {
+            let (mut send, mut stream) = connection.open().await?;
+            self.node.link_with(notary.id).up.limiter.write_all(&mut send, &self.with_ticket(frames)).await?;
+            drop(send);
+            timeout(patience, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
+        };
+        let reply = exchange.await.inspect_err(|_| pool.forget(&connection))?;
+        self.node.link_with(notary.id).down.limiter.take(reply.len()).await;
+        Ok(postcard::from_bytes(&reply)?)
+    }
+}
+
+pub(super) async fn column(
+    office: &dyn Office,
+    job: JobId,
+    piece: u32,
+    roots: Vec<Root>,
+) -> io::Result<Vec<PieceRef>> {
+    let row = |root| async move {
+        let table = office.table(job, root).await?;
+        table
+            .0
+            .get(piece as usize)
+            .copied()
+            .ok_or_else(|| io::Error::other(format!("{root} has no piece {piece}")))
+    };
+    stream::iter(roots).map(row).buffered(TABLES_AT_ONCE).try_collect().await
+}

@@ -1,0 +1,330 @@
+//! Answering one request, which gets only what its ticket allows. Notaries may read anything.
+
+use std::{io, pin::pin, sync::Arc, time::Duration};
+
+use assay_commitment::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
+use assay_dataflow::{JobId, TaskId};
+use assay_fetch::{Class, params::ACKNOWLEDGEMENT_DELAY};
+use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
+use assay_protocol::{Deposit, Duty, Grant, PrefetchItem, Ticket};
+use postcard::ser_flavors::Size;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+
+use super::{
+    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, REQUEST_QUEUED, TABLE_BYTES_MAX,
+    Want,
+    budget::{Account, Loan, WRITE_BYTES_MIN},
+    notaries,
+    outflow::{Draft, Outflow},
+    refusal,
+};
+use crate::{Input, Office, Output, links::Reply, node::Node};
+
+/// For a query or a table to arrive, behind all that its sender is serving.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_BYTES: usize = 128 << 10;
+/// Each write from disk costs a trip to another thread. Parts are the bulk of what a notary sends, and this is a
+/// quarter of what QUIC buffers for each reader anyway.
+const PART_WRITE_BYTES: usize = 512 << 10;
+/// A frame in a vector that may be half empty, its decoded form, and a copy for QUIC or the store.
+const ROOM_PER_FRAME_BYTE: usize = 4;
+
+pub(super) struct Request {
+    pub node: Arc<Node>,
+    pub connection: Connection,
+    pub account: Arc<Account>,
+    pub is_notary: bool,
+    pub ticket: Ticket,
+}
+
+/// A piece, with the output that it is part of.
+type Found = (Option<Arc<Output>>, Piece);
+
+impl Request {
+    pub async fn answer(
+        self,
+        mut send: Outflow,
+        mut receive: RecvStream,
+        deposits: Arc<Semaphore>,
+        _room: Loan,
+    ) -> Result<(), Error> {
+        let (query, _room) = self.read(&mut receive, QUERY_BYTES_MAX).await?;
+        match query {
+            Query::Pieces(wants) => {
+                let hung_up = send.stream.stopped();
+                tokio::select! {
+                    sent = self.send_pieces(&mut send, &wants[..wants.len().min(BATCH_MAX)]) => sent?,
+                    _ = hung_up => return Ok(()),
+                }
+                send.deliver().await;
+                Ok(())
+            }
+            Query::Column { piece, roots } => self.reply(&mut send, self.column(piece, roots).await).await,
+            Query::Table(root) => self.reply(&mut send, self.table(root).await).await,
+            Query::Deposit { replaces } => {
+                let _turn = deposits.acquire().await;
+                let deposit = self.deposit(&mut receive, replaces).await;
+                self.reply(&mut send, deposit).await
+            }
+        }
+    }
+
+    /// The next frame, and the room that it takes up.
+    async fn read<T: DeserializeOwned>(
+        &self,
+        from: &mut RecvStream,
+        bytes_max: usize,
+    ) -> Result<(T, Loan), Error> {
+        let arrive = async {
+            let bytes = read_length(from, bytes_max).await?;
+            let room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
+            Ok::<_, Error>((read_content(from, bytes).await?, room))
+        };
+        let arrived = timeout(REQUEST_TIMEOUT, arrive).await;
+        let (frame, room) = arrived.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))??;
+        self.node.pay_for_reading(&self.connection, frame.len()).await;
+        Ok((decode(&frame)?, room))
+    }
+
+    async fn reply(&self, send: &mut Outflow, answer: io::Result<impl Serialize>) -> Result<(), Error> {
+        let answer = answer.map_err(|error| error.to_string());
+        let bytes = postcard::serialize_with_flavor(&answer, Size::default())?;
+        let _room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
+        let up = &self.node.link_with(self.connection.remote()).up;
+        up.limiter.write_all(&mut send.stream, &encode_frame(&answer)).await?;
+        send.deliver().await;
+        Ok(())
+    }
+
+    fn allows(&self, Want { place, name }: Want) -> bool {
+        let ticket = &self.ticket;
+        self.is_notary
+            || match (place, &ticket.grant) {
+                (Place::Output { task, piece }, _) => ticket.allows(task, piece),
+                (Place::Input(Input::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
+                (Place::Input(Input::Attachment), Grant::Prefetch(item)) => {
+                    *item == PrefetchItem::Attachments
+                }
+                (Place::Input(Input::Part), _) => ticket.fetched_stage().is_none(),
+                (Place::Input(Input::Attachment), _) => ticket.duty.runs_kernel(),
+            }
+    }
+
+    /// A worker has what it has prefetched, the attachments of the programs that it runs, and the parts of the tasks that
+    /// it has run. Of the last, a ticket is good only for its own task's.
+    fn kept_input(&self, kind: Input, name: PieceRef) -> Option<Piece> {
+        let (node, Ticket { job, task, .. }) = (&self.node, &self.ticket);
+        let used = match kind {
+            Input::Part => node.shelf.stashed((*job, *task), name),
+            Input::Attachment => node.programs.attachment(*job, name),
+        };
+        used.or_else(|| node.shelf.prefetched(*job, kind, name)?.get(name))
+    }
+
+    pub(super) async fn find(&self, want: Want) -> Option<Found> {
+        let Want { place, name } = want;
+        let job = self.allows(want).then_some(self.ticket.job)?;
+        let found = match (place, self.node.office()) {
+            (Place::Output { task, piece }, _) => self
+                .node
+                .shelved(job, task, piece, name)
+                .await
+                .map(|(output, piece)| (Some(output), piece))?,
+            (Place::Input(kind), Some(office)) => {
+                let found = match self.ticket.grant {
+                    Grant::Prefetch(_) => office.uploaded(job, kind, name).await,
+                    _ => office.input(job, kind, name).await,
+                };
+                (
+                    None,
+                    found.inspect_err(|error| tracing::debug!(%job, %error, "cannot serve an input")).ok()?,
+                )
+            }
+            (Place::Input(kind), None) => (None, self.kept_input(kind, name)?),
+        };
+        #[cfg(feature = "lab")]
+        let found = self.let_meddle(want, found).await?;
+        Some(found)
+    }
+
+    async fn send_pieces(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<()> {
+        #[cfg(feature = "lab")]
+        if self.trickle(send, wants).await? {
+            return Ok(());
+        }
+        let class = match self.ticket.is_background {
+            _ if self.is_notary => Class::Notary,
+            false => Class::Ordinary,
+            true => Class::Background,
+        };
+        let uplink = &self.node.link_with(self.connection.remote()).up;
+        let mut reply = uplink.reply(self.ticket.job, class, self.ticket.attempt.0);
+        let (start, mut first) = self.wait_in_queue(send, &mut reply, wants).await?;
+        send.stream.write_all(&vec![PIECE_MISSING; start]).await?;
+        if first.is_none() {
+            return Ok(());
+        }
+        let mut draft = self.draft(&wants[start..]).await;
+        for (at, &want) in wants.iter().enumerate().skip(start) {
+            let found = if first.is_some() { first.take() } else { self.find(want).await };
+            if draft.is_full() {
+                self.write(send, &mut reply, draft).await?;
+                draft = self.draft(&wants[at..]).await;
+            }
+            let Some((output, piece)) = found else {
+                draft.bytes.push(PIECE_MISSING);
+                continue;
+            };
+            draft.bytes.push(PIECE_FOLLOWS);
+            reply.begin(want.name);
+            #[cfg(feature = "lab")]
+            if let (Some(mischief), Place::Output { .. }) = (&self.node.mischief, want.place) {
+                mischief.moved(
+                    &self.ticket,
+                    self.connection.remote(),
+                    crate::Direction::Served,
+                    want.name.bytes,
+                );
+            }
+            let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
+            loop {
+                let fill = move |mut draft: Draft| (draft.fill_from(&mut encoder), encoder, draft);
+                let ended;
+                (ended, encoder, draft) =
+                    if blocks { spawn_blocking(move || fill(draft)).await? } else { fill(draft) };
+                if let (Err(error), Some(output)) = (&ended, &output) {
+                    self.node.note_unreadable(output, error);
+                }
+                if matches!(ended, Ok(true)) {
+                    break;
+                }
+                self.write(send, &mut reply, draft).await.and(ended)?;
+                draft = self.draft(&wants[at..]).await;
+            }
+        }
+        self.write(send, &mut reply, draft).await
+    }
+
+    /// Finds the first piece that is here, and waits for its turn. Returns it, with how many before it are missing.
+    ///
+    /// If that takes long, the reader is told that it is queued. That one byte does not wait for the rate limiter, or
+    /// the last of 2,000 readers would take us for dead; the limiter charges for it afterwards.
+    async fn wait_in_queue(
+        &self,
+        send: &mut Outflow,
+        reply: &mut Reply<'_>,
+        wants: &[Want],
+    ) -> io::Result<(usize, Option<Found>)> {
+        let mut ready = pin!(async {
+            for (at, &want) in wants.iter().enumerate() {
+                if let Some(found) = self.find(want).await {
+                    reply.wait_for_first_turn(want.name).await;
+                    return (at, Some(found));
+                }
+            }
+            (wants.len(), None)
+        });
+        if let Ok(first) = timeout(ACKNOWLEDGEMENT_DELAY, &mut ready).await {
+            return Ok(first);
+        }
+        send.stream.write_all(&[REQUEST_QUEUED]).await?;
+        Ok(ready.await)
+    }
+
+    async fn write(&self, send: &mut Outflow, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
+        let bytes = send.load(draft);
+        reply.write(send, &bytes).await?;
+        send.settle(&self.account).await;
+        Ok(())
+    }
+
+    /// Room for the next write of these pieces.
+    async fn draft(&self, wants: &[Want]) -> Draft {
+        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(Input::Part));
+        let most = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
+        let needed =
+            wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
+        Draft::new(self.account.reserve_write(needed.min(most as u64) as usize).await)
+    }
+
+    fn office(&self) -> io::Result<&dyn Office> {
+        self.node.office().ok_or_else(|| refusal("this is not a notary"))
+    }
+
+    async fn column(&self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
+        if !matches!(&self.ticket.grant, Grant::Inputs { reads, .. } if reads.piece == piece)
+            || roots.len() > BATCH_MAX
+        {
+            return Err(refusal("the ticket is not for that column"));
+        }
+        notaries::column(self.office()?, self.ticket.job, piece, roots).await
+    }
+
+    async fn table(&self, root: Root) -> io::Result<Arc<PieceTable>> {
+        if self.ticket.grant != Grant::Output {
+            return Err(refusal("the ticket is not for a whole output"));
+        }
+        self.office()?.table(self.ticket.job, root).await
+    }
+
+    async fn deposit(&self, from: &mut RecvStream, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
+        self.office()?;
+        if !matches!(self.ticket.duty, Duty::Produce | Duty::Judge) {
+            return Err(refusal("the ticket is not a producer's"));
+        }
+        let (table, _room) = self.read(from, TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
+        self.office()?.deposit(&self.ticket, table, replaces).await
+    }
+
+    #[cfg(feature = "lab")]
+    async fn let_meddle(&self, want: Want, found: Found) -> Option<Found> {
+        use crate::Serving;
+
+        let Some(mischief) = &self.node.mischief else { return Some(found) };
+        let serving = match want.place {
+            Place::Output { task, piece } => mischief.serve(self.ticket.job, task, piece),
+            Place::Input(_) => mischief.serve_input(),
+        };
+        let (output, mut piece) = found;
+        match serving {
+            Serving::Honest => {}
+            Serving::Withhold => return None,
+            Serving::Stall => std::future::pending().await,
+            Serving::Corrupt => {
+                let mut bytes = piece.to_bytes().ok()?.to_vec();
+                *bytes.last_mut()? ^= 1;
+                piece = Piece::from_bytes(bytes);
+            }
+        }
+        Some((output, piece))
+    }
+}
+
+impl Node {
+    /// Counts a frame that a caller has sent, and waits until our download limit allows for it.
+    pub(super) async fn pay_for_reading(&self, connection: &Connection, bytes: usize) {
+        connection.count_read(bytes);
+        self.link_with(connection.remote()).down.limiter.take(bytes).await;
+    }
+
+    /// A piece of one of our outputs, if it has this name.
+    pub(super) async fn shelved(
+        &self,
+        job: JobId,
+        task: TaskId,
+        index: u32,
+        name: PieceRef,
+    ) -> Option<(Arc<Output>, Piece)> {
+        let output = self.shelf.get(job, task).filter(|output| output.has(index, name))?;
+        let piece = match output.ready(index) {
+            Some(piece) => piece.clone(),
+            None => {
+                let unread = output.clone();
+                let read = spawn_blocking(move || unread.piece(index)).await.ok()?;
+                read.inspect_err(|error| self.note_unreadable(&output, error)).ok()?
+            }
+        };
+        Some((output, piece))
+    }
+}

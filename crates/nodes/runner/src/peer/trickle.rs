@@ -1,0 +1,46 @@
+//! How one of the lab's liars answers a request: in the right format, but as slowly as it likes.
+
+use std::{io, time::Duration};
+
+use assay_commitment::Encoder;
+use tokio::{io::AsyncWriteExt, time::interval};
+
+use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, outflow::Outflow, serve::Request};
+
+/// Often enough that no reader can call it silent.
+const WRITES_PER_SECOND: u32 = 4;
+
+impl Request {
+    /// Answers at the rate that the runner's mischief wants for these pieces. Returns `false` if it wants none.
+    pub(super) async fn trickle(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<bool> {
+        let (node, job) = (self.node.clone(), self.ticket.job);
+        let rate = || match (&node.mischief, wants.first()?.place) {
+            (Some(mischief), Place::Output { task, .. }) => mischief.bytes_per_second(job, task),
+            (Some(mischief), Place::Input(_)) => mischief.input_bytes_per_second(),
+            (None, _) => None,
+        };
+        let Some(bytes_per_second) = rate() else { return Ok(false) };
+        let mut reply = Vec::new();
+        for &want in wants {
+            let found = self.find(want).await;
+            reply.push(if found.is_some() { PIECE_FOLLOWS } else { PIECE_MISSING });
+            if let Some((_, piece)) = found {
+                let mut encoder = Encoder::new(piece);
+                let mut ended = false;
+                while !ended {
+                    let wanted = reply.len() + (1 << 20);
+                    ended = encoder.fill(&mut reply, wanted)?;
+                }
+            }
+        }
+        let mut ticks = interval(Duration::from_secs(1) / WRITES_PER_SECOND);
+        for bytes in reply.chunks(bytes_per_second.div_ceil(WRITES_PER_SECOND) as usize) {
+            // Asking again tells the mischief that it still has a reader.
+            rate();
+            ticks.tick().await;
+            node.link_with(self.connection.remote()).up.limiter.take(bytes.len()).await;
+            AsyncWriteExt::write_all(&mut send.stream, bytes).await?;
+        }
+        Ok(true)
+    }
+}

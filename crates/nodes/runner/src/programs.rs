@@ -1,0 +1,76 @@
+//! The programs of the jobs under way. Loading one may mean compiling it.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex},
+};
+
+use assay_commitment::{Piece, PieceRef};
+use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
+use tokio::sync::OnceCell;
+
+/// A program, and the attachments that it was loaded from.
+type Loaded = Arc<OnceCell<(Arc<dyn Program>, Vec<Piece>)>>;
+
+pub struct Programs {
+    catalog: Arc<dyn Catalog>,
+    loaded: Mutex<HashMap<JobId, Loaded>>,
+}
+
+impl Programs {
+    pub fn new(catalog: Arc<dyn Catalog>) -> Self {
+        Self { catalog, loaded: Mutex::default() }
+    }
+
+    pub async fn get<F: Future<Output = io::Result<Vec<Piece>>>>(
+        &self,
+        job: JobId,
+        pipeline: &Arc<Pipeline>,
+        attachments: impl FnOnce() -> F,
+    ) -> io::Result<Arc<dyn Program>> {
+        let cell = self.loaded.lock().unwrap().entry(job).or_default().clone();
+        let load = async || {
+            let (catalog, pipeline, attachments) =
+                (self.catalog.clone(), pipeline.clone(), attachments().await?);
+            let load = move || (catalog.load(&pipeline, &attachments), attachments);
+            match tokio::task::spawn_blocking(load).await? {
+                (Ok(program), attachments) => Ok((program, attachments)),
+                (Err(Fault::Local(error)), _) => Err(error),
+                (Err(Fault::Rejected(why)), _) => {
+                    Ok((Arc::new(Unloadable(why)) as Arc<dyn Program>, Vec::new()))
+                }
+            }
+        };
+        cell.get_or_try_init(load).await.map(|(program, _)| program.clone())
+    }
+
+    /// An attachment of a program that is loaded, for another worker.
+    pub fn attachment(&self, job: JobId, name: PieceRef) -> Option<Piece> {
+        let loaded = self.loaded.lock().unwrap();
+        loaded.get(&job)?.get()?.1.iter().find(|piece| piece.name() == name).cloned()
+    }
+
+    pub fn forget(&self, job: JobId) {
+        self.loaded.lock().unwrap().remove(&job);
+    }
+
+    /// For when the end of some job may have gone unheard.
+    pub fn clear(&self) {
+        self.loaded.lock().unwrap().clear();
+    }
+}
+
+/// A program that every honest machine refuses to load. All its tasks are rejected, which fails the job.
+struct Unloadable(String);
+
+impl Program for Unloadable {
+    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+        Err(CutError::Emit(io::Error::other(self.0.clone())))
+    }
+
+    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+        Err(Fault::Rejected(self.0.clone()))
+    }
+}

@@ -1,0 +1,93 @@
+//! How a worker keeps up with a grid whose coordinators change.
+//!
+//! An invitation names the coordinators of the day on which it was made, and all of them may since have been retired.
+//! So a worker keeps the last roster that it was sent, for its next start. If none of the coordinators that it knows
+//! answers, it asks the relay, whose name outlives the hosts.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use assay_commitment::{Hash, Signed};
+use assay_net::{Endpoint, Pool, Relay};
+use assay_protocol::{Peer, Roster, alpn};
+
+use crate::Role;
+
+const FILE: &str = "roster";
+const ROSTER_BYTES_MAX: usize = 1 << 20;
+const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The file in which a worker keeps its roster.
+pub(crate) struct SavedRoster {
+    path: PathBuf,
+    /// Names the invitation that led to the roster. With another, the worker starts afresh.
+    invitation: Hash,
+}
+
+impl SavedRoster {
+    /// `None` for a notary, which has its roster from the operator.
+    pub fn of(role: &Role, dir: &Path) -> Option<Self> {
+        Some(Self { path: dir.join(FILE), invitation: Hash::of(&role.invitation()?.0) })
+    }
+
+    pub fn load(&self) -> Option<Roster> {
+        let (checksum, roster): (Hash, Roster) = postcard::from_bytes(&fs::read(&self.path).ok()?).ok()?;
+        (checksum == self.checksum(&roster)).then_some(roster)
+    }
+
+    /// A file that is lost or torn leaves the worker with its invitation, so this neither syncs nor fails.
+    pub fn save(&self, roster: &Roster) {
+        let bytes = postcard::to_stdvec(&(self.checksum(roster), roster)).expect("a roster can be encoded");
+        if let Err(error) = fs::write(&self.path, bytes) {
+            tracing::debug!(%error, "the roster is not saved");
+        }
+    }
+
+    fn checksum(&self, roster: &Roster) -> Hash {
+        Hash::of_value("assay saved roster", &(self.invitation, roster))
+    }
+}
+
+/// The relay's roster, if it is newer than `known`. The relay is not trusted, so the grid must have signed it.
+pub(crate) async fn newer_from_relay(endpoint: &Endpoint, known: &Roster) -> Option<Roster> {
+    let relay = Peer { id: known.relay.as_ref()?.parse::<Relay>().ok()?.id, addresses: Vec::new() };
+    let pool = Pool::new(endpoint.clone(), alpn::ROSTER);
+    let signed: Signed<Roster> = pool.request(&relay, &(), ROSTER_BYTES_MAX, RELAY_TIMEOUT).await.ok()?;
+    is_genuine_and_newer(&signed, known).then_some(signed.body)
+}
+
+fn is_genuine_and_newer(signed: &Signed<Roster>, known: &Roster) -> bool {
+    signed.verify(signed.body.grid_key).is_ok_and(|roster| {
+        roster.descends_from(known.grid_key) && roster.changes.revision > known.changes.revision
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_can_neither_invent_a_roster_nor_bring_back_an_old_one() {
+        let [grid, thief] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
+        let roster = |key: &SecretKey, revision| {
+            let mut roster = Roster::new(key.id(), None, Vec::new(), Vec::new());
+            roster.changes.revision = revision;
+            roster
+        };
+        let offers = [
+            grid.sign(roster(&grid, 6)),
+            grid.sign(roster(&grid, 4)),
+            thief.sign(roster(&grid, 6)),
+            thief.sign(roster(&thief, 6)),
+        ];
+        assert_eq!(
+            offers.map(|it| is_genuine_and_newer(&it, &roster(&grid, 5))),
+            [true, false, false, false]
+        );
+    }
+}

@@ -1,0 +1,246 @@
+//! The session with a coordinator.
+//!
+//! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the shelf is served,
+//! and the next coordinator learns all of it from one inventory.
+
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use assay_commitment::NodeId;
+use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
+use assay_protocol::{Incompatible, Join, Member, ToCoordinator, ToRunner, Welcome, alpn};
+use rand::seq::SliceRandom;
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+use crate::{Attempt, Refusal, node::Node, prefetch, roster};
+
+/// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
+const BATCH_BYTES: usize = 64 << 10;
+/// The time allowed for a dial is short at first, to get past a dead coordinator, and doubles every round.
+const FIRST_DIAL: Duration = Duration::from_secs(1);
+/// A new worker's enrolment has to be logged first, which may take an election.
+const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pause between rounds doubles too. 25,000 workers that find nobody dial once in 4 s on average.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const DOUBLINGS_MAX: u32 = 4;
+/// A runner of the wrong release may wait for months, so its pause grows this many times longer, to about a minute.
+const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
+
+#[derive(Debug, thiserror::Error)]
+enum Break {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+    #[error(transparent)]
+    Lost(#[from] Error),
+}
+
+pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
+    let mut lost = None;
+    let refusal = loop {
+        let (coordinator, streams) = match find(&node, &endpoint, lost).await {
+            Ok(found) => found,
+            Err(refusal) => break refusal,
+        };
+        tracing::info!(coordinator = coordinator.name, "joined the grid");
+        let Err(why) = converse(&node, &endpoint, streams).await;
+        node.agenda.disconnect();
+        if let Break::Refused(refusal) = why {
+            break refusal;
+        }
+        tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
+        node.contact.send_modify(|contact| contact.offline = Some(why.to_string()));
+        lost = Some(coordinator.peer.id);
+        // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
+        sleep(jitter(node.beat())).await;
+    };
+    node.agenda.close();
+    node.contact.send_modify(|contact| contact.refusal = Some(refusal));
+}
+
+fn jitter(most: Duration) -> Duration {
+    most.mul_f64(rand::random())
+}
+
+type Streams = (SendStream, BufReader<RecvStream>);
+
+/// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
+async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<(Member, Streams), Refusal> {
+    // When a coordinator of a large fleet dies, the others are slow for a while. Hanging up on them makes it worse.
+    let first_dial = if lost.is_some() { FIRST_DIAL.max(node.beat() * 2) } else { FIRST_DIAL };
+    let mut round = 0;
+    loop {
+        let mut coordinators = node.roster().coordinators.clone();
+        coordinators.shuffle(&mut rand::rng());
+        coordinators.sort_by_key(|member| Some(member.peer.id) == lost);
+        let mut incompatible = None;
+        for coordinator in coordinators {
+            match Box::pin(join(node, endpoint, &coordinator, first_dial * (1 << round))).await {
+                Ok(streams) => return Ok((coordinator, streams)),
+                Err(Break::Refused(refusal)) => return Err(refusal),
+                // While the hosts are being upgraded, another coordinator may have another answer.
+                Err(Break::Incompatible(why)) => incompatible = Some(why),
+                Err(Break::Lost(why)) => {
+                    tracing::debug!(coordinator = coordinator.name, %why, "no session");
+                    let why = format!("coordinator {}: {why}", coordinator.name);
+                    node.contact.send_modify(|contact| contact.offline = Some(why));
+                }
+            }
+        }
+        if node.office().is_none()
+            && let Some(newer) = Box::pin(roster::newer_from_relay(endpoint, &node.roster())).await
+        {
+            tracing::info!("the relay names other coordinators");
+            node.set_roster(newer);
+            continue;
+        }
+        let mut pause = FIRST_PAUSE * (1 << round);
+        if let Some(why) = incompatible {
+            note_incompatible(node, why);
+            pause *= if round == DOUBLINGS_MAX { INCOMPATIBLE_PAUSE_FACTOR } else { 1 };
+        } else if round == 0 {
+            tracing::warn!("no coordinator answers; still trying");
+        }
+        sleep(jitter(pause)).await;
+        round = DOUBLINGS_MAX.min(round + 1);
+    }
+}
+
+fn note_incompatible(node: &Node, why: Incompatible) {
+    if node.contact.borrow().incompatible.as_ref() != Some(&why) {
+        tracing::warn!("{why}. Waiting, and trying again from time to time");
+    }
+    node.contact
+        .send_modify(|contact| (contact.offline, contact.incompatible) = (Some(why.to_string()), Some(why)));
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(limit, step).await.unwrap_or(Err(Error::Timeout(limit)))
+}
+
+async fn join(
+    node: &Node,
+    endpoint: &Endpoint,
+    coordinator: &Member,
+    dial: Duration,
+) -> Result<Streams, Break> {
+    let connection = within(dial, endpoint.connect(&coordinator.peer, alpn::SESSION)).await?;
+    let (mut send, receive) = connection.open().await?;
+    let mut receive = BufReader::new(receive);
+    let join = Join { build: node.build.clone(), invitation: node.role.invitation() };
+    write_frame(&mut send, &ToCoordinator::Join(join)).await?;
+    loop {
+        match within(WELCOME_TIMEOUT, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await? {
+            ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+            ToRunner::Incompatible(why) => return Err(why.into()),
+            ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| (send, receive)),
+            _ => {}
+        }
+    }
+}
+
+fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome) -> Result<(), Break> {
+    let (expected, found) = (node.roster().first_key(), roster.first_key());
+    if !roster.descends_from(expected) {
+        return Err(Refusal::WrongGrid { expected, found }.into());
+    }
+    tracing::debug!(protocol, release = build.release, "welcomed");
+    node.set_roster(*roster);
+    node.contact.send_modify(|contact| {
+        (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())));
+        (contact.incompatible, contact.coordinator) = (None, Some(build));
+    });
+    Ok(())
+}
+
+async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Result<Infallible, Break> {
+    let (send, mut receive) = streams;
+    // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
+    let (outbox, queued) = mpsc::unbounded_channel();
+    let listen = async {
+        loop {
+            let silence_max = node.beat() * Welcome::BEATS_MISSED_MAX;
+            let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
+            obey(node, endpoint, &outbox, message)?;
+        }
+    };
+    tokio::select! {
+        biased;
+        broken = listen => broken,
+        broken = speak(node, send, queued) => broken,
+    }
+}
+
+fn obey(
+    node: &Arc<Node>,
+    endpoint: &Endpoint,
+    outbox: &mpsc::UnboundedSender<ToCoordinator>,
+    message: ToRunner,
+) -> Result<(), Break> {
+    match message {
+        ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+        ToRunner::Incompatible(why) => return Err(why.into()),
+        ToRunner::Welcome(welcome) => accept(node, welcome)?,
+        ToRunner::Beat(beat) => node.contact.send_modify(|contact| contact.beat = beat),
+        ToRunner::TakeInventory => {
+            node.programs.clear();
+            node.agenda.take_inventory(endpoint.peer(), &node.shelf, outbox.clone());
+        }
+        ToRunner::Assign { assignment, ticket } => {
+            let run =
+                |assignment, ticket, news| Attempt::new(node.clone(), assignment, ticket, news).see_through();
+            node.agenda.assign(*assignment, *ticket, run);
+        }
+        ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
+        ToRunner::Renewed(ticket) => node.agenda.renew(*ticket),
+        ToRunner::Prefetch { prefetch, ticket } => node.agenda.prefetch(*ticket.clone(), || {
+            let stash = node.shelf.begin_prefetch(&prefetch);
+            prefetch::run(node.clone(), *prefetch, *ticket, stash)
+        }),
+        ToRunner::End(attempt) => {
+            node.agenda.end(attempt);
+            node.shelf.end_prefetch(attempt);
+        }
+        ToRunner::Forget(job) => {
+            node.agenda.forget(job);
+            node.programs.forget(job);
+            node.shelf.forget(job);
+            node.office().inspect(|office| office.forget(job));
+        }
+        ToRunner::Discard { job, task } => {
+            if let Some(output) = node.shelf.get(job, task) {
+                node.shelf.discard(&output);
+                // Deleting a large file blocks.
+                tokio::task::spawn_blocking(move || drop(output));
+            }
+        }
+        ToRunner::Released => node.contact.send_modify(|contact| contact.released = true),
+    }
+    Ok(())
+}
+
+async fn speak(
+    node: &Node,
+    mut send: SendStream,
+    mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
+) -> Result<Infallible, Break> {
+    loop {
+        let first = timeout(node.beat(), queued.recv()).await.ok().flatten();
+        let mut batch = Vec::from(encode_frame(&first.unwrap_or(ToCoordinator::Beat)));
+        while batch.len() < BATCH_BYTES
+            && let Ok(message) = queued.try_recv()
+        {
+            batch.extend_from_slice(&encode_frame(&message));
+        }
+        AsyncWriteExt::write_all(&mut send, &batch).await.map_err(Error::from)?;
+    }
+}

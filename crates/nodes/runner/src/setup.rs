@@ -1,0 +1,150 @@
+//! What a runner is made from.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use assay_commitment::{Hash, SecretKey};
+use assay_net::{Endpoint, Limiter};
+use assay_program::Catalog;
+use assay_protocol::{Invitation, Member, Peer, Roster};
+
+use crate::Office;
+
+pub struct Setup {
+    /// The endpoint's own key.
+    pub key: SecretKey,
+    pub endpoint: Endpoint,
+    /// The runner owns `shelf` and `scratch` in here. It empties `scratch` when it starts.
+    pub dir: PathBuf,
+    pub catalog: Arc<dyn Catalog>,
+    pub role: Role,
+    pub limits: Limits,
+    /// All of a worker's bytes to and from peers pass these. A notary's do unless the peer is a notary too.
+    pub up: Limiter,
+    pub down: Limiter,
+    #[cfg(feature = "lab")]
+    pub mischief: Option<Arc<dyn crate::Mischief>>,
+}
+
+impl Setup {
+    /// With the role's default limits, and no cap on the link.
+    pub fn new(
+        key: SecretKey,
+        endpoint: Endpoint,
+        dir: PathBuf,
+        catalog: Arc<dyn Catalog>,
+        role: Role,
+    ) -> Self {
+        let limits = match role {
+            Role::Worker(_) => Limits::worker(),
+            Role::Notary { .. } => {
+                Limits::notary(std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
+            }
+        };
+        Self {
+            key,
+            endpoint,
+            dir,
+            catalog,
+            role,
+            limits,
+            up: Limiter::default(),
+            down: Limiter::default(),
+            #[cfg(feature = "lab")]
+            mischief: None,
+        }
+    }
+}
+
+pub enum Role {
+    Worker(Invitation),
+    Notary { roster: Roster, office: Arc<dyn Office> },
+}
+
+impl Role {
+    /// As much of the roster as is known before the first welcome.
+    pub(crate) fn first_roster(&self) -> Roster {
+        match self {
+            Self::Notary { roster, .. } => roster.clone(),
+            Self::Worker(invitation) => {
+                let member = |peer: &Peer| Member {
+                    name: format!("{:.10}", peer.id),
+                    peer: peer.clone(),
+                    url: String::new(),
+                };
+                Roster {
+                    grid_key: invitation.grid_key,
+                    relay: invitation.relay.clone(),
+                    coordinators: invitation.coordinators.iter().map(member).collect(),
+                    notaries: Vec::new(),
+                    changes: Default::default(),
+                }
+            }
+        }
+    }
+
+    pub(crate) fn invitation(&self) -> Option<Hash> {
+        match self {
+            Self::Worker(invitation) => Some(invitation.secret),
+            Self::Notary { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// How many kernels run at once.
+    pub cores: u32,
+    /// For each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
+    pub memory_bytes: u64,
+    /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
+    pub disk_bytes: u64,
+    /// How many peers may be connected to fetch from us.
+    pub connections: usize,
+    /// What all peers together can make us buffer, beyond a little for each connection.
+    pub buffer_bytes: u64,
+    /// How long an unused connection is kept, in case another task wants the same holder.
+    pub linger: Duration,
+}
+
+impl Limits {
+    pub fn worker() -> Self {
+        Self {
+            cores: 1,
+            memory_bytes: 1_000_000_000,
+            disk_bytes: 20_000_000_000,
+            // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
+            connections: 2048,
+            buffer_bytes: 64 << 20,
+            // Keeping a connection for this long costs a fifth as much as making it again.
+            linger: Duration::from_secs(25),
+        }
+    }
+
+    /// The limits of a notary that uses this many cores.
+    pub fn notary(cores: u32) -> Self {
+        Self {
+            cores,
+            disk_bytes: u64::MAX,
+            connections: 32_768,
+            // Half is for bytes in flight, which is what a core can send in a third of a second. With much more, a busy
+            // notary falls seconds behind with its readers' acknowledgements, and its heartbeats wait in the same queue.
+            buffer_bytes: u64::from(cores) * (64 << 20),
+            ..Self::worker()
+        }
+    }
+
+    pub(crate) fn kernel_bytes(&self) -> usize {
+        usize::try_from(self.memory_bytes / 2).unwrap_or(usize::MAX)
+    }
+
+    /// What a kernel may write before it spills. Growing buffers take up to twice this.
+    pub(crate) fn sink_bytes(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
+    /// What is kept in memory of fetched pieces, and as much again of outputs. It stops growing at four cores,
+    /// since the page cache serves a large machine nearly as well.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        self.memory_bytes / 8 * u64::from(self.cores.clamp(1, 4))
+    }
+}

@@ -1,0 +1,282 @@
+//! An output while its kernel writes it: thousands of pieces, appended to in any order.
+//!
+//! Each piece has a buffer. When together they grow too large, all are emptied into one scratch file, from
+//! which the pieces are put in order at the end. Bytes are hashed before they touch the disk, so a disk that
+//! changes them can lose the output, but cannot make us sign a wrong root.
+//!
+//! Some kernels send the same bytes to many consumers, as in an all-pairs comparison or a broadcast join. A long write that
+//! repeats the one before it is stored once, so such a shuffle takes about as much disk as its input.
+
+use std::{
+    fs::File,
+    io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
+
+use assay_commitment::{Hash, Piece, PieceRef, PieceTable};
+use assay_dataflow::TaskId;
+use assay_program::{Fault, Sink};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    Output, Rack, Shelf, WRITE_BYTES,
+    budget::Lease,
+    record::{LAYOUT_RANGES_MAX, Label},
+};
+
+pub struct Draft<'a> {
+    shelf: &'a Shelf,
+    stopped: &'a CancellationToken,
+    buffers: Vec<Vec<u8>>,
+    bytes: u64,
+    bytes_max: u64,
+    /// When `bytes` passes this, it is time to look up from copying.
+    next_stop: u64,
+    /// The sum of the buffers' lengths.
+    buffered_bytes: u64,
+    /// The piece whose buffer was last written to.
+    last_buffered: usize,
+    spill: Option<Spill>,
+    fault: Option<Fault>,
+}
+
+struct Spill {
+    file: BufWriter<File>,
+    bytes: u64,
+    lease: Lease,
+    pieces: Vec<Spilled>,
+    /// The latest write that was repeated, and where in the file it is.
+    repeated: (Vec<u8>, Range<u64>),
+}
+
+impl Spill {
+    /// Moves a piece's buffer to the file.
+    fn append(&mut self, piece: usize, buffer: &[u8]) -> io::Result<()> {
+        if !buffer.is_empty() {
+            self.file.write_all(buffer)?;
+            self.pieces[piece].push(buffer, self.bytes..self.bytes + buffer.len() as u64);
+            self.bytes += buffer.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default)]
+struct Spilled {
+    hasher: blake3::Hasher,
+    runs: Vec<Range<u64>>,
+}
+
+impl Spilled {
+    fn push(&mut self, bytes: &[u8], run: Range<u64>) {
+        self.hasher.update(bytes);
+        self.runs.push(run);
+    }
+}
+
+/// The lengths of writes that are stored once if they are repeated. A shorter one is not worth a seek, and a longer one
+/// would take too much memory to remember.
+const REPEAT_BYTES: RangeInclusive<usize> = (16 << 10)..=(1 << 20);
+/// How often a kernel learns that its attempt was ended.
+const STOP_CHECK_BYTES: u64 = 256 << 10;
+
+impl<'a> Draft<'a> {
+    pub fn new(shelf: &'a Shelf, pieces: u32, bytes_max: u64, stopped: &'a CancellationToken) -> Self {
+        let buffers = vec![Vec::new(); pieces as usize];
+        Self {
+            shelf,
+            stopped,
+            buffers,
+            bytes: 0,
+            bytes_max,
+            next_stop: 0,
+            buffered_bytes: 0,
+            last_buffered: 0,
+            spill: None,
+            fault: None,
+        }
+    }
+
+    /// The first write that was refused.
+    pub fn fault(&mut self) -> Option<Fault> {
+        self.fault.take()
+    }
+
+    pub fn shelve(mut self, rack: &Rack, task: TaskId, made_from: Hash) -> io::Result<Arc<Output>> {
+        let shelf = self.shelf;
+        if self.spill.is_none() {
+            let pieces = self.buffers.into_iter().map(|buffer| Piece::from_bytes(buffer.into_boxed_slice()));
+            return shelf.put(rack, task, Some(made_from), pieces.collect());
+        }
+        self.empty_buffers()?;
+        let Spill { file, pieces, bytes: distinct_bytes, lease: _lease, .. } =
+            self.spill.expect("it has spilled");
+        let name = |Spilled { hasher, .. }: &Spilled| PieceRef {
+            hash: hasher.finalize().into(),
+            bytes: hasher.count(),
+        };
+        let table = Arc::new(PieceTable(pieces.iter().map(name).collect()));
+        // Contiguous pieces are quicker to read, so the file is kept as it is only if that halves the output.
+        let is_kept_as_is = distinct_bytes <= self.bytes / 2
+            && pieces.iter().map(|piece| piece.runs.len()).sum::<usize>() <= LAYOUT_RANGES_MAX;
+        let layout = is_kept_as_is.then(|| pieces.iter().map(|piece| piece.runs[..].into()).collect());
+        let label = Label { job: rack.job, task, made_from: Some(made_from), table, omitted: 0, layout };
+
+        let (mut from, mut window) = (file.into_inner()?, vec![0; WRITE_BYTES]);
+        let put_in_order = |to: &mut dyn Write| {
+            if is_kept_as_is {
+                return from.rewind().and_then(|()| io::copy(&mut from, to)).map(drop);
+            }
+            for run in pieces.iter().flat_map(|piece| &piece.runs) {
+                from.seek(SeekFrom::Start(run.start))?;
+                for start in run.clone().step_by(WRITE_BYTES) {
+                    let window = &mut window[..(run.end - start).min(WRITE_BYTES as u64) as usize];
+                    from.read_exact(window).and_then(|()| to.write_all(window))?;
+                }
+            }
+            Ok(())
+        };
+        let (file, offset) = shelf.write(rack, &label, put_in_order)?;
+        Ok(rack.insert(Output::new(label, file, offset, Vec::new(), None)))
+    }
+
+    #[cold]
+    fn look_up(&mut self) -> Result<(), Fault> {
+        if self.bytes > self.bytes_max {
+            return Err(Fault::Rejected(format!("the task wrote more than its {} bytes", self.bytes_max)));
+        }
+        if self.stopped.is_cancelled() {
+            return Err(io::Error::other("the attempt was ended").into());
+        }
+        if self.buffered_bytes > self.shelf.sink_bytes() {
+            self.empty_buffers()?;
+        }
+        self.next_stop = self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.shelf.sink_bytes()));
+        Ok(())
+    }
+
+    fn empty_buffers(&mut self) -> io::Result<()> {
+        (0..self.buffers.len()).try_for_each(|piece| self.empty_buffer(piece).map(drop))
+    }
+
+    fn empty_buffer(&mut self, piece: usize) -> io::Result<&mut Spill> {
+        let spill = match &mut self.spill {
+            Some(spill) => spill,
+            none => none.insert(Spill {
+                file: BufWriter::with_capacity(WRITE_BYTES, tempfile::tempfile_in(self.shelf.scratch())?),
+                bytes: 0,
+                lease: self.shelf.lease_disk(0)?,
+                pieces: vec![Spilled::default(); self.buffers.len()],
+                repeated: Default::default(),
+            }),
+        };
+        let buffer = std::mem::take(&mut self.buffers[piece]);
+        self.buffered_bytes -= buffer.len() as u64;
+        spill.lease.absorb(self.shelf.lease_disk(buffer.len() as u64)?);
+        spill.append(piece, &buffer).map(|()| spill)
+    }
+
+    /// If `bytes` repeat the previous write, adds them to `piece` without storing them again, and returns true.
+    fn add_if_repeated(&mut self, piece: usize, bytes: &[u8]) -> io::Result<bool> {
+        if self.spill.as_ref().is_none_or(|spill| spill.repeated.0 != bytes) {
+            if !self.buffers[self.last_buffered].ends_with(bytes) {
+                return Ok(false);
+            }
+            let spill = self.empty_buffer(self.last_buffered)?;
+            spill.repeated = (bytes.to_vec(), spill.bytes - bytes.len() as u64..spill.bytes);
+        }
+        let spill = self.empty_buffer(piece)?;
+        spill.pieces[piece].push(bytes, spill.repeated.1.clone());
+        Ok(true)
+    }
+
+    /// Keeps the fault, and gives the kernel one of the same kind to return.
+    #[cold]
+    fn refuse(&mut self, fault: Fault) -> Fault {
+        match self.fault.get_or_insert(fault) {
+            Fault::Rejected(why) => Fault::Rejected(why.clone()),
+            Fault::Local(error) => Fault::Local(error.kind().into()),
+        }
+    }
+}
+
+impl Sink for Draft<'_> {
+    fn is_wanted(&self) -> bool {
+        !self.stopped.is_cancelled()
+    }
+
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        if self.fault.is_some() || piece as usize >= self.buffers.len() {
+            return Err(self.refuse(Fault::Rejected(format!("the task has no piece {piece} to write to"))));
+        }
+        let piece = piece as usize;
+        let is_added = REPEAT_BYTES.contains(&bytes.len())
+            && self.add_if_repeated(piece, bytes).map_err(|error| self.refuse(error.into()))?;
+        if !is_added {
+            self.buffers[piece].extend_from_slice(bytes);
+            self.buffered_bytes += bytes.len() as u64;
+            self.last_buffered = piece;
+        }
+        self.bytes += bytes.len() as u64;
+        if self.bytes > self.next_stop {
+            self.look_up().map_err(|fault| self.refuse(fault))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_dataflow::JobId;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Limits;
+
+    const JOB: JobId = JobId(1);
+    const TASK: TaskId = TaskId::new(0, 0);
+    const PIECES: u32 = 5;
+
+    /// Each write is to a piece, of a block that its seed and length decide. Returns the bytes of disk that the output takes,
+    /// having read it back from there, also after a restart.
+    fn shelve_and_read_back(writes: &[(u32, u8, usize)]) -> u64 {
+        let (dir, limits) =
+            (tempfile::tempdir().unwrap(), Limits { memory_bytes: 1 << 20, ..Limits::worker() });
+        let (shelf, stopped) = (Shelf::open(dir.path(), &limits).unwrap(), CancellationToken::new());
+        let (mut draft, mut expected) =
+            (Draft::new(&shelf, PIECES, u64::MAX, &stopped), vec![Vec::new(); PIECES as usize]);
+        for &(piece, seed, length) in writes {
+            let mut block = vec![0; length];
+            blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut block);
+            draft.write(piece, &block).and(Sink::write(&mut expected, piece, &block)).unwrap();
+        }
+        draft.shelve(&shelf.rack(JOB), TASK, Hash([0; 32])).unwrap();
+        for shelf in [&shelf, &Shelf::open(dir.path(), &limits).unwrap()] {
+            for (piece, expected) in shelf.get(JOB, TASK).unwrap().pieces().unwrap().iter().zip(&expected) {
+                let (mut tail, middle) = (Vec::new(), expected.len() / 2);
+                piece.reader_at(middle as u64).read_to_end(&mut tail).unwrap();
+                assert!(piece.name() == PieceRef::of(expected) && tail == expected[middle..]);
+            }
+        }
+        shelf.usage().1
+    }
+
+    #[test]
+    fn a_block_that_is_written_to_every_piece_is_stored_once() {
+        let writes: Vec<_> =
+            (0..10).flat_map(|seed| (0..PIECES).map(move |piece| (piece, seed, 50_000))).collect();
+        assert!(shelve_and_read_back(&writes) < 600_000);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn repeats_never_change_a_piece(
+            runs in prop::collection::vec((0..2u8, prop::sample::select(&[1, 20_000, 40_001][..]), prop::collection::vec(0..PIECES, 1..9)), 0..12)
+        ) {
+            let writes = runs.iter().flat_map(|(seed, length, pieces)| pieces.iter().map(|&piece| (piece, *seed, *length)));
+            shelve_and_read_back(&writes.collect::<Vec<_>>());
+        }
+    }
+}

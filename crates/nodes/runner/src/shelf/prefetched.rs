@@ -1,0 +1,60 @@
+//! What a worker has prefetched of jobs' inputs. The notaries have all of it, so it gives way to anything that needs the disk.
+
+use std::sync::Arc;
+
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use assay_protocol::{AttemptId, Prefetch};
+
+use super::{Shelf, Stash};
+use crate::Input;
+
+/// The pieces of one prefetch.
+pub(super) struct Prefetched {
+    pub job: JobId,
+    attempt: AttemptId,
+    kind: Input,
+    stash: Arc<Stash>,
+}
+
+impl Shelf {
+    /// A place for a prefetch's pieces, which is kept until the prefetch or its job ends.
+    pub fn begin_prefetch(&self, prefetch: &Prefetch) -> Arc<Stash> {
+        let (&Prefetch { job, attempt, item, .. }, stash) = (prefetch, Arc::new(Stash::on_disk()));
+        self.prefetched.lock().unwrap().push(Prefetched {
+            job,
+            attempt,
+            kind: item.into(),
+            stash: stash.clone(),
+        });
+        stash
+    }
+
+    /// Deletes what this attempt prefetched, if it was a prefetch.
+    pub fn end_prefetch(&self, attempt: AttemptId) {
+        self.drop_prefetches(|prefetched| prefetched.attempt == attempt);
+    }
+
+    /// The stash into which this part or attachment was prefetched.
+    pub fn prefetched(&self, job: JobId, kind: Input, name: PieceRef) -> Option<Arc<Stash>> {
+        let all = self.prefetched.lock().unwrap();
+        let found = all.iter().find(|it| (it.job, it.kind) == (job, kind) && it.stash.get(name).is_some());
+        found.map(|it| it.stash.clone())
+    }
+
+    /// Deletes the oldest prefetch that no attempt is using. Returns whether there was one.
+    pub(super) fn evict_prefetched(&self) -> bool {
+        let mut all = self.prefetched.lock().unwrap();
+        let evicted = all.iter().position(|it| Arc::strong_count(&it.stash) == 1).map(|at| all.remove(at));
+        drop(all);
+        evicted.is_some()
+    }
+
+    pub(super) fn drop_prefetches(&self, is_over: impl Fn(&Prefetched) -> bool) {
+        let over: Vec<_> = self.prefetched.lock().unwrap().extract_if(.., |it| is_over(it)).collect();
+        if !over.is_empty() {
+            // Deleting a large file blocks.
+            tokio::task::spawn_blocking(move || drop(over));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Peers with good tickets, who try to fill a holder's memory.
+
+use std::{
+    env,
+    io::{BufRead, BufReader, Write},
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commitment::{Hash, PieceRef, SecretKey};
+use assay_net::{Config, Connection, Endpoint, RecvStream, encode_frame};
+use assay_protocol::{Duty, Invitation, Peer};
+use futures::future::{join_all, select_all};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    commit_rules::query,
+    grid::{HANG, bind, new_key},
+    *,
+};
+use crate::{
+    Limits, Role, Runner, Setup,
+    peer::{ALPN, BATCH_MAX, Place, Query, Want},
+};
+
+const BUFFER_BYTES: u64 = 16 << 20;
+/// For 30 connections, and the allocator's waste.
+const SLACK_BYTES: u64 = 48 << 20;
+/// Tells a copy of the test program that it is the holder, and which.
+const HOLDER: &str = "ASSAY_TEST_HOLDER";
+
+fn limits() -> Limits {
+    Limits { buffer_bytes: BUFFER_BYTES, ..Limits::worker() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it() {
+    if let Ok(papers) = env::var(HOLDER) {
+        return be_holder(&papers).await;
+    }
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, part) = (grid.worker().await, noise(0, toy::OUTPUT_BYTES_MAX as usize));
+    grid.map(&mut mapper, 0, &part).await;
+    let mut holder = Apart::start(&grid, mapper);
+    let (_, _session, inventory) = grid.admit().await;
+    let before = holder.resident_bytes();
+
+    let place = Place::Output { task: MAPPER, piece: REDUCER.index };
+    let want = Want { place, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
+    let _hoards = join_all((0..6).map(|_| ask_and_never_read(&grid, &inventory.peer, want))).await;
+    for _ in 0..20 {
+        sleep(Duration::from_millis(200)).await;
+        let grown = holder.resident_bytes().saturating_sub(before);
+        assert!(grown < BUFFER_BYTES + SLACK_BYTES, "the holder has grown by {grown} bytes");
+    }
+
+    // The longest query does not fit in what each connection has to itself.
+    let (me, absent) = (new_key(), Want { place, name: PieceRef::of(&[]) });
+    for absentees in [0, BATCH_MAX - 1] {
+        let wants = Query::Pieces([vec![want], vec![absent; absentees]].concat());
+        let ticket = grid.ticket(&me, REDUCER, Duty::Produce);
+        let answer = timeout(HANG, query(&me, &inventory.peer, &ticket, &wants)).await.unwrap();
+        assert!(answer.unwrap().len() as u64 > want.name.bytes);
+    }
+}
+
+/// All the requests that one key may have open, each for 100 MB.
+async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: Want) -> (Endpoint, Vec<RecvStream>) {
+    let key = new_key();
+    // A download limit makes for small windows, which keep the test's own memory down.
+    let endpoint = Endpoint::bind(&Config { download: Some(1), ..Config::loopback() }, &key).await.unwrap();
+    let ticket = grid.ticket(&key, REDUCER, Duty::Produce);
+    let request = [encode_frame(&ticket), encode_frame(&Query::Pieces(vec![want; 256]))].concat();
+    let mut unread = Vec::new();
+    for _ in 0..5 {
+        let connection = endpoint.connect(holder, ALPN).await.unwrap();
+        let ask = async {
+            while let Ok((mut send, receive)) = connection.open().await {
+                unread.push(receive);
+                let _ = send.write_all(&request).await;
+            }
+        };
+        // It goes on until the holder takes no more.
+        let _ = timeout(Duration::from_millis(500), ask).await;
+    }
+    (endpoint, unread)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reader) = (grid.worker().await, grid.worker_with(limits()).await);
+    let mut sources = map_all(&grid, &mut mapper).await;
+    let (honest, mut enemies) = (sources.clone(), Vec::new());
+    for source in &mut sources {
+        let endpoint = bind(&new_key()).await;
+        source.holders = vec![endpoint.peer()];
+        enemies.push((endpoint.listen(ALPN, 1), endpoint));
+    }
+    grid.assign(&reader, REDUCER, Duty::Produce, &sources);
+    let floods = enemies.iter_mut().map(|(listener, _)| {
+        Box::pin(async { flood_behind_a_silent_stream(listener.accept().await.unwrap()).await })
+    });
+    let (why, ..) = timeout(HANG, select_all(floods)).await.unwrap();
+    assert!(why.contains("more than was asked for"), "{why}");
+
+    reader.tell_sources(&honest);
+    reader.expect_output(&collected([0, 1, 2])).await;
+}
+
+/// A runner waits for the first stream's ticket, while QUIC buffers the others. Says why the connection ended.
+async fn flood_behind_a_silent_stream(connection: Connection) -> String {
+    let mut streams = Vec::new();
+    for _ in 0..5 {
+        streams.push(connection.open().await.unwrap());
+    }
+    let junk = vec![0; 2 << 20];
+    join_all(streams[1..].iter_mut().map(|(send, _)| send.write_all(&junk))).await;
+    connection.closed().await;
+    format!("{:?}", connection.open().await.err())
+}
+
+/// A worker that has restarted in a process of its own, so that its memory can be weighed.
+struct Apart {
+    process: Child,
+    _dir: tempfile::TempDir,
+}
+
+type Papers = ([u8; 32], PathBuf, Invitation);
+
+impl Apart {
+    fn start(grid: &Grid, Node { runner, key, dir, .. }: Node) -> Self {
+        drop(runner);
+        let papers: Papers = (key.to_bytes(), dir.path().into(), grid.roster.invitation(Hash([0; 32])));
+        let file = dir.path().join("papers");
+        std::fs::write(&file, postcard::to_stdvec(&papers).unwrap()).unwrap();
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["readers_who_never_read", "--nocapture"]).env(HOLDER, file);
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        Self { process: command.spawn().unwrap(), _dir: dir }
+    }
+
+    fn resident_bytes(&mut self) -> u64 {
+        writeln!(self.process.stdin.as_ref().unwrap()).unwrap();
+        let line = BufReader::new(self.process.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        line.parse().expect(&line)
+    }
+}
+
+/// Answers each line of its input with its resident size, and ends when the input does.
+async fn be_holder(papers: &str) {
+    let (key, dir, invitation): Papers = postcard::from_bytes(&std::fs::read(papers).unwrap()).unwrap();
+    let (key, toy) = (SecretKey::from_bytes(key), Arc::new(toy::Toy::default()));
+    let setup = Setup::new(key.clone(), bind(&key).await, dir, toy, Role::Worker(invitation));
+    let _runner = Runner::start(Setup { limits: limits(), ..setup }).await.unwrap();
+    for _ in std::io::stdin().lines() {
+        eprintln!("{}", memory_stats::memory_stats().unwrap().physical_mem);
+    }
+}

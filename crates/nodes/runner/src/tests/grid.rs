@@ -1,0 +1,334 @@
+//! The harness: real runners on loopback, with the test playing both coordinators.
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_commitment::{Hash, Piece, PieceTable, SecretKey, Signed};
+use assay_dataflow::{JobId, TaskId};
+use assay_net::{Config, Connection, Endpoint, Limiter, Listener, read_frame, write_frame};
+use assay_protocol::{
+    Answer, Assignment, AttemptId, Duty, Inventory, Member, Missing, Peer, Report, Roster, Source, Table,
+    Ticket, ToCoordinator, ToRunner, Welcome, alpn,
+};
+use tempfile::TempDir;
+use tokio::{sync::mpsc, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::toy::{self, Drawer, Toy};
+use crate::{Limits, Role, Runner, Setup};
+
+pub const JOB: JobId = JobId(7);
+/// The grid's clock, which is decades from that of the machine.
+pub const TIME: u64 = 1_000_000;
+const BEAT: Duration = Duration::from_millis(500);
+/// Only turns a hang into a failure.
+pub const HANG: Duration = Duration::from_secs(120);
+
+pub struct Grid {
+    pub key: SecretKey,
+    pub roster: Roster,
+    pub drawer: Arc<Drawer>,
+    coordinators: [(Endpoint, Listener); 2],
+    attempts: AtomicU64,
+    /// The upload limit of the next runner.
+    upload: Option<u64>,
+}
+
+/// A runner, and the coordinator's end of its session.
+pub struct Node {
+    pub runner: Runner,
+    pub key: SecretKey,
+    pub inventory: Inventory,
+    pub coordinator: usize,
+    pub dir: TempDir,
+    toy: Toy,
+    session: Session,
+}
+
+pub struct Session {
+    connection: Connection,
+    down: mpsc::UnboundedSender<ToRunner>,
+    up: mpsc::UnboundedReceiver<ToCoordinator>,
+    _pump: AbortOnDropHandle<()>,
+}
+
+pub fn new_key() -> SecretKey {
+    SecretKey::from_bytes(rand::random())
+}
+
+pub async fn bind(key: &SecretKey) -> Endpoint {
+    Endpoint::bind(&Config::loopback(), key).await.unwrap()
+}
+
+pub fn noise(seed: u32, bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut noise);
+    noise
+}
+
+/// So little memory that every piece goes through the disk.
+pub fn cramped() -> Limits {
+    Limits { memory_bytes: 80_000, ..Limits::worker() }
+}
+
+impl Grid {
+    /// The grid, and its one notary.
+    pub async fn start() -> (Self, Node) {
+        let coordinators = [bind(&new_key()).await, bind(&new_key()).await].map(|endpoint| {
+            let listener = endpoint.listen(alpn::SESSION, 64);
+            (endpoint, listener)
+        });
+        let (key, notary_key) = (new_key(), new_key());
+        let notary = bind(&notary_key).await;
+        let member =
+            |endpoint: &Endpoint| Member { name: "node".into(), peer: endpoint.peer(), url: String::new() };
+        let roster = Roster {
+            changes: Default::default(),
+            grid_key: key.id(),
+            relay: None,
+            coordinators: coordinators.iter().map(|(endpoint, _)| member(endpoint)).collect(),
+            notaries: vec![member(&notary)],
+        };
+        let drawer = Arc::new(Drawer {
+            key: notary_key.clone(),
+            parts: Default::default(),
+            tables: Default::default(),
+        });
+        let role = Role::Notary { roster: roster.clone(), office: drawer.clone() };
+        let mut grid = Self { key, roster, drawer, coordinators, attempts: AtomicU64::new(0), upload: None };
+        let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary(4)).await;
+        (grid, notary)
+    }
+
+    pub async fn worker(&mut self) -> Node {
+        self.worker_with(Limits::worker()).await
+    }
+
+    pub async fn worker_with(&mut self, limits: Limits) -> Node {
+        self.worker_from(new_key(), TempDir::new().unwrap(), limits).await
+    }
+
+    pub async fn worker_with_upload(&mut self, bytes_per_second: u64) -> Node {
+        self.upload = Some(bytes_per_second);
+        self.worker().await
+    }
+
+    /// Crashes a worker, and starts it again on its folder.
+    pub async fn restart(&mut self, Node { runner, key, dir, .. }: Node) -> Node {
+        drop(runner);
+        self.worker_from(key, dir, Limits::worker()).await
+    }
+
+    async fn worker_from(&mut self, key: SecretKey, dir: TempDir, limits: Limits) -> Node {
+        let (endpoint, role) = (bind(&key).await, Role::Worker(self.roster.invitation(Hash([0; 32]))));
+        self.launch(key, endpoint, dir, role, limits).await
+    }
+
+    async fn launch(
+        &mut self,
+        key: SecretKey,
+        endpoint: Endpoint,
+        dir: TempDir,
+        role: Role,
+        limits: Limits,
+    ) -> Node {
+        let toy = Toy::default();
+        let setup = Setup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
+        let runner =
+            Runner::start(Setup { limits, up: Limiter::new(self.upload.take()), ..setup }).await.unwrap();
+        let (coordinator, session, inventory) = self.admit().await;
+        Node { runner, key, inventory, coordinator, dir, toy, session }
+    }
+
+    /// Ends a runner's session, and lets it find another.
+    pub async fn fail_over(&mut self, node: &mut Node) {
+        node.session.connection.close("this coordinator has crashed");
+        (node.coordinator, node.session, node.inventory) = self.admit().await;
+    }
+
+    /// Welcomes the next runner that dials.
+    pub async fn admit(&mut self) -> (usize, Session, Inventory) {
+        loop {
+            let [(_, first), (_, second)] = &mut self.coordinators;
+            let (coordinator, connection) = tokio::select! {
+                connection = first.accept() => (0, connection.unwrap()),
+                connection = second.accept() => (1, connection.unwrap()),
+            };
+            let mut session = Session::over(connection);
+            let _ = session.down.send(ToRunner::Welcome(Welcome {
+                protocol: assay_protocol::PROTOCOLS.newest,
+                build: assay_protocol::Build::current([]),
+                roster: self.roster.clone().into(),
+                beat: BEAT,
+                time: TIME,
+            }));
+            let _ = session.down.send(ToRunner::TakeInventory);
+            // On a busy machine a runner may have tired of this dial already.
+            if let Some(ToCoordinator::Inventory(inventory)) = session.up.recv().await {
+                return (coordinator, session, inventory);
+            }
+        }
+    }
+
+    pub fn assignment(&self, task: TaskId, duty: Duty, sources: &[Source]) -> Assignment {
+        Assignment {
+            job: JOB,
+            task,
+            attempt: AttemptId(self.attempts.fetch_add(1, Relaxed)),
+            duty,
+            pipeline: toy::pipeline(),
+            sources: Arc::new(sources.to_vec()),
+            replaces: None,
+            tally_round: 0,
+            diagnose: false,
+            is_judged: false,
+            attachment_holders: Vec::new(),
+        }
+    }
+
+    pub fn ticket(&self, bearer: &SecretKey, task: TaskId, duty: Duty) -> Signed<Ticket> {
+        self.key.sign(self.assignment(task, duty, &[]).ticket(bearer.id(), TIME))
+    }
+
+    pub fn assign(&self, to: &Node, task: TaskId, duty: Duty, sources: &[Source]) -> AttemptId {
+        let assignment = Box::new(self.assignment(task, duty, sources));
+        let (attempt, ticket) =
+            (assignment.attempt, Box::new(self.key.sign(assignment.ticket(to.key.id(), TIME))));
+        to.tell(ToRunner::Assign { assignment, ticket });
+        attempt
+    }
+
+    pub fn upload(&self, index: u32, part: &[u8]) -> Source {
+        let part = Piece::from_bytes(part.to_vec());
+        let table = PieceTable(vec![part.name()]);
+        self.drawer.parts.lock().unwrap().insert(part.name(), part);
+        Source { index, root: table.root(), table: Some(table), holders: Vec::new() }
+    }
+
+    /// Has a worker run one mapper, and returns its output as the consumers would be told of it.
+    pub async fn map(&self, worker: &mut Node, index: u32, part: &[u8]) -> Source {
+        let attempt = self.assign(worker, TaskId::new(0, index), Duty::Produce, &[self.upload(index, part)]);
+        let root = worker.answer().await.commitment.body.root;
+        worker.tell(ToRunner::End(attempt));
+        Source { index, root, table: None, holders: vec![worker.peer()] }
+    }
+}
+
+impl Session {
+    fn over(connection: Connection) -> Self {
+        let ((down, mut to_runner), (from_runner, up)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let accepting = connection.clone();
+        let pump = tokio::spawn(async move {
+            let Ok((mut send, mut receive)) = accepting.accept().await else { return };
+            let listen = async {
+                while let Ok(message) = read_frame(&mut receive, 1 << 20).await {
+                    if !matches!(message, ToCoordinator::Beat | ToCoordinator::Join(_)) {
+                        let _ = from_runner.send(message);
+                    }
+                }
+            };
+            let speak = async {
+                loop {
+                    let message = timeout(BEAT / 2, to_runner.recv()).await.ok().flatten();
+                    let _ = write_frame(&mut send, &message.unwrap_or(ToRunner::Beat(BEAT))).await;
+                }
+            };
+            tokio::select! { () = listen => {}, () = speak => {} }
+        });
+        Self { connection, down, up, _pump: AbortOnDropHandle::new(pump) }
+    }
+}
+
+impl Node {
+    pub fn peer(&self) -> Peer {
+        self.inventory.peer.clone()
+    }
+
+    pub fn tell(&self, message: ToRunner) {
+        self.session.down.send(message).unwrap();
+    }
+
+    pub fn tell_sources(&self, sources: &[Source]) {
+        self.tell(ToRunner::Sources { job: JOB, stage: 0, sources: Arc::new(sources.to_vec()) });
+    }
+
+    async fn any_report(&mut self) -> Report {
+        match timeout(HANG, self.session.up.recv()).await {
+            Ok(Some(ToCoordinator::Report(report))) => report,
+            other => panic!("expected a report, and got {other:?}"),
+        }
+    }
+
+    /// The next report that is not of progress.
+    pub async fn report(&mut self) -> Report {
+        loop {
+            match self.any_report().await {
+                Report::Progress(_) => {}
+                report => return report,
+            }
+        }
+    }
+
+    /// What the attempt next says that it lacks. Any other kind of report is a failure.
+    pub async fn next_progress(&mut self, attempt: AttemptId) -> Missing {
+        loop {
+            let Report::Progress(reports) = self.any_report().await else { panic!("the attempt went on") };
+            if let Some(report) = reports.into_iter().find(|report| report.attempt == attempt) {
+                return report.missing;
+            }
+        }
+    }
+
+    /// Waits until the attempt says that it lacks exactly these sources.
+    pub async fn expect_missing(&mut self, attempt: AttemptId, sources: &[u32]) {
+        while !self.next_progress(attempt).await.sources().eq(sources.iter().copied()) {}
+    }
+
+    pub async fn answer(&mut self) -> Answer {
+        match self.report().await {
+            Report::Answer(answer) => *answer,
+            other => panic!("expected an answer, and got {other:?}"),
+        }
+    }
+
+    /// Asserts that the next answer is a reducer's, and has exactly these bytes.
+    pub async fn expect_output(&mut self, bytes: &[u8]) -> Answer {
+        let answer = self.answer().await;
+        assert_eq!(answer.table, Table::Inline(PieceTable(vec![Piece::from_bytes(bytes.to_vec()).name()])));
+        answer
+    }
+
+    pub fn runs(&self) -> usize {
+        self.toy.0.load(Relaxed)
+    }
+
+    pub fn files(&self, folder: &str) -> Vec<PathBuf> {
+        fs::read_dir(self.dir.path().join(folder)).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Changes a bit in every kilobyte of every file, past the first.
+    pub fn rot(&self, folder: &str) {
+        for path in self.files(folder) {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().step_by(1000).skip(1).for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+pub async fn eventually(mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(HANG, wait).await.expect("it never came about");
+}

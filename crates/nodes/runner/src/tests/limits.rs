@@ -1,0 +1,103 @@
+//! What is signed, and what is not, when a task meets a limit.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use assay_commitment::Root;
+use assay_protocol::{Duty, Report};
+
+use super::{grid::cramped, *};
+use crate::Limits;
+
+#[tokio::test]
+async fn little_memory_changes_no_root() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut roomy, mut small) = (grid.worker().await, grid.worker_with(cramped()).await);
+    let roots = |sources: &[Source]| sources.iter().map(|source| source.root).collect::<Vec<_>>();
+    let sources = map_all(&grid, &mut small).await;
+    assert_eq!(roots(&sources), roots(&map_all(&grid, &mut roomy).await));
+
+    let mut reducer = grid.worker_with(cramped()).await;
+    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    reducer.expect_output(&collected([0, 1, 2])).await;
+}
+
+#[tokio::test]
+async fn one_byte_too_many_is_a_rejection_on_every_machine() {
+    let (mut grid, _notary) = Grid::start().await;
+    for limits in [Limits::worker(), cramped()] {
+        let (mut worker, most) = (grid.worker_with(limits).await, toy::OUTPUT_BYTES_MAX as usize);
+        assert_ne!(grid.map(&mut worker, 0, &noise(0, most)).await.root, Root::REJECTED);
+        assert_eq!(grid.map(&mut worker, 0, &noise(0, most + 1)).await.root, Root::REJECTED);
+    }
+}
+
+#[tokio::test]
+async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
+    let (mut grid, _notary) = Grid::start().await;
+    for limits in [Limits::worker(), cramped()] {
+        // In the cramped worker the input fits, and the spill does not.
+        let disk_bytes = if limits.memory_bytes == cramped().memory_bytes { 600_000 } else { 300_000 };
+        let mut worker = grid.worker_with(Limits { disk_bytes, ..limits }).await;
+        for part in [part(0), b"panic".to_vec()] {
+            grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &part)]);
+            assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+        }
+        assert_ne!(grid.map(&mut worker, 0, &noise(0, 1000)).await.root, Root::REJECTED);
+    }
+}
+
+#[tokio::test]
+async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker_with(Limits { disk_bytes: 300_000, ..Limits::worker() }).await;
+    let spill = |kilobytes| [&b"spill"[..], &noise(0, kilobytes)].concat();
+    grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &spill(301))]);
+    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+    for mapper in 0..2 {
+        assert_ne!(grid.map(&mut worker, mapper, &spill(200)).await.root, Root::REJECTED);
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    let waiting = grid.assign(&worker, REDUCER, Duty::Produce, &[]);
+    grid.map(&mut worker, 0, &part(0)).await;
+
+    worker.runner.set_paused(true);
+    assert_eq!(worker.report().await, Report::Cores(0));
+    assert!(matches!(worker.report().await, Report::GaveUp { attempt, .. } if attempt == waiting));
+    worker.runner.set_paused(false);
+    assert_eq!(worker.report().await, Report::Cores(1));
+    grid.map(&mut worker, 1, &part(1)).await;
+}
+
+#[tokio::test]
+async fn a_draining_runner_finishes_what_it_is_given_and_a_new_disk_limit_is_reported_and_kept() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    worker.runner.drain();
+    assert_eq!(worker.report().await, Report::Draining);
+    grid.map(&mut worker, 0, &part(0)).await;
+    worker.runner.set_paused(false);
+    assert_eq!(worker.report().await, Report::Cores(1));
+
+    worker.runner.set_limits(1, Limits::worker().memory_bytes, 1);
+    assert_eq!(worker.report().await, Report::DiskLimit(1));
+    grid.assign(&worker, TaskId::new(0, 1), Duty::Produce, &[grid.upload(1, &part(1))]);
+    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+}
+
+#[tokio::test]
+async fn no_more_kernels_run_at_once_than_there_are_cores() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker_with(Limits { cores: toy::MAPPERS - 1, ..Limits::worker() }).await;
+    for index in 0..toy::MAPPERS {
+        grid.assign(&worker, TaskId::new(0, index), Duty::Produce, &[grid.upload(index, b"dawdle")]);
+    }
+    for _ in 0..toy::MAPPERS {
+        worker.answer().await;
+    }
+    assert!((1..toy::MAPPERS as usize).contains(&toy::MOST_DAWDLING.load(Relaxed)));
+}

@@ -1,0 +1,99 @@
+//! Busy holders, what their readers report, and volunteers who serve input parts.
+
+use assay_commitment::PieceRef;
+use assay_fetch::params::ACKNOWLEDGEMENT_TIMEOUT;
+use assay_protocol::{Duty, Report, ToRunner};
+
+use super::{
+    commit_rules::query,
+    grid::{JOB, eventually, new_key},
+    *,
+};
+use crate::{
+    Input,
+    peer::{PIECE_MISSING, Place, Query, Want},
+};
+
+#[tokio::test]
+async fn a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let seconds = ACKNOWLEDGEMENT_TIMEOUT.as_secs() + 2;
+    let mut holder = grid.worker_with_upload(PART_BYTES as u64 / seconds).await;
+    let sources =
+        [grid.map(&mut holder, 0, &part(0)).await, grid.map(&mut holder, 1, &noise(1, 20_000)).await];
+    let (mut reader, sent_before) = (grid.worker().await, holder.runner.status().sent_bytes);
+
+    let keep = grid.assign(&notary, MAPPER, Duty::Keep, &sources[..1]);
+    let share = notary.next_progress(keep).await.share(0);
+    assert!(share > 0 && share < u16::MAX, "one long transfer is reported by its bytes");
+    grid.assign(&reader, TaskId::new(0, 1), Duty::Copy, &sources[1..]);
+    eventually(|| holder.runner.status().sent_bytes > sent_before + PART_BYTES as u64 / 2).await;
+    let request_bytes = reader.runner.status().sent_bytes;
+
+    assert!(matches!(reader.report().await, Report::Copied { .. }));
+    assert!(matches!(notary.report().await, Report::Finding { .. }));
+    assert_eq!(reader.runner.status().sent_bytes, request_bytes, "the reader asked again");
+    assert!(holder.runner.status().sent_bytes - sent_before < (PART_BYTES as u64 + 20_000) * 101 / 100);
+}
+
+#[tokio::test]
+async fn a_notary_does_not_wait_for_a_workers_long_transfer() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let mut holder = grid.worker_with_upload(PART_BYTES as u64 / 60).await;
+    let sources =
+        [grid.map(&mut holder, 0, &part(0)).await, grid.map(&mut holder, 1, &noise(1, 10_000)).await];
+    let reader = grid.worker().await;
+    grid.assign(&reader, MAPPER, Duty::Copy, &sources[..1]);
+    eventually(|| reader.runner.status().received_bytes > 4000).await;
+
+    grid.assign(&notary, TaskId::new(0, 1), Duty::Keep, &sources[1..]);
+    assert!(matches!(notary.report().await, Report::Finding { .. }));
+    assert!(holder.runner.status().sent_bytes < PART_BYTES as u64);
+}
+
+#[tokio::test]
+async fn what_is_missing_is_reported_as_it_changes_and_again_to_a_new_coordinator() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let sources = map_all(&grid, &mut mapper).await;
+    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources[..2]);
+    reducer.expect_missing(attempt, &[2]).await;
+
+    let replaced = Source { holders: Vec::new(), ..grid.map(&mut mapper, 0, &part(9)).await };
+    reducer.tell_sources(&[replaced]);
+    reducer.expect_missing(attempt, &[0, 2]).await;
+    grid.fail_over(&mut reducer).await;
+    reducer.expect_missing(attempt, &[0, 2]).await;
+}
+
+#[tokio::test]
+async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_notary() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, stranger) = (grid.worker().await, grid.worker().await);
+    let root = grid.map(&mut mapper, 0, &part(0)).await.root;
+    for (volunteer, notary_has_it) in [(&stranger, true), (&mapper, false)] {
+        let source = Source { holders: vec![volunteer.peer()], ..grid.upload(0, &part(0)) };
+        grid.drawer.parts.lock().unwrap().retain(|_, _| notary_has_it);
+        let mut auditor = grid.worker().await;
+        grid.assign(&auditor, MAPPER, Duty::Audit, &[source]);
+        assert_eq!(auditor.answer().await.commitment.body.root, root);
+    }
+
+    let (me, name) = (new_key(), PieceRef::of(&part(0)));
+    let wants = Query::Pieces(vec![Want { place: Place::Input(Input::Part), name }]);
+    for (task, duty) in [(TaskId::new(0, 1), Duty::Produce), (MAPPER, Duty::Copy)] {
+        let reply = query(&me, &mapper.peer(), &grid.ticket(&me, task, duty), &wants).await;
+        assert_eq!(reply.unwrap(), [PIECE_MISSING]);
+    }
+}
+
+#[tokio::test]
+async fn a_discarded_output_frees_its_disk_and_is_not_reported_as_lost() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    assert_eq!(worker.inventory.disk_bytes, crate::Limits::worker().disk_bytes);
+    grid.map(&mut worker, 0, &part(0)).await;
+    worker.tell(ToRunner::Discard { job: JOB, task: MAPPER });
+    eventually(|| worker.files("shelf").is_empty() && worker.runner.status().disk_bytes == 0).await;
+    grid.map(&mut worker, 1, &part(1)).await;
+}

@@ -1,0 +1,142 @@
+//! A two-stage program that deals its input out like cards, and a notary's office that keeps all in memory.
+
+use std::{
+    collections::HashMap,
+    io::{self, Read},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use assay_commitment::{Piece, PieceRef, PieceTable, Root, SecretKey, Signed};
+use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_protocol::{Deposit, Finding, Ticket};
+
+use crate::{Attempt, Input, Office, async_trait};
+
+pub const MAPPERS: u32 = 3;
+pub const REDUCERS: u32 = 8;
+pub const OUTPUT_BYTES_MAX: u64 = 3_000_000;
+const CARD_BYTES: usize = 1000;
+
+pub fn pipeline() -> Arc<Pipeline> {
+    let stage = |name: &str, tasks, edge, extras| Stage {
+        name: name.into(),
+        tasks,
+        edge,
+        extras,
+        output_bytes_max: OUTPUT_BYTES_MAX,
+        cover: Cover::FullAudit(1),
+    };
+    Arc::new(Pipeline {
+        program: ProgramRef {
+            name: "toy".into(),
+            version: 1,
+            params: String::new(),
+            attachments: Vec::new(),
+            seals: Vec::new(),
+        },
+        parts: MAPPERS,
+        stages: vec![
+            stage("deal", MAPPERS, Edge::FanIn, Vec::new()),
+            stage("collect", REDUCERS, Edge::AllToAll, vec![Extra::File("hand-{}".into())]),
+        ],
+        risk: Risk::default(),
+    })
+}
+
+/// What a reducer gets of one part, worked out apart from the kernel.
+pub fn hand(part: &[u8], reducer: u32) -> Vec<u8> {
+    part.chunks(CARD_BYTES).skip(reducer as usize).step_by(REDUCERS as usize).flatten().copied().collect()
+}
+
+/// Counts its runs. It is as careless with errors as a kernel can be.
+#[derive(Clone, Default)]
+pub struct Toy(pub Arc<AtomicUsize>);
+
+impl Catalog for Toy {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![("toy", 1)]
+    }
+
+    fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        Ok(Arc::new(self.clone()))
+    }
+}
+
+impl Program for Toy {
+    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+        Ok(Vec::new())
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        self.0.fetch_add(1, Relaxed);
+        let mut bytes = Vec::new();
+        for input in inputs {
+            input.reader().read_to_end(&mut bytes).map_err(|_| Fault::Rejected("truncated".into()))?;
+        }
+        assert!(bytes != b"panic", "the kernel was asked to panic");
+        if bytes.starts_with(b"dawdle") {
+            dawdle();
+        }
+        if let Some(spilled) = bytes.strip_prefix(b"spill") {
+            io::Write::write_all(&mut room.scratch.file()?, &spilled.repeat(1000))?;
+        }
+        let ways = if task.stage == 0 { REDUCERS } else { 1 };
+        for (piece, card) in (0..ways).cycle().zip(bytes.chunks(CARD_BYTES)) {
+            let _ = output.write(piece, card);
+        }
+        Ok(())
+    }
+}
+
+/// The most kernels that have ever dawdled at once.
+pub static MOST_DAWDLING: AtomicUsize = AtomicUsize::new(0);
+
+fn dawdle() {
+    static DAWDLING: AtomicUsize = AtomicUsize::new(0);
+    MOST_DAWDLING.fetch_max(DAWDLING.fetch_add(1, Relaxed) + 1, Relaxed);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    DAWDLING.fetch_sub(1, Relaxed);
+}
+
+pub struct Drawer {
+    pub key: SecretKey,
+    pub parts: Mutex<HashMap<PieceRef, Piece>>,
+    pub tables: Mutex<HashMap<Root, Arc<PieceTable>>>,
+}
+
+#[async_trait]
+impl Office for Drawer {
+    async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
+        Ok(Finding::Kept { root: attempt.output().await?.root })
+    }
+
+    async fn input(&self, _: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == Input::Part).cloned();
+        part.ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+        self.input(job, kind, name).await
+    }
+
+    async fn table(&self, _: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
+        self.tables.lock().unwrap().get(&root).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn deposit(
+        &self,
+        ticket: &Ticket,
+        table: PieceTable,
+        _: Option<Root>,
+    ) -> io::Result<Signed<Deposit>> {
+        let (root, pieces, bytes) = (table.root(), table.0.len() as u32, table.bytes());
+        self.tables.lock().unwrap().insert(root, Arc::new(table));
+        Ok(self.key.sign(Deposit { job: ticket.job, root, pieces, bytes, changed: None }))
+    }
+
+    fn forget(&self, _: JobId) {}
+}

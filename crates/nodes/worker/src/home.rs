@@ -1,0 +1,255 @@
+//! The worker's folder, which is also how commands reach the running daemon.
+//!
+//! A command leaves a [`Note`] there, or rewrites the settings, and the daemon looks several times a second. That needs
+//! no port or socket, works alike on every system, and lets a pause or a limit outlast a restart.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use assay_commitment::{Hash, SecretKey};
+use assay_protocol::Invitation;
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+use crate::settings::{Changes, InvalidSetting, Settings};
+
+const SETTINGS_HEADER: &str = "# Change these on the worker's page, or with `assay worker set`.\n";
+
+#[derive(Clone)]
+pub struct Home(PathBuf);
+
+/// Why the settings could not be read or changed.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    #[error("cannot understand {}. Correct it, or delete it to get the default limits: {why}", path.display())]
+    Damaged { path: PathBuf, why: String },
+    #[error(transparent)]
+    Invalid(#[from] InvalidSetting),
+    #[error("cannot read or save the settings: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// The JSON files that the daemon keeps.
+#[derive(Clone, Copy)]
+pub enum Record {
+    /// The answer to the last [`Note::StatusWanted`].
+    Status,
+    /// What a coordinator last said of the account and the project.
+    Credit,
+    DataUsage,
+    /// The address of the running daemon's page, with its token.
+    PageLink,
+}
+
+#[derive(Clone, Copy)]
+pub enum Note {
+    Paused,
+    /// Beside `Paused`: give up the tasks under way, instead of finishing them.
+    PauseNow,
+    Stop,
+    /// Stop, and delete the job data.
+    Leave,
+    /// The daemon takes it down once it has written a fresh report.
+    StatusWanted,
+}
+
+impl Home {
+    pub fn new(dir: &Path) -> Self {
+        Self(dir.to_owned())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Makes the folder if there is none. Whoever can write to it commands the worker, so it is private.
+    pub fn create(&self) -> io::Result<()> {
+        let mut builder = fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder.recursive(true).create(&self.0)
+    }
+
+    /// Holds the folder until the file is dropped or the process dies. `None` if a daemon holds it already.
+    pub fn lock(&self) -> io::Result<Option<File>> {
+        let file = self.lock_file("lock")?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn lock_file(&self, name: &str) -> io::Result<File> {
+        self.create()?;
+        File::options().create(true).write(true).truncate(false).open(self.0.join(name))
+    }
+
+    pub fn is_running(&self) -> io::Result<bool> {
+        Ok(self.0.join("lock").exists() && self.lock()?.is_none())
+    }
+
+    pub fn key(&self) -> io::Result<SecretKey> {
+        key_at(&self.0.join("key"))
+    }
+
+    pub fn invitation(&self) -> Option<Invitation> {
+        fs::read_to_string(self.0.join("invitation")).ok()?.parse().ok()
+    }
+
+    pub fn save_invitation(&self, invitation: &Invitation) -> io::Result<()> {
+        if self.invitation().as_ref() == Some(invitation) {
+            return Ok(());
+        }
+        self.create()?;
+        save(&self.0.join("invitation"), format!("{invitation}\n").as_bytes(), true)
+    }
+
+    /// The remembered settings, or `None` before any were saved.
+    pub fn saved_settings(&self) -> Result<Option<Settings>, SettingsError> {
+        let path = self.settings_file();
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text?,
+        };
+        let damaged = |why| SettingsError::Damaged { path: path.clone(), why };
+        let settings: Settings = toml::from_str(&text).map_err(|why| damaged(why.message().to_owned()))?;
+        settings.validated().map(Some).map_err(|why| damaged(why.to_string()))
+    }
+
+    pub fn settings(&self) -> Result<Settings, SettingsError> {
+        Ok(self.saved_settings()?.unwrap_or_default())
+    }
+
+    /// Saves the changes, and returns all the settings. A running daemon follows within a second.
+    pub fn change_settings(&self, changes: Changes) -> Result<Settings, SettingsError> {
+        // Otherwise a command and the page could each undo the other's change.
+        let lock = self.lock_file("settings.lock")?;
+        lock.lock()?;
+        let saved = self.saved_settings()?;
+        let settings = saved.unwrap_or_default().with(changes)?;
+        if saved != Some(settings) {
+            let text = toml::to_string(&settings).map_err(io::Error::other)?;
+            save(&self.settings_file(), format!("{SETTINGS_HEADER}{text}").as_bytes(), true)?;
+        }
+        Ok(settings)
+    }
+
+    fn settings_file(&self) -> PathBuf {
+        self.0.join("settings.toml")
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, record: Record) -> io::Result<T> {
+        Ok(serde_json::from_slice(&fs::read(self.path_of(record))?)?)
+    }
+
+    pub fn write(&self, record: Record, value: &impl Serialize) -> io::Result<()> {
+        // The others can be asked for again.
+        let durably = matches!(record, Record::DataUsage);
+        save(&self.path_of(record), &serde_json::to_vec(value)?, durably)
+    }
+
+    pub fn remove(&self, record: Record) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path_of(record)))
+    }
+
+    pub fn path_of(&self, record: Record) -> PathBuf {
+        self.0.join(match record {
+            Record::Status => "status.json",
+            Record::Credit => "credit.json",
+            Record::DataUsage => "data-usage.json",
+            Record::PageLink => "page-link.json",
+        })
+    }
+
+    /// Stops computing until [`resume`](Self::resume). Tasks under way are finished first, unless `now`.
+    pub fn pause(&self, now: bool) -> io::Result<()> {
+        self.post(Note::Paused)?;
+        if now { self.post(Note::PauseNow) } else { Ok(()) }
+    }
+
+    pub fn resume(&self) -> io::Result<()> {
+        self.take_down(Note::PauseNow).and_then(|()| self.take_down(Note::Paused))
+    }
+
+    pub fn has(&self, note: Note) -> bool {
+        self.note(note).exists()
+    }
+
+    pub fn post(&self, note: Note) -> io::Result<()> {
+        self.create()?;
+        File::create(self.note(note)).map(drop)
+    }
+
+    pub fn take_down(&self, note: Note) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.note(note)))
+    }
+
+    /// Deletes all job data. The key stays, and with it the worker's standing.
+    pub fn clear(&self) -> io::Result<()> {
+        ["shelf", "scratch"].iter().try_for_each(|name| unless_absent(fs::remove_dir_all(self.0.join(name))))
+    }
+
+    fn note(&self, note: Note) -> PathBuf {
+        self.0.join(match note {
+            Note::Paused => "paused",
+            Note::PauseNow => "pause-now",
+            Note::Stop => "stop",
+            Note::Leave => "leave",
+            Note::StatusWanted => "status-wanted",
+        })
+    }
+}
+
+/// The key in this file, in hexadecimal. It is made if there is none.
+pub fn key_at(path: &Path) -> io::Result<SecretKey> {
+    let damaged = |_| io::Error::other(format!("{} is damaged; delete it to get a new key", path.display()));
+    match fs::read(path) {
+        Ok(text) => Ok(SecretKey::from_bytes(
+            String::from_utf8_lossy(&text).trim().parse::<Hash>().map_err(damaged)?.0,
+        )),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let seed = Hash(rand::random());
+            save(path, format!("{seed}\n").as_bytes(), true).map(|()| SecretKey::from_bytes(seed.0))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Replaces a file in one step, with one that only its owner can read.
+pub fn save(path: &Path, bytes: &[u8], durably: bool) -> io::Result<()> {
+    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    fs::create_dir_all(dir)?;
+    let mut file = NamedTempFile::new_in(dir)?;
+    file.write_all(bytes)?;
+    if durably {
+        file.as_file().sync_all()?;
+    }
+    Ok(file.persist(path).map(drop)?)
+}
+
+pub fn unless_absent(removed: io::Result<()>) -> io::Result<()> {
+    removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_key_and_admits_one_daemon() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = Home::new(&dir.path().join("worker"));
+        assert!(!home.is_running().unwrap());
+        let (lock, key) = (home.lock().unwrap().unwrap(), home.key().unwrap());
+        assert!(home.is_running().unwrap());
+        drop(lock);
+        assert!(!home.is_running().unwrap());
+
+        home.clear().unwrap();
+        assert_eq!(home.key().unwrap().id(), key.id());
+    }
+}

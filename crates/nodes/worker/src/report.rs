@@ -1,0 +1,242 @@
+//! What `worker status` and the local page show.
+
+use std::fmt;
+
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+use assay_program::Catalog;
+use assay_protocol::{Credit, Duty};
+use assay_runner::{Activity, Status};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::{data_usage::Month, settings::Settings};
+
+/// All that a volunteer may want to know about their worker.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` unless it is connected, or trying to be.
+    pub id: Option<NodeId>,
+    /// The release of the program that made this report.
+    #[serde(default)]
+    pub release: String,
+    pub state: State,
+    /// The state in words.
+    pub summary: String,
+    pub jobs: Vec<JobAtWork>,
+    pub settings: Settings,
+    pub month: Month,
+    /// `None` if no coordinator has ever said.
+    pub credit: Option<Credit>,
+    /// Whether a coordinator answered when the credit was last asked for.
+    pub is_credit_current: bool,
+    /// What is being done about it, if this release is too old for the grid.
+    #[serde(default)]
+    pub update: Option<String>,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+/// A job that the worker has tasks of, in words for a volunteer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JobAtWork {
+    pub id: JobId,
+    /// What its submitter called it.
+    pub name: Option<String>,
+    /// What its program computes.
+    pub purpose: Option<String>,
+    pub tasks: Vec<String>,
+}
+
+/// What the worker is doing, or why it is not computing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    Starting,
+    Running,
+    Paused,
+    OutOfHours,
+    OnBattery,
+    PcBusy,
+    /// The rest of the month's data is kept for serving what it holds.
+    DataLow,
+    DataCapReached,
+    NeedsInvitation,
+    /// The grid has turned it away, or it could not start. [`Status::offline`] says why.
+    Blocked,
+    Leaving,
+    Stopped,
+    /// About to restart as a newer release.
+    Updating,
+}
+
+impl Report {
+    /// A report without credit. A worker that is not connected has no `status`.
+    pub fn new(state: State, settings: Settings, month: Month, status: Option<Status>) -> Self {
+        let status = status.unwrap_or_else(|| offline("it is not connected"));
+        let summary = summarize(state, &settings, &month, &status);
+        Self {
+            id: None,
+            release: assay_runner::release(),
+            state,
+            summary,
+            jobs: Vec::new(),
+            settings,
+            month,
+            credit: None,
+            is_credit_current: false,
+            update: None,
+            status,
+        }
+    }
+}
+
+/// The status of a worker that is not connected, for this reason.
+pub fn offline(why: &str) -> Status {
+    Status { offline: Some(why.to_owned()), ..Status::default() }
+}
+
+fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) -> String {
+    let why_offline = status.offline.as_deref();
+    let reason = match (state, why_offline) {
+        (State::Starting, _) => "Starting".into(),
+        (State::Running, Some(why)) if status.incompatible.is_some() => format!("Waiting, because {why}"),
+        (State::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
+        (State::Running, None) if status.attempts.is_empty() => "Connected, and waiting for work".into(),
+        (State::Running, None) => {
+            return format!("Working on {}", count(status.attempts.len() as u64, "task"));
+        }
+        (State::Paused, _) => "Paused by you".into(),
+        (State::OutOfHours, _) => format!("Paused outside its hours, {}", settings.hours),
+        (State::OnBattery, _) => "Paused while the PC is on battery".into(),
+        (State::PcBusy, _) => "Paused while the PC is busy".into(),
+        (State::DataLow, _) => "Paused, to keep the rest of this month's data for sending results".into(),
+        (State::DataCapReached, _) => {
+            format!("Offline until {}: this month's data is used up", month.resets_on)
+        }
+        (State::NeedsInvitation, _) => "Waiting for an invitation code".into(),
+        (State::Blocked, why) => format!(
+            "Cannot work: {}. It tries again every hour, and at once if you stop it and start it",
+            why.unwrap_or_default()
+        ),
+        (State::Leaving, _) => return "Passing its results on to other PCs, before it disconnects".into(),
+        (State::Stopped, _) => "Stopped".into(),
+        (State::Updating, _) => "Restarting as a newer release".into(),
+    };
+    match status.attempts.len() {
+        0 => reason,
+        _ if state == State::Running => reason,
+        tasks => format!("{reason}, but finishing {} first", count(tasks as u64, "task")),
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let status = &self.status;
+        let advice = match self.state {
+            State::Paused => ". `assay worker resume` goes on",
+            State::Stopped | State::NeedsInvitation => ". `assay worker` starts it, and opens its page",
+            _ => "",
+        };
+        writeln!(f, "state    {}{advice}", self.summary)?;
+        self.jobs.iter().try_for_each(|job| write!(f, "{job}"))?;
+        if let (Some(release), [program, ..]) = (&status.grid_release, &status.missing_programs[..]) {
+            writeln!(
+                f,
+                "release  the grid runs assay {release}; this one cannot take its jobs of {program}"
+            )?;
+        }
+        if let Some(update) = &self.update {
+            writeln!(f, "update   {update}")?;
+        }
+        self.write_credit(f)?;
+        if let Some(id) = self.id {
+            writeln!(f, "so far   {}", totals(status))?;
+            writeln!(
+                f,
+                "holding  {} for other PCs, {}",
+                count(status.outputs, "result"),
+                size(status.disk_bytes)
+            )?;
+            writeln!(f, "worker   {id}")?;
+        }
+        let cap = self.month.cap_bytes.map_or(String::new(), |cap| format!(" of {}", size(cap)));
+        let Month { used_bytes, resets_on, .. } = self.month;
+        writeln!(
+            f,
+            "data     {}{cap} used this month; the count starts again on {resets_on}",
+            size(used_bytes)
+        )?;
+        write!(f, "limits   {}", self.settings.describe())
+    }
+}
+
+impl fmt::Display for JobAtWork {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = self.name.as_ref().map_or(String::new(), |name| format!(", \"{}\"", printable(name)));
+        writeln!(f, "job      {}{name}", self.id)?;
+        self.purpose.iter().chain(&self.tasks).try_for_each(|line| writeln!(f, "         {line}"))
+    }
+}
+
+impl Report {
+    fn write_credit(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Some(Credit { account, tasks, bytes, rank, ranked_accounts, team, project }) = &self.credit
+        else {
+            return writeln!(f, "credit   unknown until the grid answers");
+        };
+        let age = if self.is_credit_current { "" } else { ", when the grid last answered" };
+        let tasks = count(*tasks, "task");
+        let team = team.as_ref().map_or(String::new(), |team| format!(" of team {team}"));
+        writeln!(f, "project  {}", printable(&project.name))?;
+        writeln!(f, "         {}", printable(project.description.lines().next().unwrap_or_default()))?;
+        let whose = printable(&format!("{account}{team}"));
+        writeln!(f, "credit   {tasks} ({}) in finalized results, for {whose}{age}", size(*bytes))?;
+        rank.map_or(Ok(()), |rank| writeln!(f, "rank     {rank} of {ranked_accounts}"))
+    }
+}
+
+/// What the worker has done since it connected.
+pub fn totals(status: &Status) -> String {
+    let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));
+    format!("{} done, {sent} sent, {received} received", count(status.finished, "task"))
+}
+
+/// The attempts under way, job by job. Like ones share a line.
+pub fn jobs_at_work(status: &Status, catalog: &dyn Catalog) -> Vec<JobAtWork> {
+    let mut attempts: Vec<_> = status.attempts.iter().collect();
+    attempts.sort_by_key(|it| (it.job, it.task.stage, it.duty));
+    let job = |attempts: &[&Activity]| JobAtWork {
+        id: attempts[0].job,
+        name: None,
+        purpose: catalog.purpose(&attempts[0].program).map(str::to_owned),
+        tasks: attempts
+            .chunk_by(|a, b| (a.task.stage, a.duty) == (b.task.stage, b.duty))
+            .map(describe)
+            .collect(),
+    };
+    attempts.chunk_by(|a, b| a.job == b.job).map(job).collect()
+}
+
+fn describe(alike: &[&Activity]) -> String {
+    let verb = match alike[0].duty {
+        Duty::Audit => "Double-checking",
+        Duty::Restore => "Redoing",
+        Duty::Copy => "Copying the results of",
+        _ => "Working on",
+    };
+    format!("{verb} {} of the \"{}\" step", count(alike.len() as u64, "task"), printable(&alike[0].stage))
+}
+
+/// Names come from other people, and must not be able to send commands to a terminal.
+fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn size(bytes: u64) -> impl fmt::Display {
+    ByteSize(bytes).display().si()
+}

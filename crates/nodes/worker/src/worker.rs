@@ -1,0 +1,170 @@
+//! Starting and stopping one worker.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    pin::Pin,
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_commitment::{NodeId, SecretKey};
+use assay_net::{Asker, Endpoint, Wire};
+use assay_program::Catalog;
+use assay_protocol::Invitation;
+use assay_runner::{Limits, Role, Runner, Setup, Status};
+
+use crate::{KnownAnswer, Rate, SelfTestError, home::Home, settings::Settings};
+
+/// With no coordinator to hand over to, a leaving worker waits only this long for one.
+const OFFLINE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Config {
+    pub invitation: Invitation,
+    pub dir: PathBuf,
+    /// By default one is made at the first start, and kept in `dir`.
+    pub key: Option<SecretKey>,
+    pub limits: Limits,
+    pub upload: Rate,
+    pub download: Rate,
+    /// By default any port, on loopback alone if that is where the whole grid is.
+    pub bind: Option<SocketAddr>,
+    pub relay_only: bool,
+    /// It joins only if it gets all of these right.
+    pub known_answers: Vec<KnownAnswer>,
+    #[cfg(feature = "lab")]
+    pub mischief: Option<Arc<dyn assay_runner::Mischief>>,
+}
+
+impl Config {
+    /// One core, and no cap on the link.
+    pub fn new(invitation: Invitation, dir: PathBuf) -> Self {
+        Self {
+            invitation,
+            dir,
+            key: None,
+            limits: Limits::worker(),
+            upload: Rate::UNLIMITED,
+            download: Rate::UNLIMITED,
+            bind: None,
+            relay_only: false,
+            known_answers: Vec::new(),
+            #[cfg(feature = "lab")]
+            mischief: None,
+        }
+    }
+
+    fn network(&self) -> assay_net::Config {
+        let Invitation { coordinators, relay, secret, .. } = &self.invitation;
+        let addresses = || coordinators.iter().flat_map(|coordinator| &coordinator.addresses);
+        let is_local = addresses().count() > 0 && addresses().all(|address| address.ip().is_loopback());
+        let host = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let mut network = assay_net::Config::at(self.bind.unwrap_or((host, 0).into()));
+        (network.relay, network.relay_only, network.invitation) =
+            (relay.clone(), self.relay_only, Some(*secret));
+        (network.upload, network.download) =
+            (self.upload.bytes_per_second(), self.download.bytes_per_second());
+        network
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {}: {cause}. Choose another folder with --dir", dir.display())]
+    Folder { dir: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    SelfTest(#[from] SelfTestError),
+    #[error(transparent)]
+    Network(#[from] assay_net::Error),
+}
+
+/// Dropping it is a crash.
+pub struct Worker {
+    runner: Runner,
+    endpoint: Endpoint,
+    wire: Wire,
+}
+
+impl Worker {
+    /// Returns once it is ready to work. [`Runner::joined`] says when the grid has let it in.
+    pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> Result<Self, Error> {
+        let network = config.network();
+        let unusable = |cause| Error::Folder { dir: config.dir.clone(), cause };
+        let key = config.key.map_or_else(|| Home::new(&config.dir).key(), Ok).map_err(unusable)?;
+        std::fs::create_dir_all(&config.dir).map_err(unusable)?;
+        for known in config.known_answers {
+            known.check(catalog.clone(), config.dir.clone()).await?;
+        }
+        let endpoint = Endpoint::bind(&network, &key).await?;
+
+        let role = Role::Worker(config.invitation);
+        let mut setup = Setup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
+        setup.limits = config.limits;
+        let wire = endpoint.wire();
+        (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
+        #[cfg(feature = "lab")]
+        (setup.mischief = config.mischief.inspect(|mischief| mischief.started(&wire.up, &wire.down)));
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, wire })
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.endpoint.id()
+    }
+
+    pub fn runner(&self) -> &Runner {
+        &self.runner
+    }
+
+    /// The runner's status, but with all of the traffic, as the limits count it.
+    pub fn status(&self) -> Status {
+        let (sent_bytes, received_bytes) = (self.wire.sent_bytes(), self.wire.received_bytes());
+        Status { sent_bytes, received_bytes, ..self.runner.status() }
+    }
+
+    /// For putting questions to the coordinators.
+    pub(crate) fn asker(&self) -> Asker {
+        Asker::following(self.endpoint.clone(), self.runner.coordinators())
+    }
+
+    /// Takes on new limits without leaving the grid.
+    pub(crate) fn follow(&self, settings: &Settings) {
+        self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0);
+        self.wire.up.set_bytes_per_second(settings.upload.bytes_per_second());
+        self.wire.down.set_bytes_per_second(settings.download.bytes_per_second());
+    }
+
+    /// Serves on until the grid has what it needs from this worker, and says whether that came about.
+    pub async fn hand_over(&self, patience: Duration) -> bool {
+        let is_offline = || self.runner.status().offline.is_some();
+        let cut_off = async {
+            loop {
+                let was_offline = is_offline();
+                tokio::time::sleep(OFFLINE_PATIENCE).await;
+                if was_offline && is_offline() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            () = self.runner.leave() => true,
+            () = cut_off => false,
+            () = tokio::time::sleep(patience) => false,
+        }
+    }
+
+    /// Stops, and tells its peers so.
+    pub async fn close(self) -> Closed {
+        let kernels = Box::pin(self.runner.stop());
+        self.endpoint.close().await;
+        Closed { traffic_bytes: self.wire.sent_bytes() + self.wire.received_bytes(), kernels }
+    }
+}
+
+/// What is left of a [`Worker`] that has stopped.
+pub struct Closed {
+    /// All that it sent and received.
+    pub traffic_bytes: u64,
+    /// Ready once its last kernel has ended. Until then, no other worker in this process may use its folder.
+    pub kernels: Pin<Box<dyn Future<Output = ()> + Send>>,
+}

@@ -1,0 +1,234 @@
+//! All that a module can do. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
+//!
+//! `sdk/c/assay.h` is the other side. What a call returns and what it costs follow from the calls made so far and
+//! the bytes of the inputs, and never from how the host happens to buffer them.
+
+use std::ops::Range;
+
+use assay_program::{Cancellation, Fault};
+use wasmparser::ValType::{self, I32, I64};
+use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
+
+use crate::{
+    accounts::Accounts,
+    fault::{ended, rejected},
+    log::Log,
+    memory::MemoryLimit,
+    streams::{Inputs, Outputs},
+};
+
+pub const MODULE: &str = "assay";
+/// A C library imports these for files and clocks, even if nothing calls them. A call is a rejection.
+pub const WASI_MODULE: &str = "wasi_snapshot_preview1";
+pub const MEMORY: &str = "memory";
+/// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`.
+pub const KERNEL_PARAMS: usize = 4;
+pub const IMPORTS: [Import; 11] = [
+    Import { name: "read", params: &[I32; 3], results: &[I32] },
+    Import { name: "write", params: &[I32; 3], results: &[] },
+    Import { name: "outputs", params: &[], results: &[I32] },
+    Import { name: "params", params: &[I32; 2], results: &[I32] },
+    Import { name: "reject", params: &[I32; 2], results: &[] },
+    Import { name: "log", params: &[I32; 2], results: &[] },
+    Import { name: "side_bytes", params: &[I32], results: &[I64] },
+    Import { name: "read_side", params: &[I32, I64, I32, I32], results: &[I32] },
+    Import { name: "item", params: &[I32, I32, I32, I64], results: &[] },
+    Import { name: "random", params: &[I64, I32, I32], results: &[] },
+    Import { name: "add_products", params: &[I32, I32, I32, I32, I64], results: &[] },
+];
+
+/// A host function, and its type.
+pub struct Import {
+    pub name: &'static str,
+    pub params: &'static [ValType],
+    pub results: &'static [ValType],
+}
+
+// A unit of fuel is one instruction. Host calls are priced alike, so that a loop of them ends like any other.
+const CALL_FUEL: u64 = 500;
+const BYTE_FUEL: u64 = 1;
+/// Hashing a byte, or drawing a random one, takes about as long as this many instructions.
+const HASHED_BYTE_FUEL: u64 = 4;
+/// Only one input is open at a time. Turning to another, or to another place, opens a file and verifies a chunk.
+const SWITCH_FUEL: u64 = 200_000;
+
+const MESSAGE_BYTES_MAX: u32 = 500;
+const WORD_BYTES: u64 = 8;
+
+/// One run's view of the world.
+pub struct Host {
+    pub memory: Option<Memory>,
+    pub memory_limit: MemoryLimit,
+    pub params: String,
+    /// How many pieces the task writes.
+    pub output_count: u32,
+    pub inputs: Inputs,
+    pub sides: Inputs,
+    pub log: Log,
+    pub role: Role,
+    /// Set once nobody wants the outcome.
+    pub stopped: Cancellation,
+}
+
+/// What a run may affect. A seal sees secrets, so it has no outputs. A kernel runs on volunteers' PCs, so it has no
+/// secrets.
+pub enum Role {
+    Kernel(Outputs),
+    Seal(Accounts),
+}
+
+impl Role {
+    fn outputs(&mut self) -> Result<&mut Outputs, Fault> {
+        match self {
+            Self::Kernel(outputs) => Ok(outputs),
+            Self::Seal(_) => Err(rejected("wrote from a seal, which has no outputs")),
+        }
+    }
+
+    fn accounts(&mut self) -> Result<&mut Accounts, Fault> {
+        match self {
+            Self::Seal(accounts) => Ok(accounts),
+            Self::Kernel(_) => Err(rejected("used a tally or a secret from a kernel; only a seal can")),
+        }
+    }
+}
+
+pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<Host>> {
+    let mut linker = Linker::new(engine);
+    linker.func_wrap(MODULE, "read", read)?;
+    linker.func_wrap(MODULE, "write", write)?;
+    linker.func_wrap(MODULE, "outputs", outputs)?;
+    linker.func_wrap(MODULE, "params", params)?;
+    linker.func_wrap(MODULE, "reject", reject)?;
+    linker.func_wrap(MODULE, "log", log)?;
+    linker.func_wrap(MODULE, "side_bytes", side_bytes)?;
+    linker.func_wrap(MODULE, "read_side", read_side)?;
+    linker.func_wrap(MODULE, "item", item)?;
+    linker.func_wrap(MODULE, "random", random)?;
+    linker.func_wrap(MODULE, "add_products", add_products)?;
+    for import in module.imports().filter(|import| import.module() == WASI_MODULE) {
+        let name = printable(import.name().as_bytes());
+        let refuse = move |_: Caller<Host>, _: &_, _: &mut _| {
+            Err(rejected(format!("called {name}, but there are no files, clocks or randomness here")).into())
+        };
+        linker.func_new(WASI_MODULE, import.name(), import.ty().unwrap_func().clone(), refuse)?;
+    }
+    Ok(linker)
+}
+
+/// Fills the buffer from where `input` was left. It falls short only at the input's end.
+fn read(mut caller: Caller<Host>, input: u32, at: u32, bytes: u32) -> Result<u32> {
+    let offset = caller.data().inputs.offset(input)?;
+    read_from(&mut caller, |host| &mut host.inputs, (input, offset), at, bytes)
+}
+
+fn read_side(mut caller: Caller<Host>, side: u32, offset: u64, at: u32, bytes: u32) -> Result<u32> {
+    read_from(&mut caller, |host| &mut host.sides, (side, offset), at, bytes)
+}
+
+fn read_from(
+    caller: &mut Caller<Host>,
+    streams: fn(&mut Host) -> &mut Inputs,
+    (input, offset): (u32, u64),
+    at: u32,
+    bytes: u32,
+) -> Result<u32> {
+    let inputs = streams(caller.data_mut());
+    let bytes = inputs.bytes(input)?.saturating_sub(offset).min(bytes.into());
+    let switch = if inputs.is_open_at(input, offset) { 0 } else { SWITCH_FUEL };
+    let (memory, host) = enter(caller, BYTE_FUEL * bytes + switch)?;
+    let buffer = within(memory, at, bytes)?;
+    streams(host).read(input, offset, &mut memory[buffer]).map_err(Fault::Local)?;
+    Ok(bytes as u32)
+}
+
+fn side_bytes(mut caller: Caller<Host>, side: u32) -> Result<u64> {
+    Ok(enter(&mut caller, 0)?.1.sides.bytes(side)?)
+}
+
+fn write(mut caller: Caller<Host>, output: u32, at: u32, bytes: u32) -> Result<()> {
+    let (memory, host) = enter(&mut caller, BYTE_FUEL * u64::from(bytes))?;
+    Ok(host.role.outputs()?.write(output, &memory[within(memory, at, bytes.into())?])?)
+}
+
+fn outputs(mut caller: Caller<Host>) -> Result<u32> {
+    Ok(enter(&mut caller, 0)?.1.output_count)
+}
+
+/// Copies as much of the stage's `params` as fits, and returns their whole length.
+fn params(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<u32> {
+    let length = caller.data().params.len() as u32;
+    let bytes = u64::from(bytes.min(length));
+    let (memory, host) = enter(&mut caller, BYTE_FUEL * bytes)?;
+    let buffer = within(memory, at, bytes)?;
+    memory[buffer].copy_from_slice(&host.params.as_bytes()[..bytes as usize]);
+    Ok(length)
+}
+
+fn reject(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<()> {
+    let reason = message(&mut caller, at, bytes)?;
+    Err(rejected(format!("rejected its input: {reason}")).into())
+}
+
+fn log(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<()> {
+    let line = message(&mut caller, at, bytes)?;
+    caller.data_mut().log.add(line);
+    Ok(())
+}
+
+fn message(caller: &mut Caller<Host>, at: u32, bytes: u32) -> Result<String> {
+    let bytes = u64::from(bytes.min(MESSAGE_BYTES_MAX));
+    let (memory, _) = enter(caller, BYTE_FUEL * bytes)?;
+    Ok(printable(&memory[within(memory, at, bytes)?]))
+}
+
+/// A module's words end up on terminals, so they may not steer them.
+fn printable(text: &[u8]) -> String {
+    let text = &text[..text.len().min(MESSAGE_BYTES_MAX as usize)];
+    String::from_utf8_lossy(text).replace(char::is_control, " ")
+}
+
+/// Adds `weight` times a keyed hash of some bytes to an account.
+fn item(mut caller: Caller<Host>, account: u32, at: u32, bytes: u32, weight: u64) -> Result<()> {
+    let (memory, host) = enter(&mut caller, HASHED_BYTE_FUEL * u64::from(bytes))?;
+    Ok(host.role.accounts()?.add_item(account, &memory[within(memory, at, bytes.into())?], weight)?)
+}
+
+/// Copies `count` of the job's secret random words, from number `first` on.
+fn random(mut caller: Caller<Host>, first: u64, at: u32, count: u32) -> Result<()> {
+    let bytes = WORD_BYTES * u64::from(count);
+    let (memory, host) = enter(&mut caller, HASHED_BYTE_FUEL * bytes)?;
+    let buffer = within(memory, at, bytes)?;
+    Ok(host.role.accounts()?.fill_random(first, &mut memory[buffer])?)
+}
+
+/// Adds `factor` times the dot product of two arrays of words to an account. WebAssembly has no wide multiplication.
+fn add_products(
+    mut caller: Caller<Host>,
+    account: u32,
+    a: u32,
+    b: u32,
+    count: u32,
+    factor: i64,
+) -> Result<()> {
+    let bytes = WORD_BYTES * u64::from(count);
+    let (memory, host) = enter(&mut caller, BYTE_FUEL * bytes)?;
+    let (a, b) = (&memory[within(memory, a, bytes)?], &memory[within(memory, b, bytes)?]);
+    Ok(host.role.accounts()?.add_products(account, a, b, factor)?)
+}
+
+/// Charges for a call, and opens the module's memory.
+fn enter<'a>(caller: &'a mut Caller<Host>, extra_fuel: u64) -> Result<(&'a mut [u8], &'a mut Host)> {
+    // Setting the fuel puts off the next pause, so a module that keeps calling would never come to one.
+    if caller.data().stopped.is_cancelled() {
+        return Err(ended().into());
+    }
+    caller.set_fuel(caller.get_fuel()?.checked_sub(CALL_FUEL + extra_fuel).ok_or(Trap::OutOfFuel)?)?;
+    let memory = caller.data().memory.expect("it is set before any of the module's code runs");
+    Ok(memory.data_and_store_mut(caller))
+}
+
+fn within(memory: &[u8], at: u32, bytes: u64) -> Result<Range<usize>, Trap> {
+    let end = u64::from(at) + bytes;
+    if end <= memory.len() as u64 { Ok(at as usize..end as usize) } else { Err(Trap::MemoryOutOfBounds) }
+}

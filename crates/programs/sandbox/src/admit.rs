@@ -1,0 +1,219 @@
+//! Which modules may run.
+//!
+//! The verdict depends on the module's bytes alone. The client asks first, to refuse a job with a good message.
+//! Runners ask again, since anyone with a token can bypass the client.
+
+use std::collections::BTreeSet;
+
+use assay_commitment::Piece;
+use assay_program::Fault;
+use wasmparser::{
+    BinaryReaderError, ElementItems, ElementSectionReader, FunctionBody, Operator, Parser, Payload, ValType,
+    Validator, WasmFeatures,
+    types::{EntityType, TypesRef},
+};
+
+use crate::{abi, fault::rejected, params::Entry, rewrite};
+
+/// What today's C and Rust compilers emit, integer SIMD included. Without reference types no table can grow, and without
+/// tail calls or exceptions every frame is left by way of its caller, which `rewrite` relies on. Arithmetic in
+/// constants is code that no function's limits would bound, and only shared libraries have any.
+pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
+    .union(WasmFeatures::BULK_MEMORY)
+    .union(WasmFeatures::SIMD)
+    .difference(WasmFeatures::GC_TYPES.union(WasmFeatures::EXTENDED_CONST));
+
+// Compiling burns no fuel, so these bound what it can cost a volunteer.
+pub const MODULE_BYTES_MAX: u64 = 1 << 20;
+const FUNCTION_BYTES_MAX: usize = 64 << 10;
+/// Even an empty one takes 6 kB to compile.
+const FUNCTIONS_MAX: u32 = 8192;
+/// The compiler's work on a function grows as its blocks times the values that live through them. This is the
+/// sum over a module: one function of 4,000 blocks, or 400 of 200.
+const COMPLEXITY_MAX: u64 = 1 << 24;
+/// One short instruction can push a whole signature's worth of values.
+const SIGNATURE_VALUES_MAX: usize = 32;
+const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
+// Globals and segments are compiled too, all into one function that sets the module up. A linker emits a few.
+const GLOBALS_MAX: u32 = 1024;
+const SEGMENTS_MAX: u32 = 512;
+/// In all of a module's element segments: enough to name each function once.
+const ELEMENTS_MAX: u32 = FUNCTIONS_MAX;
+
+/// A module that is safe to compile, and gives the same outcome everywhere.
+pub struct Admitted<'a> {
+    pub wasm: &'a [u8],
+    /// How many globals it defines.
+    pub globals: u32,
+    pub exports: Exports,
+}
+
+/// What a module offers to, and needs from, a stage.
+#[derive(Clone)]
+pub struct Exports {
+    kernels: BTreeSet<String>,
+    initial_memory_bytes: u64,
+}
+
+/// Reads a module, unless it is too large to be admitted.
+pub fn read(module: &Piece) -> Result<Vec<u8>, Fault> {
+    check_size(module.name().bytes).map_err(rejected)?;
+    Ok(module.to_bytes()?.into())
+}
+
+pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
+    check_size(wasm.len() as u64)?;
+    if !Parser::is_core_wasm(wasm) {
+        return Err("is not a WebAssembly module; build it with `clang --target=wasm32`".into());
+    }
+    let types = Validator::new_with_features(FEATURES).validate_all(wasm).map_err(describe)?;
+    let types = types.as_ref();
+    check_imports(types)?;
+    check_shape(types)?;
+    check_code(wasm)?;
+    Ok(Admitted { wasm, globals: types.global_count(), exports: Exports::of(types)? })
+}
+
+fn check_size(bytes: u64) -> Result<(), String> {
+    if bytes > MODULE_BYTES_MAX {
+        return Err(format!("is over the limit of {MODULE_BYTES_MAX} bytes; link it with --strip-all"));
+    }
+    Ok(())
+}
+
+fn describe(error: BinaryReaderError) -> String {
+    format!("at byte {:#x}: {}", error.offset(), error.message())
+}
+
+fn has_signature(types: TypesRef, entity: EntityType, params: &[ValType], results: &[ValType]) -> bool {
+    let EntityType::Func(id) = entity else { return false };
+    let function = types[id].unwrap_func();
+    (function.params(), function.results()) == (params, results)
+}
+
+fn check_imports(types: TypesRef) -> Result<(), String> {
+    let mut from_wasi = BTreeSet::new();
+    for (module, name, entity) in types.core_imports().into_iter().flatten() {
+        // Each becomes a stub of the type that it asks for, and one name can have only one type.
+        if module == abi::WASI_MODULE && matches!(entity, EntityType::Func(_)) && from_wasi.insert(name) {
+            continue;
+        }
+        let offered = abi::IMPORTS.iter().find(|import| (module, name) == (abi::MODULE, import.name));
+        let Some(import) = offered else {
+            let names = abi::IMPORTS.map(|import| import.name).join(", ");
+            return Err(format!("imports {module}.{name}, but the sandbox offers only assay.{{{names}}}"));
+        };
+        if !has_signature(types, entity, import.params, import.results) {
+            return Err(format!("imports {module}.{name} with the wrong type; declare it as assay.h does"));
+        }
+    }
+    Ok(())
+}
+
+fn check_shape(types: TypesRef) -> Result<(), String> {
+    if types.function_count().max(types.core_type_count_in_module()) > FUNCTIONS_MAX {
+        return Err(format!("has over {FUNCTIONS_MAX} functions or types"));
+    }
+    if types.global_count() > GLOBALS_MAX {
+        return Err(format!("has over {GLOBALS_MAX} globals"));
+    }
+    if (0..types.table_count()).any(|table| types.table_at(table).initial > TABLE_ELEMENTS_MAX) {
+        return Err(format!("has a table of over {TABLE_ELEMENTS_MAX} functions"));
+    }
+    for index in 0..types.core_type_count_in_module() {
+        let function = types[types.core_type_at_in_module(index)].unwrap_func();
+        if function.params().len() + function.results().len() > SIGNATURE_VALUES_MAX {
+            return Err(format!("type {index} has over {SIGNATURE_VALUES_MAX} parameters and results"));
+        }
+    }
+    Ok(())
+}
+
+fn check_code(wasm: &[u8]) -> Result<(), String> {
+    let mut complexity = 0;
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload.map_err(describe)? {
+            // It would run during instantiation, whose cost in fuel may depend on the operating system.
+            Payload::StartSection { .. } => {
+                return Err("has a start function; call it from the kernel".into());
+            }
+            Payload::DataSection(segments) => check_segments(segments.count())?,
+            Payload::ElementSection(segments) => check_elements(segments)?,
+            Payload::CodeSectionEntry(body) => {
+                complexity += complexity_of(&body).map_err(describe)?;
+                if body.range().len() > FUNCTION_BYTES_MAX || complexity > COMPLEXITY_MAX {
+                    let at = body.range().start;
+                    return Err(format!("at byte {at:#x}: too complex to compile safely; inline less"));
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn check_segments(count: u32) -> Result<(), String> {
+    if count > SEGMENTS_MAX { Err(format!("has over {SEGMENTS_MAX} segments of one kind")) } else { Ok(()) }
+}
+
+fn check_elements(segments: ElementSectionReader) -> Result<(), String> {
+    check_segments(segments.count())?;
+    let length = |items| match items {
+        ElementItems::Functions(functions) => functions.count(),
+        ElementItems::Expressions(_, expressions) => expressions.count(),
+    };
+    let lengths = segments.into_iter().map(|segment| Ok(length(segment?.items)));
+    if lengths.sum::<wasmparser::Result<u32>>().map_err(describe)? > ELEMENTS_MAX {
+        return Err(format!("lists over {ELEMENTS_MAX} elements for its table"));
+    }
+    Ok(())
+}
+
+fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
+    let mut blocks = 1;
+    for operator in body.get_operators_reader()? {
+        blocks += match operator? {
+            Operator::BrTable { targets } => 1 + u64::from(targets.len()),
+            // Each of these ends a basic block, if only to check the fuel or the depth.
+            Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
+            Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
+            Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } | Operator::MemoryInit { .. } => 1,
+            Operator::MemoryGrow { .. } | Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
+            _ => 0,
+        };
+    }
+    Ok(blocks * (blocks + 8 * u64::from(rewrite::locals(body)?)))
+}
+
+impl Exports {
+    fn of(types: TypesRef) -> Result<Self, String> {
+        let mut kernels = BTreeSet::new();
+        let mut pages = None;
+        for (name, entity) in types.core_exports().into_iter().flatten() {
+            match entity {
+                _ if name == rewrite::ROOM_EXPORT => return Err(format!("exports the reserved name {name}")),
+                EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
+                _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
+                    kernels.insert(name.into());
+                }
+                _ => {}
+            }
+        }
+        let pages = pages.ok_or("does not export its memory as \"memory\"")?;
+        Ok(Self { kernels, initial_memory_bytes: pages << 16 })
+    }
+
+    pub fn check(&self, entry: &Entry) -> Result<(), String> {
+        if !self.kernels.contains(&entry.function) {
+            return Err(format!("exports no function {}(task, tasks, inputs, consumers)", entry.function));
+        }
+        if self.initial_memory_bytes > entry.memory_bytes {
+            let (mib, limit) = (self.initial_memory_bytes.div_ceil(1 << 20), entry.memory_bytes >> 20);
+            return Err(format!(
+                "starts with {mib} MiB of memory, but {} may use {limit}; see memory_mib",
+                entry.function
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,276 @@
+//! Trying a pipeline's seals before the grid relies on them.
+//!
+//! A seal must accept the kernel's output and nothing else. The first half can be tested outright. The second cannot,
+//! so this does what a liar might: it changes honest outputs in many small ways, and reports any change that passes.
+//! Finding none proves nothing.
+
+mod mutation;
+
+use std::{
+    io::BufReader,
+    time::{Duration, Instant},
+};
+
+use assay_commitment::Piece;
+use assay_dataflow::{Cover, TaskId};
+use assay_program::{Fault, InputFile, Seal, Tally, TallyKey, in_parallel};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde::Serialize;
+
+use self::mutation::mutate;
+use crate::{ReferenceError, Sandbox, UserPipeline, cut::first_record, params::Params, reference::Run};
+
+/// What came of trying one stage's seal.
+#[derive(Debug, Serialize)]
+pub struct StageReport {
+    /// The stage's name.
+    pub stage: String,
+    /// False if the stage has no seal, and so was only run.
+    pub sealed: bool,
+    /// The time that its kernels took, summed over its tasks.
+    pub kernel_seconds: f64,
+    /// The time that notaries would spend in its seal, summed likewise.
+    pub seal_seconds: f64,
+    /// How many mutated outputs the seal refused.
+    pub mutations_refused: u32,
+    /// The first sign that the seal is unsound.
+    pub flaw: Option<Flaw>,
+    /// Why the seal refuses an input part of one record, if it does. Any input may end in so short a part, and a short
+    /// part earns little fuel. This is no [`Flaw`], since an author may know that their inputs never do.
+    pub short_part_refusal: Option<String>,
+}
+
+/// Evidence that a seal is unsound.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Flaw {
+    /// Every job would fail.
+    #[error("the seal refuses the kernel's own output of task {task}: {cause}")]
+    RefusesHonest { task: u32, cause: String },
+    /// A liar could change the result.
+    #[error("the seal accepts a false output of task {task}: {mutation}")]
+    AcceptsFalse { task: u32, mutation: String },
+    /// A liar could make the job fail, and not be found.
+    #[error(
+        "the next stage's `implies` accepts a false output of task {task}, which spoils its reader: {mutation}"
+    )]
+    HidesLiar { task: u32, mutation: String },
+}
+
+/// Runs a pipeline on `files`, which should be small, and tries each seal on every honest output and on `mutations`
+/// false ones. The same `seed` gives the same key and mutations.
+pub fn check(
+    sandbox: &Sandbox,
+    user: &UserPipeline,
+    files: &[InputFile],
+    (mutations, seed): (u32, u64),
+    threads: usize,
+) -> Result<Vec<StageReport>, ReferenceError> {
+    let folder = tempfile::tempdir()?;
+    let run = Run::start(sandbox, user, files, folder.path())?;
+    // Otherwise the first kernel's time would include this, and on a small sample any seal would look light.
+    sandbox.compile_all(user)?;
+    let mut reports = Vec::new();
+    for (at, stage) in (0..).zip(&run.pipeline.stages) {
+        let times = run.each_task(at, threads, |task| timed(|| run.execute(task)).map(|(_, took)| took))?;
+        reports.push(StageReport {
+            stage: stage.name.clone(),
+            sealed: matches!(stage.cover, Cover::NextSeal | Cover::Seal),
+            kernel_seconds: times.iter().sum::<Duration>().as_secs_f64(),
+            seal_seconds: 0.0,
+            mutations_refused: 0,
+            flaw: None,
+            short_part_refusal: None,
+        });
+    }
+    let Some(seal) = run.program.seal() else { return Ok(reports) };
+    let key = TallyKey::new(StdRng::seed_from_u64(seed).random());
+    let mut trial = Trial { run: &run, seal, key, threads, seed, implied: Vec::new() };
+    for (at, report) in (0..).zip(&mut reports).filter(|(_, report)| report.sealed) {
+        match trial.stage(at, mutations, report) {
+            Ok(()) => {}
+            // Later seals are held against what this one implies.
+            Err(Stop::Flaw(flaw)) => {
+                report.flaw = Some(flaw);
+                break;
+            }
+            Err(Stop::Failed(fault)) => return Err(fault.into()),
+        }
+    }
+    Ok(reports)
+}
+
+fn timed<T, E>(work: impl FnOnce() -> Result<T, E>) -> Result<(T, Duration), E> {
+    let start = Instant::now();
+    Ok((work()?, start.elapsed()))
+}
+
+/// Plays the notaries, and the liars.
+struct Trial<'a> {
+    run: &'a Run<'a>,
+    seal: &'a dyn Seal,
+    key: TallyKey,
+    threads: usize,
+    seed: u64,
+    /// What each task of the stage that was tried last implies for each of its consumers.
+    implied: Vec<Vec<Tally>>,
+}
+
+enum Stop {
+    Flaw(Flaw),
+    Failed(Fault),
+}
+
+impl<E: Into<Fault>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// An honest task, and what its output is held against.
+struct Honest {
+    task: TaskId,
+    inputs: Vec<Piece>,
+    output: Vec<Piece>,
+    /// For a sealed task, its own tally. For one that is sealed by the next stage, that of each piece.
+    expected: Vec<Tally>,
+}
+
+impl Trial<'_> {
+    fn stage(&mut self, stage: u8, mutations: u32, report: &mut StageReport) -> Result<(), Stop> {
+        let tasks = self.run.pipeline.stage(stage).tasks;
+        let accepted = in_parallel(tasks, self.threads, |index| self.accept(TaskId::new(stage, index)))?;
+        report.seal_seconds = accepted.iter().map(|(_, _, took)| took.as_secs_f64()).sum();
+        let (honest, implied): (Vec<_>, _) =
+            accepted.into_iter().map(|(task, implied, _)| (task, implied)).unzip();
+        let refused = in_parallel(mutations, self.threads, |number| self.refuse_a_lie(&honest, number))?;
+        report.mutations_refused = refused.into_iter().map(u32::from).sum();
+        report.short_part_refusal = self.refusal_of_short_part(&honest)?;
+        self.implied = implied;
+        Ok(())
+    }
+
+    /// If notaries tally this stage's input during the upload, shows the seal the first record as a part of its own.
+    fn refusal_of_short_part(&self, tasks: &[Honest]) -> Result<Option<String>, Fault> {
+        let pipeline = &self.run.pipeline;
+        let is_tallied_in_upload = |honest: &&Honest| {
+            honest.task.stage == pipeline.input_stage() && !self.seal.reads_inputs(honest.task.stage)
+        };
+        let Some(part) = tasks.iter().filter(is_tallied_in_upload).find_map(|honest| honest.inputs.first())
+        else {
+            return Ok(None);
+        };
+        let split = Params::of(pipeline).map_err(Fault::Rejected)?.input.split;
+        let record = first_record(split, BufReader::new(part.reader()))?;
+        match self.seal.tally_part(&self.key, &Piece::from_bytes(record)) {
+            Err(Fault::Rejected(cause)) => Ok(Some(cause)),
+            tallied => tallied.map(|_| None),
+        }
+    }
+
+    /// The seal must accept an honest task. Also returns what that implies for its consumers, and the notary's time.
+    fn accept(&self, task: TaskId) -> Result<(Honest, Vec<Tally>, Duration), Stop> {
+        let flaw = |fault| match fault {
+            Fault::Rejected(cause) => Stop::Flaw(Flaw::RefusesHonest { task: task.index, cause }),
+            local => Stop::Failed(local),
+        };
+        let (inputs, output) = (self.run.inputs(task)?, self.run.output(task)?);
+        let (expected, at_intake) = timed(|| self.expected(task, &inputs)).map_err(flaw)?;
+        let honest = Honest { task, inputs, output, expected };
+        let (implied, took) = timed(|| self.examine(&honest, &honest.output, |_| true)).map_err(flaw)?;
+        // Of a stage that is sealed by the next, notaries read only a few pieces.
+        let took = at_intake + if self.is_sealed_by_next(task) { Duration::ZERO } else { took };
+        Ok((honest, implied, took))
+    }
+
+    fn is_sealed_by_next(&self, task: TaskId) -> bool {
+        self.run.pipeline.stage(task.stage).cover == Cover::NextSeal
+    }
+
+    fn expected(&self, task: TaskId, inputs: &[Piece]) -> Result<Vec<Tally>, Fault> {
+        let pipeline = &self.run.pipeline;
+        if self.seal.reads_inputs(task.stage) {
+            return Ok(Vec::new());
+        }
+        if pipeline.producer_stage(task.stage).is_some() {
+            let piece = pipeline.reads(task).piece as usize;
+            let implied =
+                pipeline.producers(task).map(|producer| self.implied[producer.index as usize][piece]);
+            return Ok(vec![implied.sum()]);
+        }
+        let width = if self.is_sealed_by_next(task) { pipeline.consumers(task).len() } else { 1 };
+        inputs.iter().try_fold(vec![Tally::default(); width], |sums, part| {
+            Ok(sums.into_iter().zip(self.seal.tally_part(&self.key, part)?).map(|(a, b)| a + b).collect())
+        })
+    }
+
+    /// Does what a notary would with `output`, and returns what it implies. Of a stage that is sealed by the next,
+    /// only the pieces that are `chosen` are tallied.
+    fn examine(
+        &self,
+        honest: &Honest,
+        output: &[Piece],
+        chosen: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Tally>, Fault> {
+        let Honest { task, inputs, expected, .. } = honest;
+        let differ =
+            |what: String| Err(Fault::Rejected(format!("{what} does not tally with what the input implies")));
+        if self.is_sealed_by_next(*task) {
+            for (at, consumer) in self.run.pipeline.consumers(*task).enumerate().filter(|&(at, _)| chosen(at))
+            {
+                if self.seal.tally_input(&self.key, consumer, &output[at])? != expected[at] {
+                    return differ(format!("its piece for task {at} of the next stage"));
+                }
+            }
+            return Ok(expected.clone());
+        }
+        if self.seal.reads_inputs(task.stage) {
+            return self.seal.check(&self.key, *task, inputs, output);
+        }
+        let tallied = self.seal.tally_output(&self.key, *task, output, &self.run.room())?;
+        if tallied.tally == expected[0] { Ok(tallied.implied) } else { differ("it".into()) }
+    }
+
+    /// Makes up a lie, which the seal must refuse. Returns false if the lie turned out to be harmless, or none at all.
+    fn refuse_a_lie(&self, all: &[Honest], number: u32) -> Result<bool, Stop> {
+        let dice = &mut StdRng::seed_from_u64(self.seed ^ u64::from(number) << 32);
+        let (honest, other) = (&all[dice.random_range(..all.len())], &all[dice.random_range(..all.len())]);
+        let (task, pipeline) = (honest.task, &self.run.pipeline);
+        let vouched_for =
+            (0..pipeline.pieces(task)).filter(|&piece| !pipeline.is_witness(task, piece)).count();
+        let Some((lie, mutation)) = mutate(&honest.output, vouched_for, &other.output, number, dice)? else {
+            return Ok(false);
+        };
+        let is_changed = |at: usize| lie[at].name() != honest.output[at].name();
+        match self.examine(honest, &lie, is_changed) {
+            Err(Fault::Rejected(_)) => Ok(true),
+            Err(local) => Err(local.into()),
+            Ok(_) if !self.is_sealed_by_next(task) => {
+                Err(Stop::Flaw(Flaw::AcceptsFalse { task: task.index, mutation }))
+            }
+            Ok(_) => {
+                for (at, consumer) in pipeline.consumers(task).enumerate().filter(|&(at, _)| is_changed(at)) {
+                    if !self.is_harmless(consumer, task.index as usize, &lie[at])? {
+                        return Err(Stop::Flaw(Flaw::HidesLiar { task: task.index, mutation }));
+                    }
+                }
+                Ok(false)
+            }
+        }
+    }
+
+    /// Whether a task writes the same with `piece` as its input number `place`.
+    fn is_harmless(&self, task: TaskId, place: usize, piece: &Piece) -> Result<bool, Fault> {
+        let (mut inputs, honest) = (self.run.inputs(task)?, self.run.output(task)?);
+        inputs[place] = piece.clone();
+        let mut written = vec![Vec::new(); honest.len()];
+        match self.run.program.run(task, &inputs, &mut written, &self.run.room()) {
+            Err(Fault::Rejected(_)) => return Ok(false),
+            ran => ran?,
+        }
+        let is_same = |(at, (written, honest)): (u32, (Vec<u8>, Piece))| {
+            self.run.pipeline.is_witness(task, at) || Piece::from_bytes(written).name() == honest.name()
+        };
+        Ok((0..).zip(written.into_iter().zip(honest)).all(is_same))
+    }
+}

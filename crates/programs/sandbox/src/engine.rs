@@ -1,0 +1,131 @@
+//! Compiling modules, once each.
+//!
+//! A module can take some 20 s and 280 MB. Its own tasks wait for that, on the cores and in the memory that they were
+//! given to run in. No other task does.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use assay_commitment::{Hash, Piece};
+use assay_program::Fault;
+use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
+
+use crate::{
+    abi::{self, Host},
+    admit::{self, Exports},
+    fault::{local, rejected},
+    rewrite,
+};
+
+/// For our own frames, under and over the module's.
+const HOST_STACK_BYTES: usize = 2 << 20;
+/// Every kernel and seal of the longest pipeline.
+const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
+
+pub struct Compiled {
+    pub code: InstancePre<Host>,
+    pub exports: Exports,
+}
+
+/// It costs nothing until a module is asked for, so jobs that bring none never pay for wasmtime.
+#[derive(Default)]
+pub struct Compiler(Mutex<Cache>);
+
+#[derive(Default)]
+struct Cache {
+    engine: Option<Engine>,
+    /// The most recently used is last.
+    modules: VecDeque<(Hash, Arc<Slot>)>,
+}
+
+/// Locked while its module compiles, so that tasks which start together share one compilation.
+type Slot = Mutex<Option<Arc<Compiled>>>;
+
+impl Compiler {
+    pub fn compile(&self, module: &Piece) -> Result<Arc<Compiled>, Fault> {
+        self.once(module.name().hash, |engine| compile(engine, module))
+    }
+
+    fn once(
+        &self,
+        hash: Hash,
+        compile: impl FnOnce(&Engine) -> Result<Compiled, Fault>,
+    ) -> Result<Arc<Compiled>, Fault> {
+        let engine = lock(&self.0).engine()?;
+        let slot = lock(&self.0).slot(hash);
+        let mut slot = lock(&slot);
+        match &*slot {
+            Some(compiled) => Ok(compiled.clone()),
+            None => Ok(slot.insert(Arc::new(compile(&engine)?)).clone()),
+        }
+    }
+}
+
+/// A compiler that panics leaves nothing half done.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Cache {
+    fn slot(&mut self, hash: Hash) -> Arc<Slot> {
+        let known = self.modules.iter().position(|(known, _)| *known == hash);
+        let slot = known.and_then(|at| self.modules.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
+        if self.modules.len() == CACHED_MODULES_MAX {
+            self.modules.pop_front();
+        }
+        self.modules.push_back((hash, Arc::clone(&slot)));
+        slot
+    }
+
+    fn engine(&mut self) -> Result<Engine, Fault> {
+        if let Some(engine) = &self.engine {
+            return Ok(engine.clone());
+        }
+        let mut config = Config::new();
+        config
+            .wasm_features(WasmFeatures::all(), false)
+            .wasm_features(admit::FEATURES, true)
+            .consume_fuel(true)
+            .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
+            .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
+            .wasm_backtrace_max_frames(None);
+        Ok(self.engine.insert(Engine::new(&config).map_err(local)?).clone())
+    }
+}
+
+fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
+    let wasm = admit::read(module)?;
+    let admitted = admit::admit(&wasm).map_err(rejected)?;
+    // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
+    let module =
+        Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.globals).map_err(local)?)
+            .map_err(local)?;
+    let code =
+        abi::linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
+    Ok(Compiled { code, exports: admitted.exports })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, thread, time::Duration};
+
+    use super::*;
+
+    #[test]
+    fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {
+        let (compiler, module) =
+            (&Compiler::default(), &Piece::from_bytes(&include_bytes!("sample/mix.wasm")[..]));
+        let (slow, (other_is_done, done)) = (Hash([0; 32]), mpsc::channel());
+        thread::scope(|scope| {
+            let outlasting_another = |engine: &Engine| {
+                scope.spawn(move || other_is_done.send(compiler.compile(module).is_ok()));
+                assert_eq!(done.recv_timeout(Duration::from_secs(60)), Ok(true), "the other has to wait");
+                compile(engine, module)
+            };
+            compiler.once(slow, outlasting_another).unwrap();
+        });
+        compiler.once(slow, |_| panic!("it is compiled again")).unwrap();
+    }
+}

@@ -1,0 +1,290 @@
+//! Pipeline files. All that can be known to be wrong before a job runs is refused here, with place and cause.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::Read,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use assay_commitment::{Hash, Piece};
+use assay_dataflow::{Cover, Edge, Extra, Pipeline, Risk, Stage};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::{
+    admit::{self, Exports},
+    params::{Input, Kernel, Params, SealCode, SealKind},
+    side,
+};
+
+/// What the first stage names in `from`.
+const INPUT: &str = "input";
+/// A few seconds of a desktop core.
+const DEFAULT_FUEL: u64 = 20_000_000_000;
+const DEFAULT_MEMORY_MIB: u32 = 64;
+const DEFAULT_OUTPUT_MIB: u32 = 256;
+
+/// A checked pipeline file, with its modules.
+pub struct UserPipeline {
+    /// Its `parts` is 0, as the input is not cut yet.
+    pub draft: Pipeline,
+    /// The draft's attachments: its modules, and the pieces of its side inputs.
+    pub attachments: Vec<Piece>,
+    pub part_bytes: usize,
+    /// How many accounts must repeat each task that has no seal, to bring the job under its risk.
+    pub auditors: u8,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{place}: {cause}")]
+pub struct Refusal {
+    pub place: String,
+    pub cause: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    input: Spanned<Input>,
+    stage: Vec<Spanned<StageEntry>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StageEntry {
+    name: String,
+    /// The stage that this one reads: by default, the one above it.
+    from: Option<String>,
+    edge: Option<Edge>,
+    tasks: u32,
+    module: PathBuf,
+    /// If given, a module with any other hash is refused.
+    blake3: Option<Hash>,
+    /// By default, the stage's name.
+    function: Option<String>,
+    #[serde(default)]
+    params: String,
+    #[serde(default)]
+    files: Vec<String>,
+    fuel: Option<u64>,
+    memory_mib: Option<u32>,
+    output_mib: Option<u32>,
+    /// Files that every task of the stage can read.
+    #[serde(default)]
+    side_inputs: Vec<PathBuf>,
+    /// Without one, the stage is fully audited.
+    seal: Option<SealKind>,
+    /// By default, `module`.
+    seal_module: Option<PathBuf>,
+    /// Whether the kernel has one more output, which only its seal reads.
+    #[serde(default)]
+    witness: bool,
+}
+
+/// What a pipeline's stages need besides the input, each only once.
+#[derive(Default)]
+struct Attachments {
+    pieces: Vec<Piece>,
+    sides: BTreeMap<PathBuf, Range<usize>>,
+}
+
+impl UserPipeline {
+    pub fn read(path: &Path, risk: Risk) -> Result<Self, Refusal> {
+        let text = fs::read_to_string(path).map_err(|error| Source { path, text: "" }.refuse(error))?;
+        Source { path, text: &text }.parse(risk)
+    }
+}
+
+struct Source<'a> {
+    path: &'a Path,
+    text: &'a str,
+}
+
+impl Source<'_> {
+    fn parse(&self, risk: Risk) -> Result<UserPipeline, Refusal> {
+        let document: Document = toml::from_str(self.text)
+            .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
+        let input = document.input.get_ref();
+        input.check().map_err(|cause| self.refuse_at(document.input.span(), cause))?;
+        let entries = self.chain(&document.stage)?;
+
+        let mut attachments = Attachments::default();
+        let mut kernel = |entry: &&Spanned<StageEntry>| {
+            self.kernel(entry.get_ref(), input, &mut attachments)
+                .map_err(|cause| self.refuse_stage(entry, cause))
+        };
+        let params = Params {
+            input: input.clone(),
+            kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()?,
+        };
+        let attachments = attachments.pieces;
+        let program = params.program(attachments.iter().map(Piece::name).collect());
+
+        let unsealed = entries.iter().map(|entry| entry.get_ref()).filter(|entry| entry.seal.is_none());
+        let tasks = unsealed.map(|entry| u64::from(entry.tasks)).sum();
+        let too_strict =
+            "no number of audits reaches this --risk at this --hostile-share; raise one or lower the other";
+        let auditors = risk.auditors(tasks).ok_or_else(|| self.refuse(too_strict))?;
+        let stages = entries.iter().map(|entry| entry.get_ref().stage(auditors)).collect();
+        let draft = Pipeline { program, parts: 0, stages, risk };
+        draft.validate().map_err(|invalid| {
+            let is_named = |name: &str| invalid.place == format!("stage \"{name}\"");
+            match entries.iter().find(|entry| is_named(&entry.get_ref().name)) {
+                Some(entry) => self.refuse_stage(entry, invalid.cause),
+                None => self.refuse(invalid),
+            }
+        })?;
+        for (at, entry) in (0..).zip(entries) {
+            params.check_cover(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
+        }
+        Ok(UserPipeline { draft, attachments, part_bytes: input.part_bytes as usize, auditors })
+    }
+
+    /// Puts the stages in the order that data flows through them.
+    fn chain<'e>(&self, entries: &'e [Spanned<StageEntry>]) -> Result<Vec<&'e Spanned<StageEntry>>, Refusal> {
+        let name = |at: usize| entries[at].get_ref().name.as_str();
+        let above = |at: usize| at.checked_sub(1).map_or(INPUT, name);
+        let from = |at: usize| entries[at].get_ref().from.as_deref().unwrap_or(above(at));
+        let named = |wanted: &str| (0..entries.len()).find(|&at| name(at) == wanted);
+        let reader_of = |producer: &str| (0..entries.len()).find(|&at| from(at) == producer);
+
+        for (at, entry) in entries.iter().enumerate() {
+            let upstream = std::iter::successors(named(from(at)), |&at| named(from(at)));
+            let cause = if name(at) == INPUT || named(name(at)) != Some(at) {
+                "that name is taken".into()
+            } else if from(at) != INPUT && named(from(at)).is_none() {
+                format!("reads from \"{}\", but there is no such stage", from(at))
+            } else if upstream.take(entries.len()).any(|stage| stage == at) {
+                format!("is in a cycle: it reads from \"{}\", which depends on it", from(at))
+            } else {
+                continue;
+            };
+            return Err(self.refuse_stage(entry, cause));
+        }
+        if let Some(at) = (0..entries.len()).find(|&at| reader_of(from(at)) != Some(at)) {
+            let cause = format!("another stage already reads from \"{}\"; stages form one chain", from(at));
+            return Err(self.refuse_stage(&entries[at], cause));
+        }
+        Ok(std::iter::successors(reader_of(INPUT), |&at| reader_of(name(at)))
+            .map(|at| &entries[at])
+            .collect())
+    }
+
+    /// Checks a stage's modules, and adds them and its side inputs to `attachments`.
+    fn kernel(
+        &self,
+        entry: &StageEntry,
+        input: &Input,
+        attachments: &mut Attachments,
+    ) -> Result<Kernel, String> {
+        if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
+            return Err("seal_module and witness need a seal".into());
+        }
+        if entry.seal == Some(SealKind::Next) && entry.witness {
+            return Err("nothing would read its witness".into());
+        }
+        let seal_path = entry.seal_module.as_ref().unwrap_or(&entry.module);
+        let (module, exports) = self.module(&entry.module, entry.blake3, attachments)?;
+        let (seal_module, seal_exports) = self.module(seal_path, None, attachments)?;
+        let sides = entry.side_inputs.iter().map(|path| self.side_input(path, input, attachments));
+        let kernel = Kernel {
+            module,
+            function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
+            params: entry.params.clone(),
+            fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
+            memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
+            sides: sides.collect::<Result<_, _>>()?,
+            seal: entry.seal.map(|kind| SealCode { kind, module: seal_module }),
+        };
+        kernel.check()?;
+        for called in kernel.entries() {
+            let (path, exports) =
+                if called.module == module { (&entry.module, &exports) } else { (seal_path, &seal_exports) };
+            exports.check(&called).map_err(|cause| format!("{}: {cause}", path.display()))?;
+        }
+        Ok(kernel)
+    }
+
+    /// Admits a module. Returns its place among the attachments.
+    fn module(
+        &self,
+        path: &Path,
+        pinned: Option<Hash>,
+        Attachments { pieces, .. }: &mut Attachments,
+    ) -> Result<(usize, Exports), String> {
+        let in_module = |cause| format!("{}: {cause}", path.display());
+        let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
+        let exports = admit::admit(&wasm).map_err(in_module)?.exports;
+        let module = Piece::from_bytes(wasm);
+        let hash = module.name().hash;
+        if pinned.is_some_and(|pinned| pinned != hash) {
+            return Err(in_module(format!("has hash {hash}, which is not the one pinned by `blake3`")));
+        }
+        let place = pieces.iter().position(|known| known.name().hash == hash).unwrap_or_else(|| {
+            pieces.push(module);
+            pieces.len() - 1
+        });
+        Ok((place, exports))
+    }
+
+    /// Returns the attachments that it is cut into.
+    fn side_input(
+        &self,
+        path: &Path,
+        input: &Input,
+        attachments: &mut Attachments,
+    ) -> Result<Range<usize>, String> {
+        let Attachments { pieces, sides } = attachments;
+        if !sides.contains_key(path) {
+            let first = pieces.len();
+            pieces.extend(
+                side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?,
+            );
+            sides.insert(path.into(), first..pieces.len());
+        }
+        Ok(sides[path].clone())
+    }
+
+    fn refuse(&self, cause: impl ToString) -> Refusal {
+        Refusal { place: self.path.display().to_string(), cause: cause.to_string() }
+    }
+
+    fn refuse_at(&self, span: Range<usize>, cause: impl ToString) -> Refusal {
+        let line = 1 + self.text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+        Refusal { place: format!("{}:{line}", self.path.display()), cause: cause.to_string() }
+    }
+
+    fn refuse_stage(&self, entry: &Spanned<StageEntry>, cause: String) -> Refusal {
+        self.refuse_at(entry.span(), format!("stage \"{}\": {cause}", entry.get_ref().name))
+    }
+}
+
+/// Reads one byte more than admission allows, so that a huge file is refused without being loaded.
+fn read_module(path: &Path) -> Result<Vec<u8>, String> {
+    let mut wasm = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(admit::MODULE_BYTES_MAX + 1).read_to_end(&mut wasm))
+        .map_err(|error| format!("{error}; build it first"))?;
+    Ok(wasm)
+}
+
+impl StageEntry {
+    fn stage(&self, auditors: u8) -> Stage {
+        Stage {
+            name: self.name.clone(),
+            tasks: self.tasks,
+            edge: self.edge.unwrap_or(Edge::FanIn),
+            extras: self
+                .files
+                .iter()
+                .cloned()
+                .map(Extra::File)
+                .chain(self.witness.then_some(Extra::Witness))
+                .collect(),
+            output_bytes_max: u64::from(self.output_mib.unwrap_or(DEFAULT_OUTPUT_MIB)) << 20,
+            cover: self.seal.map_or(Cover::FullAudit(auditors), SealKind::cover),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! One run of a module, and whose fault it is if it stops early.
+//!
+//! Only an outcome known to be the same everywhere becomes a rejection, which is signed. Anything else, including
+//! any error we did not foresee, is this machine's fault and is not.
+
+use std::{
+    panic,
+    pin::pin,
+    sync::mpsc::{Receiver, RecvTimeoutError},
+    task::{Context, Poll, Waker},
+    thread,
+    time::Duration,
+};
+
+use assay_program::{Cancellation, Fault, Sink};
+use wasmtime::{Error, Instance, Store, Trap};
+
+use crate::{
+    abi::{self, Host, Role},
+    engine::Compiled,
+    fault::{ended, local, rejected},
+    rewrite,
+    streams::{Batch, Inputs},
+};
+
+/// A module pauses after this much fuel, a few milliseconds' worth, so that it can be stopped. Every loop checks its
+/// fuel anyway. A second check, as wasmtime's epochs need, cost a ninth of the time.
+const FUEL_BETWEEN_PAUSES: u64 = 1 << 24;
+/// How soon a module that writes nothing is stopped, once its attempt has ended.
+const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
+
+/// A call of one of a module's functions, in fresh memory.
+pub struct Guest<'a> {
+    pub module: &'a Compiled,
+    pub function: &'a str,
+    /// `task`, `tasks`, `inputs` and `consumers`.
+    pub arguments: (u32, u32, u32, u32),
+    pub fuel: u64,
+}
+
+/// What is left of a run that returned.
+pub struct Returned {
+    pub inputs: Inputs,
+    pub fuel_left: u64,
+    pub memory_bytes: u64,
+    /// A seal's. A kernel has none.
+    pub tallies: Vec<assay_program::Tally>,
+}
+
+impl Guest<'_> {
+    /// Runs a kernel, whose `host` sends what it writes to `batches`.
+    pub fn run_kernel(&self, host: Host, batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let stopped = host.stopped.clone();
+        thread::scope(|scope| {
+            let running =
+                thread::Builder::new().name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
+            let delivered = deliver(batches, sink).inspect_err(|_| stopped.cancel());
+            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)).map(drop))
+        })
+    }
+
+    /// Runs the function on this thread, but on a stack of its own.
+    pub fn call(&self, host: Host) -> Result<Returned, Fault> {
+        let stopped = host.stopped.clone();
+        let mut store = Store::new(self.module.code.module().engine(), host);
+        store.limiter(|host| &mut host.memory_limit);
+        // Setting up memory is free: whether it is copied or mapped depends on the operating system.
+        store.set_fuel(u64::MAX).map_err(local)?;
+        let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
+        store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
+        store.fuel_async_yield_interval(Some(FUEL_BETWEEN_PAUSES)).map_err(local)?;
+        store.set_fuel(self.fuel).map_err(local)?;
+        let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
+        if let Err(error) = drive(function.call_async(&mut store, self.arguments), &stopped)? {
+            return Err(match planted_trap(&instance, &mut store).unwrap_or_else(|| self.blame(error)) {
+                Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
+                local => local,
+            });
+        }
+        let fuel_left = store.get_fuel().map_err(local)?;
+        let memory_bytes = store.data().memory.map_or(0, |memory| memory.data_size(&store) as u64);
+        let Host { inputs, role, .. } = store.into_data();
+        let tallies = match role {
+            Role::Kernel(mut outputs) => outputs.flush().map(|()| Vec::new())?,
+            Role::Seal(accounts) => accounts.finish(),
+        };
+        Ok(Returned { inputs, fuel_left, memory_bytes, tallies })
+    }
+
+    fn blame(&self, error: Error) -> Fault {
+        match error.downcast_ref::<Trap>() {
+            Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
+            Some(
+                trap @ (Trap::UnreachableCodeReached
+                | Trap::MemoryOutOfBounds
+                | Trap::TableOutOfBounds
+                | Trap::IndirectCallToNull
+                | Trap::BadSignature
+                | Trap::IntegerOverflow
+                | Trap::IntegerDivisionByZero),
+            ) => rejected(format!("trapped: {}", trap.to_string().trim_start_matches("wasm trap: "))),
+            // Among the rest is the native stack's overflow, which another processor might not have met.
+            _ => error.downcast::<Fault>().unwrap_or_else(local),
+        }
+    }
+}
+
+/// Passes on what the module writes, until it ends or the sink wants no more.
+fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+    while sink.is_wanted() {
+        match batches.recv_timeout(STOP_CHECK_PERIOD) {
+            Ok(batch) => batch.deliver(sink)?,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
+    Err(ended())
+}
+
+/// Resumes a module each time that it pauses, unless it has been `stopped`.
+fn drive<T>(running: impl Future<Output = T>, stopped: &Cancellation) -> Result<T, Fault> {
+    let mut running = pin!(running);
+    while !stopped.is_cancelled() {
+        if let Poll::Ready(outcome) = running.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return Ok(outcome);
+        }
+    }
+    Err(ended())
+}
+
+/// The reason for a trap, if it is one of those that [`rewrite`] put in.
+fn planted_trap(instance: &Instance, store: &mut Store<Host>) -> Option<Fault> {
+    match instance.get_global(&mut *store, rewrite::ROOM_EXPORT)?.get(store).i32()? {
+        rewrite::REACHED_FLOAT => {
+            Some(rejected("reached floating-point arithmetic; use integers or fixed point"))
+        }
+        room if room < 0 => Some(rejected("nested its calls too deeply")),
+        _ => None,
+    }
+}

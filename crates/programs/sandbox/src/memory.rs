@@ -1,0 +1,37 @@
+//! Two limits on a module's memory: the job's, which rejects, and the machine's, which is a local fault.
+
+use std::io;
+
+use assay_program::Fault;
+use wasmtime::{Error, ResourceLimiter};
+
+use crate::fault::{local, rejected};
+
+/// `memory.grow` never returns -1 here. A module that could see the host refuse could act on it.
+pub struct MemoryLimit {
+    pub job: u64,
+    pub machine: usize,
+}
+
+impl ResourceLimiter for MemoryLimit {
+    fn memory_growing(&mut self, _: usize, desired: usize, own_max: Option<usize>) -> Result<bool, Error> {
+        let limit = own_max.map_or(self.job, |own_max| self.job.min(own_max as u64));
+        if desired as u64 > limit {
+            return Err(rejected(format!("asked for over {limit} bytes of memory; see memory_mib")).into());
+        }
+        if desired > self.machine {
+            let cause = format!("the module needs {desired} bytes; this machine spares {}", self.machine);
+            return Err(Fault::Local(io::Error::new(io::ErrorKind::OutOfMemory, cause)).into());
+        }
+        Ok(true)
+    }
+
+    fn memory_grow_failed(&mut self, error: Error) -> Result<(), Error> {
+        Err(local(error).into())
+    }
+
+    /// Admission has bounded the one table, and no admitted instruction grows it.
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> Result<bool, Error> {
+        Ok(true)
+    }
+}

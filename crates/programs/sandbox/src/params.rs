@@ -1,0 +1,228 @@
+//! What a job tells the sandbox, in `ProgramRef::params`. Every commitment signs it, limits included.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{Cover, Pipeline, ProgramRef};
+use serde::{Deserialize, Serialize};
+
+pub const NAME: &str = "wasm";
+/// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
+pub const VERSION: u32 = 4;
+
+/// The gentle default of a worker is 1 GB a task, so a job that needs more would find no volunteers.
+pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
+/// A notary runs a seal on each of its cores, and must not need a large machine for it.
+const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;
+/// Ten minutes or so of a desktop core. It is also how long an endless loop can hold a volunteer's.
+pub const FUEL_MAX: u64 = 2_000_000_000_000;
+const SIDES_MAX: usize = 16;
+pub const PART_BYTES_MAX: u64 = 32 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Params {
+    pub input: Input,
+    /// One for each stage.
+    pub kernels: Vec<Kernel>,
+}
+
+/// How files are cut into parts. The job fixes the size, because a kernel can see where a part ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Input {
+    pub split: Split,
+    /// Bytes that every file must begin with, such as a magic number. Kernels do not see them.
+    #[serde(default)]
+    pub header: Vec<u8>,
+    #[serde(default = "default_part_bytes")]
+    pub part_bytes: u64,
+    /// Whether a file that begins as gzip does is inflated. Binary records may begin so by chance.
+    #[serde(default = "yes")]
+    pub inflate: bool,
+}
+
+fn yes() -> bool {
+    true
+}
+
+fn default_part_bytes() -> u64 {
+    4 << 20
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Split {
+    Lines,
+    RecordBytes(u32),
+    Fasta,
+    Fastq,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Kernel {
+    /// Which of the program's attachments holds the code.
+    pub module: usize,
+    pub function: String,
+    pub params: String,
+    pub fuel: u64,
+    pub memory_bytes: u64,
+    /// For each side input, the attachments that it is cut into.
+    pub sides: Vec<Range<usize>>,
+    pub seal: Option<SealCode>,
+}
+
+/// Where a stage's seal is. Its functions are named after the kernel's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SealCode {
+    pub kind: SealKind,
+    pub module: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SealKind {
+    /// A first stage whose outputs no notary reads. Its `implies` says what a part implies for each task of the next.
+    Next,
+    /// What `tally` makes of the output must equal the sum of what `implies` makes of each input.
+    Tally,
+    /// `check` reads the inputs and the output.
+    Check,
+}
+
+/// One of the functions that seals are made of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SealFunction {
+    Implies,
+    Tally,
+    Check,
+}
+
+/// A function that a stage calls, and the module that must export it.
+pub struct Entry {
+    pub module: usize,
+    pub function: String,
+    pub memory_bytes: u64,
+}
+
+impl SealKind {
+    pub fn cover(self) -> Cover {
+        if self == Self::Next { Cover::NextSeal } else { Cover::Seal }
+    }
+
+    fn functions(self) -> &'static [SealFunction] {
+        match self {
+            Self::Next => &[SealFunction::Implies],
+            Self::Tally => &[SealFunction::Implies, SealFunction::Tally],
+            Self::Check => &[SealFunction::Check],
+        }
+    }
+}
+
+impl Params {
+    pub fn program(&self, attachments: Vec<PieceRef>) -> ProgramRef {
+        let params = serde_json::to_string(self).expect("parameters always serialize");
+        let seals = self.seals(&attachments);
+        ProgramRef { name: NAME.into(), version: VERSION, params, attachments, seals }
+    }
+
+    /// Reads a pipeline's parameters, and holds them against the rest of it. A client may have written anything.
+    pub fn of(pipeline: &Pipeline) -> Result<Self, String> {
+        let ProgramRef { params, attachments, seals, .. } = &pipeline.program;
+        let params: Self = serde_json::from_str(params).map_err(|error| error.to_string())?;
+        params.input.check()?;
+        params.kernels.iter().try_for_each(Kernel::check)?;
+        let is_attached = |kernel: &Kernel| {
+            kernel.entries().all(|entry| entry.module < attachments.len())
+                && kernel.sides.iter().all(|side| attachments.get(side.clone()).is_some())
+        };
+        if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(is_attached) {
+            return Err("each stage needs its modules and side inputs".into());
+        }
+        // Otherwise the ledger would not watch the seals, and the receipt would pass them off as built in.
+        if *seals != params.seals(attachments) {
+            return Err("the program does not name its seals".into());
+        }
+        (0..).zip(&pipeline.stages).try_for_each(|(at, stage)| {
+            params.check_cover(pipeline, at).map_err(|cause| format!("stage \"{}\": {cause}", stage.name))
+        })?;
+        Ok(params)
+    }
+
+    pub fn check_cover(&self, pipeline: &Pipeline, stage: u8) -> Result<(), String> {
+        let kind = self.kernels[usize::from(stage)].seal.map(|seal| seal.kind);
+        match pipeline.stage(stage).cover {
+            Cover::FullAudit(_) => Ok(()),
+            Cover::NotaryRun => Err("cannot ask the notaries to run it".into()),
+            cover if kind.map(SealKind::cover) != Some(cover) => {
+                Err("has no such seal as it asks for".into())
+            }
+            _ if pipeline.is_sealed_against_input(stage) && kind != Some(SealKind::Tally) => {
+                Err("must have seal = \"tally\", since the stage that it reads has seal = \"next\"".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn seals(&self, attachments: &[PieceRef]) -> Vec<Hash> {
+        let modules = self.kernels.iter().filter_map(|kernel| Some(attachments[kernel.seal?.module].hash));
+        modules.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+}
+
+impl Input {
+    pub fn check(&self) -> Result<(), String> {
+        if !(1..=PART_BYTES_MAX).contains(&self.part_bytes) {
+            return Err(format!("part_bytes must be from 1 to {PART_BYTES_MAX}"));
+        }
+        match self.split {
+            Split::RecordBytes(bytes) if !(1..=self.part_bytes).contains(&bytes.into()) => {
+                Err(format!("record_bytes must be from 1 to part_bytes, which is {}", self.part_bytes))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Kernel {
+    pub fn entry(&self) -> Entry {
+        Entry { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
+    }
+
+    /// `None` if the stage's seal has no such function.
+    pub fn seal_entry(&self, function: SealFunction) -> Option<Entry> {
+        let seal = self.seal.filter(|seal| seal.kind.functions().contains(&function))?;
+        let suffix = match function {
+            SealFunction::Implies => "implies",
+            SealFunction::Tally => "tally",
+            SealFunction::Check => "check",
+        };
+        let memory_bytes = self.memory_bytes.min(SEAL_MEMORY_BYTES_MAX);
+        Some(Entry { module: seal.module, function: format!("{}_{suffix}", self.function), memory_bytes })
+    }
+
+    /// The kernel, then the functions of its seal.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let functions = self.seal.map_or(&[][..], |seal| seal.kind.functions());
+        std::iter::once(self.entry())
+            .chain(functions.iter().filter_map(|&function| self.seal_entry(function)))
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        if self.fuel > FUEL_MAX {
+            return Err(format!("fuel is over {FUEL_MAX}; cut the stage into more tasks"));
+        }
+        if self.sides.len() > SIDES_MAX {
+            return Err(format!("has over {SIDES_MAX} side inputs"));
+        }
+        if self.memory_bytes > MEMORY_BYTES_MAX {
+            return Err(format!(
+                "memory_mib is over {}; cut the stage into more tasks",
+                MEMORY_BYTES_MAX >> 20
+            ));
+        }
+        Ok(())
+    }
+}

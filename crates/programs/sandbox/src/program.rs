@@ -1,0 +1,185 @@
+//! The sandbox as the engine sees it: one more [`Program`].
+
+use std::{
+    io, slice,
+    sync::{Arc, mpsc},
+};
+
+use assay_commitment::Piece;
+use assay_dataflow::{Pipeline, TaskId};
+use assay_program::{
+    Cancellation, Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal,
+    Sink, in_order,
+};
+
+use crate::{
+    UserPipeline,
+    abi::{Host, Role},
+    admit, cut,
+    engine::{Compiled, Compiler},
+    fault::rejected,
+    guest::Guest,
+    log::{Log, Show},
+    memory::MemoryLimit,
+    params::{Entry, Kernel, NAME, Params, VERSION},
+    streams::{Inputs, Outputs},
+};
+
+const BATCHES_QUEUED_MAX: usize = 4;
+
+/// Loads users' pipelines. A process needs only one, and its jobs then share compiled modules.
+#[derive(Clone, Default)]
+pub struct Sandbox {
+    compiler: Arc<Compiler>,
+    author: Option<Show>,
+}
+
+impl Sandbox {
+    /// A sandbox for the author's own machine. It passes every line that a module logs to `show`, and says why a seal
+    /// refuses something. **A notary must never use it**, since a seal could then tell its secrets.
+    pub fn for_author(show: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { author: Some(Arc::new(show)), ..Self::default() }
+    }
+
+    /// Compiles each of a pipeline's modules now, instead of in the first task that needs it.
+    pub(crate) fn compile_all(&self, user: &UserPipeline) -> Result<(), Fault> {
+        let kernels = params_of(&user.draft)?.kernels;
+        let mut entries = kernels.iter().flat_map(Kernel::entries);
+        entries.try_for_each(|entry| self.compiler.compile(&user.attachments[entry.module]).map(drop))
+    }
+}
+
+impl Catalog for Sandbox {
+    fn programs(&self) -> Vec<(&'static str, u32)> {
+        vec![(NAME, VERSION)]
+    }
+
+    fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        let params = params_of(pipeline)?;
+        if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
+            return Err(io::Error::other("these are not the modules that the job pins").into());
+        }
+        Ok(Arc::new(Modules {
+            sandbox: self.clone(),
+            params: Arc::new(params),
+            pipeline: Arc::new(pipeline.clone()),
+            attachments: attachments.into(),
+            seal_cancellation: Cancellation::default(),
+        }))
+    }
+
+    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+        let kernels = params_of(pipeline)?.kernels;
+        for piece in at_hand {
+            let is_in_it = |entry: &Entry| pipeline.program.attachments[entry.module] == piece.name();
+            let entries: Vec<_> = kernels.iter().flat_map(Kernel::entries).filter(is_in_it).collect();
+            if !entries.is_empty() {
+                let exports = admit::admit(&admit::read(piece)?).map_err(rejected)?.exports;
+                entries.iter().try_for_each(|entry| exports.check(entry)).map_err(rejected)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One pipeline, loaded.
+#[derive(Clone)]
+pub struct Modules {
+    sandbox: Sandbox,
+    params: Arc<Params>,
+    pub pipeline: Arc<Pipeline>,
+    attachments: Arc<[Piece]>,
+    /// Stops a seal. A kernel is stopped through its sink.
+    pub seal_cancellation: Cancellation,
+}
+
+fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
+    let program = &pipeline.program;
+    if (program.name.as_str(), program.version) != (NAME, VERSION) {
+        let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
+        return Err(io::Error::other(cause).into());
+    }
+    Params::of(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
+}
+
+impl Modules {
+    pub fn kernel(&self, stage: u8) -> &Kernel {
+        &self.params.kernels[usize::from(stage)]
+    }
+
+    pub fn is_on_authors_machine(&self) -> bool {
+        self.sandbox.author.is_some()
+    }
+
+    /// A stage's side inputs, each as the pieces that it is cut into.
+    fn sides(&self, stage: u8) -> impl Iterator<Item = &[Piece]> {
+        self.kernel(stage).sides.iter().map(|side| &self.attachments[side.clone()])
+    }
+
+    pub fn compile(&self, entry: &Entry) -> Result<Arc<Compiled>, Fault> {
+        let module = self.sandbox.compiler.compile(&self.attachments[entry.module])?;
+        module.exports.check(entry).map_err(rejected)?;
+        Ok(module)
+    }
+
+    /// What `entry` sees when it is called for `task`.
+    pub fn host(
+        &self,
+        entry: &Entry,
+        task: TaskId,
+        inputs: &[Piece],
+        role: Role,
+        machine_bytes: usize,
+    ) -> Host {
+        Host {
+            memory: None,
+            memory_limit: MemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
+            params: self.kernel(task.stage).params.clone(),
+            output_count: self.pipeline.pieces(task),
+            inputs: Inputs::new("input", inputs.iter().map(slice::from_ref)),
+            sides: Inputs::new("side input", self.sides(task.stage)),
+            log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
+            role,
+            stopped: Cancellation::default(),
+        }
+    }
+
+    /// The `task`, `tasks`, `inputs` and `consumers` of a function that is given so many inputs.
+    pub fn arguments(&self, task: TaskId, inputs: usize) -> (u32, u32, u32, u32) {
+        let (tasks, consumers) = (self.pipeline.stage(task.stage).tasks, self.pipeline.consumers(task).len());
+        (task.index, tasks, inputs as u32, consumers as u32)
+    }
+}
+
+impl Program for Modules {
+    /// The pipeline's own part size is used, so that the grid and the reference cut alike.
+    fn cut(
+        &self,
+        files: &[InputFile],
+        cutting: &Cutting,
+        emit: &Emit,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        // A user's kernels may depend on the order of the records, and on where parts end.
+        if cutting.share.index > 0 {
+            return Ok(files.iter().map(InputSummary::unread).collect());
+        }
+        cut::cut(&self.params.input, files, &mut in_order(emit))
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        let (kernel, bytes_max) = (self.kernel(task.stage), self.pipeline.stage(task.stage).output_bytes_max);
+        let (entry, (to_sink, batches)) = (kernel.entry(), mpsc::sync_channel(BATCHES_QUEUED_MAX));
+        let role = Role::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
+        let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
+        let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
+        guest.run_kernel(self.host(&entry, task, inputs, role, room.memory_bytes), batches, output)
+    }
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        self.pipeline.has_user_seals().then_some(self)
+    }
+
+    fn with_cancellation(&self, seal_cancellation: Cancellation) -> Option<Arc<dyn Program>> {
+        Some(Arc::new(Self { seal_cancellation, ..self.clone() }))
+    }
+}

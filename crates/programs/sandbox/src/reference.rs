@@ -1,0 +1,197 @@
+//! A whole pipeline on one machine, with no grid: the result that the grid's must equal.
+//!
+//! Stages run one after another. Each piece is a file until its one consumer has read it, so a job
+//! needs disk for two stages' output, and memory only for the tasks that are running.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use assay_commitment::{Extent, Piece};
+use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
+use assay_program::{
+    Catalog, CutError, Cutting, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel,
+};
+
+use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
+
+/// How much of one task's output waits in memory.
+const PENDING_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReferenceError {
+    #[error(transparent)]
+    Input(#[from] CutError),
+    #[error(transparent)]
+    Pipeline(#[from] InvalidPipeline),
+    #[error("stage \"{stage}\", task {index}: {fault}")]
+    Task { stage: String, index: u32, fault: Fault },
+    #[error(transparent)]
+    Load(#[from] Fault),
+    #[error("{} is not empty; name a new folder for the result", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("cannot write the result")]
+    Disk(#[from] io::Error),
+}
+
+/// Runs a pipeline on `files` and leaves its result files in `out`. The root is the hash of their listing.
+pub fn reference(
+    catalog: &dyn Catalog,
+    user: &UserPipeline,
+    files: &[InputFile],
+    out: &Path,
+    threads: usize,
+) -> Result<Listing, ReferenceError> {
+    fs::create_dir_all(out)?;
+    if fs::read_dir(out)?.next().is_some() {
+        return Err(ReferenceError::NotEmpty(out.into()));
+    }
+    // Beside the result, since the system's temporary folder is often in memory.
+    let scratch = tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?;
+    let run = Run::start(catalog, user, files, scratch.path())?;
+    for stage in 0..run.pipeline.stages.len() as u8 {
+        run.each_task(stage, threads, |task| {
+            run.execute(task)?;
+            Ok(run.input_paths(task).try_for_each(fs::remove_file)?)
+        })?;
+    }
+    Ok(run.publish(out)?)
+}
+
+/// A job whose parts and pieces are files in one folder.
+pub(crate) struct Run<'a> {
+    pub program: Arc<dyn Program>,
+    pub pipeline: Pipeline,
+    disk: Disk<'a>,
+}
+
+impl<'a> Run<'a> {
+    /// Cuts the input.
+    pub fn start(
+        catalog: &dyn Catalog,
+        UserPipeline { draft, attachments, part_bytes, .. }: &UserPipeline,
+        files: &[InputFile],
+        folder: &'a Path,
+    ) -> Result<Self, ReferenceError> {
+        // A user's input is cut on one thread, so its parts come in order.
+        let (disk, parts) = (Disk(folder), AtomicU32::new(0));
+        let keep = |_, part| fs::write(disk.part(parts.fetch_add(1, Relaxed)), part);
+        catalog.load(draft, attachments)?.cut(files, &Cutting::new(*part_bytes), &keep)?;
+        let pipeline = Pipeline { parts: parts.into_inner(), ..draft.clone() };
+        pipeline.validate()?;
+        Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
+    }
+
+    /// Does `work` for every task of a stage, and names the task if it fails.
+    pub fn each_task<T: Send>(
+        &self,
+        at: u8,
+        threads: usize,
+        work: impl Fn(TaskId) -> Result<T, Fault> + Sync,
+    ) -> Result<Vec<T>, ReferenceError> {
+        let stage = self.pipeline.stage(at);
+        in_parallel(stage.tasks, threads, |index| {
+            let failed = |fault| ReferenceError::Task { stage: stage.name.clone(), index, fault };
+            work(TaskId::new(at, index)).map_err(failed)
+        })
+    }
+
+    /// Runs a task whose producers have run.
+    pub fn execute(&self, task: TaskId) -> Result<(), Fault> {
+        let pending = vec![Vec::new(); self.pipeline.pieces(task) as usize];
+        let mut output = Output { disk: self.disk, task, pending, pending_bytes: 0 };
+        self.program.run(task, &self.inputs(task)?, &mut output, &self.room())?;
+        Ok(output.spill()?)
+    }
+
+    pub fn room(&self) -> Room {
+        Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) }
+    }
+
+    pub fn inputs(&self, task: TaskId) -> io::Result<Vec<Piece>> {
+        self.input_paths(task).map(|path| piece_at(&path)).collect()
+    }
+
+    /// What a task that has run wrote.
+    pub fn output(&self, task: TaskId) -> io::Result<Vec<Piece>> {
+        (0..self.pipeline.pieces(task)).map(|piece| piece_at(&self.disk.piece(task, piece))).collect()
+    }
+
+    fn input_paths(&self, task: TaskId) -> impl Iterator<Item = PathBuf> {
+        let (reads, from) = (self.pipeline.reads(task), self.pipeline.producer_stage(task.stage));
+        reads.producers.map(move |producer| match from {
+            None => self.disk.part(producer),
+            Some(stage) => self.disk.piece(TaskId::new(stage, producer), reads.piece),
+        })
+    }
+
+    /// Nothing reaches `out` until every task has run, so a failure leaves no half result.
+    fn publish(&self, out: &Path) -> io::Result<Listing> {
+        let mut files = Vec::new();
+        for task in self.pipeline.tasks() {
+            for (piece, extra) in self.pipeline.extras(task) {
+                let Extra::File(template) = extra else { continue };
+                let written = self.disk.piece(task, piece);
+                let file = ResultFile::new(template, task.index, piece_at(&written)?.name());
+                let path = out.join(&file.path);
+                fs::create_dir_all(path.parent().unwrap_or(out))?;
+                fs::rename(written, path)?;
+                files.push(file);
+            }
+        }
+        Ok(Listing::new(files))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Disk<'a>(&'a Path);
+
+impl Disk<'_> {
+    fn part(self, index: u32) -> PathBuf {
+        self.0.join(format!("part-{index}"))
+    }
+
+    fn piece(self, task: TaskId, piece: u32) -> PathBuf {
+        self.0.join(format!("{}-{}-{piece}", task.stage, task.index))
+    }
+}
+
+fn piece_at(path: &Path) -> io::Result<Piece> {
+    Piece::from_file(Extent::start_of(path.to_owned()), path.metadata()?.len())
+}
+
+/// It holds no file open between spills, as a task may write more pieces than a process may open files.
+struct Output<'a> {
+    disk: Disk<'a>,
+    task: TaskId,
+    pending: Vec<Vec<u8>>,
+    pending_bytes: usize,
+}
+
+impl Output<'_> {
+    fn spill(&mut self) -> io::Result<()> {
+        self.pending_bytes = 0;
+        (0..).zip(&mut self.pending).try_for_each(|(piece, bytes)| {
+            let mut file =
+                File::options().create(true).append(true).open(self.disk.piece(self.task, piece))?;
+            file.write_all(&std::mem::take(bytes))
+        })
+    }
+}
+
+impl Sink for Output<'_> {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self.pending.write(piece, bytes)?;
+        self.pending_bytes += bytes.len();
+        if self.pending_bytes > PENDING_BYTES_MAX {
+            self.spill()?;
+        }
+        Ok(())
+    }
+}

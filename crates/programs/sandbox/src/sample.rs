@@ -1,0 +1,80 @@
+//! A tiny job that shows whether this machine's sandbox computes, and counts fuel, as every other does.
+
+use assay_commitment::Piece;
+use assay_dataflow::{Cover, Edge, Extra, Pipeline, Risk, Stage};
+
+use crate::params::{Input, Kernel, Params, Split};
+
+const MODULE: &[u8] = include_bytes!("sample/mix.wasm");
+const PART_BYTES: u64 = 4096;
+/// What the module burns, to the unit.
+const FUEL: u64 = 240_557;
+
+/// Its first stage has just enough fuel. Its second has one unit less, and is rejected.
+pub struct Sample {
+    pub pipeline: Pipeline,
+    pub module: Piece,
+    pub part: Piece,
+}
+
+pub fn sample() -> Sample {
+    let module = Piece::from_bytes(MODULE.to_vec());
+    let kernel = |fuel| Kernel {
+        module: 0,
+        function: "mix".into(),
+        params: String::new(),
+        fuel,
+        memory_bytes: 1 << 20,
+        sides: Vec::new(),
+        seal: None,
+    };
+    let params = Params {
+        input: Input {
+            split: Split::RecordBytes(8),
+            part_bytes: PART_BYTES,
+            header: Vec::new(),
+            inflate: false,
+        },
+        kernels: vec![kernel(FUEL), kernel(FUEL - 1)],
+    };
+    let stage = |name: &str, extras| Stage {
+        name: name.into(),
+        tasks: 1,
+        edge: Edge::FanIn,
+        extras,
+        output_bytes_max: PART_BYTES,
+        cover: Cover::FullAudit(1),
+    };
+    let stages = vec![stage("fed", Vec::new()), stage("starved", vec![Extra::File("never".into())])];
+    let program = params.program(vec![module.name()]);
+    let pipeline = Pipeline { program, parts: 1, stages, risk: Risk::default() };
+    let part = Piece::from_bytes((0..PART_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    Sample { pipeline, module, part }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::slice;
+
+    use assay_dataflow::TaskId;
+    use assay_program::{Catalog, Fault, Room, Scratch};
+
+    use super::*;
+    use crate::Sandbox;
+
+    #[test]
+    fn the_module_is_its_source_assembled() {
+        assert_eq!(wat::parse_str(include_str!("sample/mix.wat")).unwrap(), MODULE);
+    }
+
+    #[test]
+    fn one_unit_of_fuel_parts_the_two_stages() {
+        let Sample { pipeline, module, part } = sample();
+        let program = Sandbox::default().load(&pipeline, &[module]).unwrap();
+        let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+        let run =
+            |stage| program.run(TaskId::new(stage, 0), slice::from_ref(&part), &mut vec![Vec::new()], &room);
+        run(0).unwrap();
+        assert!(matches!(run(1), Err(Fault::Rejected(why)) if why.contains("fuel")));
+    }
+}

@@ -1,0 +1,44 @@
+//! Side inputs: files that every task of a stage can read, such as a reference genome.
+//!
+//! A side input is cut into attachments, so it is pinned, stored and delivered as the modules are: a worker fetches
+//! it once for a job, however many of the job's tasks it runs, and from another worker if one has it.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, Read},
+    path::PathBuf,
+};
+
+use assay_commitment::{Extent, Piece};
+use assay_program::{CutError, InputFile, text::Contents};
+use tempfile::NamedTempFile;
+
+/// Half of the most that a notary takes in one request.
+const CHUNK_BYTES: u64 = 64 << 20;
+
+/// The pieces lie in temporary files, so a side input may be larger than memory, and may change once it is read.
+pub fn cut(path: PathBuf, inflate: bool) -> Result<Vec<Piece>, CutError> {
+    let file = InputFile::new(path.display().to_string(), move || Ok(Box::new(File::open(&path)?)));
+    let mut contents = if inflate { Contents::open(&file) } else { Contents::open_verbatim(&file) }?;
+    let mut pieces = Vec::new();
+    loop {
+        match next_piece(contents.reader()) {
+            Ok(Some(piece)) => pieces.push(piece),
+            Ok(None) => return Ok(pieces),
+            Err(cause) => {
+                return Err(
+                    contents.explain(format!("after byte {}", pieces.len() as u64 * CHUNK_BYTES), cause)
+                );
+            }
+        }
+    }
+}
+
+fn next_piece(contents: &mut impl BufRead) -> io::Result<Option<Piece>> {
+    if contents.fill_buf()?.is_empty() {
+        return Ok(None);
+    }
+    let mut copy = NamedTempFile::new()?;
+    let bytes = io::copy(&mut contents.take(CHUNK_BYTES), &mut copy)?;
+    Piece::from_file(Extent::start_of(copy.into_temp_path()), bytes).map(Some)
+}

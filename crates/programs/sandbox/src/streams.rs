@@ -1,0 +1,158 @@
+//! The bytes that go into a module and come out of it.
+
+use std::{
+    io::{self, Read},
+    mem,
+    sync::mpsc::SyncSender,
+};
+
+use assay_commitment::{Piece, PieceReader};
+use assay_program::{Fault, Sink};
+
+use crate::fault::rejected;
+
+const BATCH_BYTES_MAX: usize = 256 << 10;
+const BATCH_WRITES_MAX: usize = 8192;
+
+/// A task's inputs, or its side inputs.
+pub struct Inputs {
+    /// What messages call one.
+    noun: &'static str,
+    streams: Vec<Stream>,
+    /// The stream that was read last, and a reader of the piece that comes next in it.
+    open: Option<(u32, Option<PieceReader>)>,
+}
+
+/// Pieces that are read as one: an input is a single piece, and a large side input is many.
+struct Stream {
+    pieces: Vec<Piece>,
+    bytes: u64,
+    /// Where the last read ended.
+    offset: u64,
+}
+
+impl Inputs {
+    pub fn new<'a>(noun: &'static str, streams: impl Iterator<Item = &'a [Piece]>) -> Self {
+        let stream =
+            |pieces: &[Piece]| Stream { pieces: pieces.to_vec(), bytes: total_bytes(pieces), offset: 0 };
+        Self { noun, streams: streams.map(stream).collect(), open: None }
+    }
+
+    pub fn bytes(&self, input: u32) -> Result<u64, Fault> {
+        Ok(self.stream(input)?.bytes)
+    }
+
+    /// Where the last read of `input` ended.
+    pub fn offset(&self, input: u32) -> Result<u64, Fault> {
+        Ok(self.stream(input)?.offset)
+    }
+
+    /// Whether the last read ended at the end of `input`.
+    pub fn is_exhausted(&self, input: usize) -> bool {
+        self.streams[input].offset == self.streams[input].bytes
+    }
+
+    /// Whether a read from here would go on from the last read of all.
+    pub fn is_open_at(&self, input: u32, offset: u64) -> bool {
+        self.open.as_ref().is_some_and(|(open, _)| *open == input)
+            && self.streams[input as usize].offset == offset
+    }
+
+    /// The stream must have that many bytes from `offset` on.
+    pub fn read(&mut self, input: u32, offset: u64, mut into: &mut [u8]) -> io::Result<()> {
+        if !self.is_open_at(input, offset) {
+            self.open = None;
+        }
+        let (stream, (_, reader)) =
+            (&mut self.streams[input as usize], self.open.get_or_insert((input, None)));
+        stream.offset = offset;
+        while !into.is_empty() {
+            let read = reader.get_or_insert_with(|| stream.reader()).read(into)?;
+            if read == 0 {
+                *reader = None;
+            }
+            stream.offset += read as u64;
+            into = &mut into[read..];
+        }
+        Ok(())
+    }
+
+    fn stream(&self, input: u32) -> Result<&Stream, Fault> {
+        let missing = || rejected(format!("read {} {input}, but has only {}", self.noun, self.streams.len()));
+        self.streams.get(input as usize).ok_or_else(missing)
+    }
+}
+
+impl Stream {
+    /// Reads the piece in which `offset` lies.
+    fn reader(&self) -> PieceReader {
+        let mut offset = self.offset;
+        for piece in &self.pieces {
+            match offset.checked_sub(piece.name().bytes) {
+                Some(later) => offset = later,
+                None => return piece.reader_at(offset),
+            }
+        }
+        unreachable!("nothing is read past the end")
+    }
+}
+
+pub fn total_bytes(pieces: &[Piece]) -> u64 {
+    pieces.iter().map(|piece| piece.name().bytes).sum()
+}
+
+/// A task's outputs. They leave the module's thread in batches, through a bounded channel.
+pub struct Outputs {
+    count: u32,
+    bytes_max: u64,
+    written: u64,
+    batch: Batch,
+    to: SyncSender<Batch>,
+}
+
+#[derive(Default)]
+pub struct Batch {
+    bytes: Vec<u8>,
+    /// Each write's output and length.
+    writes: Vec<(u32, usize)>,
+}
+
+impl Outputs {
+    pub fn new(count: u32, bytes_max: u64, to: SyncSender<Batch>) -> Self {
+        Self { count, bytes_max, written: 0, batch: Batch::default(), to }
+    }
+
+    pub fn write(&mut self, output: u32, bytes: &[u8]) -> Result<(), Fault> {
+        let Self { count, bytes_max, .. } = *self;
+        if output >= count {
+            return Err(Fault::Rejected(format!("the module wrote output {output}, but has only {count}")));
+        }
+        self.written += bytes.len() as u64;
+        if self.written > bytes_max {
+            return Err(Fault::Rejected(format!("the module wrote over {bytes_max} bytes; see output_mib")));
+        }
+        for chunk in bytes.chunks(BATCH_BYTES_MAX) {
+            self.batch.bytes.extend_from_slice(chunk);
+            self.batch.writes.push((output, chunk.len()));
+            if self.batch.bytes.len() >= BATCH_BYTES_MAX || self.batch.writes.len() >= BATCH_WRITES_MAX {
+                self.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.to.send(mem::take(&mut self.batch)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+impl Batch {
+    pub fn deliver(&self, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let mut rest = self.bytes.as_slice();
+        self.writes.iter().try_for_each(|&(output, length)| {
+            let bytes;
+            (bytes, rest) = rest.split_at(length);
+            sink.write(output, bytes)
+        })
+    }
+}

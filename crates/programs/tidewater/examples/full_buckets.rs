@@ -1,0 +1,73 @@
+//! Runs a slice of a very large job on one thread, and prints what each stage and seal costs for each base.
+//!
+//!     cargo run --release --example full_buckets -- 9500000000000 64 [MEMORY_MIB]
+//!
+//! The arguments are the bases of the whole job (these are 20 TB of FASTQ), how many of its 2,097,152 buckets to
+//! run, and each task's memory. The slice has 2,000 mappers, and is one reducer with its graph tasks.
+
+use std::{env, error::Error, thread, time::Instant};
+
+use assay_commitment::Piece;
+use assay_dataflow::TaskId;
+use assay_program::{Room, Scratch, TallyKey};
+use assay_tidewater::{Params, lab, load, plan};
+
+const BUCKETS: u32 = 1 << 21;
+/// A read of 150 bases has 120 k-mers.
+const KMERS_PER_BASE: f64 = 0.8;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args = env::args().skip(1).map(|arg| arg.parse()).collect::<Result<Vec<u64>, _>>()?;
+    let [job_bases, buckets, ref memory_mib @ ..] = args[..] else {
+        return Err("usage: full_buckets BASES BUCKETS [MEMORY_MIB]".into());
+    };
+    let reducers = Some(BUCKETS / buckets as u32);
+    let widths = plan::Overrides { mappers: Some(2000), reducers, graph_tasks: reducers };
+    let draft = plan::draft(Params::default(), job_bases, plan::Fleet::default(), widths);
+    let pipeline = plan::finish(&draft.pipeline, widths, &[job_bases / 4 / 2000; 2000]);
+    let program = load(&pipeline)?;
+    let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
+    let memory_bytes = (*memory_mib.first().unwrap_or(&512) as usize) << 20;
+    let room = Room { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
+
+    let mut inputs =
+        lab::first_reducers_pieces(&pipeline, job_bases, thread::available_parallelism()?.get())?;
+    let mut costs = vec![("count", 0.0, inputs.iter().map(|piece| piece.name().bytes).sum())];
+    let mut spectrum = Vec::new();
+    for (stage, name, extra) in [(1, "shuffle", "  seal, witness"), (2, "graph", "  seal, shard")] {
+        let (task, mut output, start) = (TaskId::new(stage, 0), vec![Vec::new(); 2], Instant::now());
+        program.run(task, &inputs, &mut output, &room)?;
+        costs.push((name, start.elapsed().as_secs_f64(), output[0].len() as u64));
+        spectrum.clone_from(&output[0]);
+        inputs = output.into_iter().map(Piece::from_bytes).collect();
+        let start = Instant::now();
+        seal.tally_output(&key, task, &inputs, &room)?;
+        costs.push((extra, start.elapsed().as_secs_f64(), inputs.remove(1).name().bytes));
+    }
+
+    // A digest starts with its spectrum, whose k-mers tell how many bases the slice stands for.
+    let lines = lab::spectrum_of(&spectrum)?;
+    let sum = |weight: fn(u64) -> u64| {
+        lines.iter().map(|&(count, kmers)| (weight(count) * kmers) as f64).sum::<f64>()
+    };
+    let (bases, weak, solid) = (
+        sum(|count| count) / KMERS_PER_BASE,
+        sum(|count| (count < 2).into()),
+        sum(|count| (count >= 2).into()),
+    );
+    println!(
+        "{:.0} Mbases, {:.1} million weak k-mers, {:.1} million solid",
+        bases / 1e6,
+        weak / 1e6,
+        solid / 1e6
+    );
+    for &(what, seconds, bytes) in &costs {
+        println!("{what:<16}{:>7.2} ns {:>7.4} bytes a base", 1e9 * seconds / bases, bytes as f64 / bases);
+    }
+    println!(
+        "{:.3} bytes a weak k-mer, {:.3} a solid one",
+        costs[2].2 as f64 / weak,
+        costs[1].2 as f64 / solid
+    );
+    Ok(())
+}

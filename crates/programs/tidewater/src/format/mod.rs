@@ -1,0 +1,43 @@
+//! Every byte that the job reads or writes.
+//!
+//! | Module | Holds | From, to |
+//! |---|---|---|
+//! | [`text`] | FASTA and FASTQ | the user, the client |
+//! | [`part`] | reads at two bits a base | the client, a mapper |
+//! | [`segments`] | sorted, weighted segments | a mapper, a reducer |
+//! | [`block`] | counted k-mers, as paths | a reducer, a graph task; and the shards of the result |
+//! | [`spectrum`], [`digest`] | figures and hashes | a graph task, the summary |
+//!
+//! Decoders take hostile bytes. They hold one bounded frame at a time, do work in proportion to the bytes read,
+//! and reject what they cannot make sense of. Those of sealed outputs take one spelling only of what they read.
+
+pub mod bits;
+pub mod block;
+pub mod digest;
+pub mod frame;
+pub mod part;
+pub mod segments;
+pub mod shape;
+pub mod shard;
+pub mod spectrum;
+pub mod text;
+mod variant;
+
+use assay_program::Fault;
+
+#[cold]
+pub fn malformed(why: &str) -> Fault {
+    Fault::Rejected(why.into())
+}
+
+#[inline(always)]
+pub fn require(holds: bool, otherwise: &str) -> Result<(), Fault> {
+    if holds { Ok(()) } else { Err(malformed(otherwise)) }
+}
+
+/// No input is large enough to overflow a count, so one that does is a lie. Weights are never negative, so
+/// whether a sum overflows does not depend on the order of its terms.
+#[inline(always)]
+pub fn add(count: u64, more: u64) -> Result<u64, Fault> {
+    count.checked_add(more).ok_or_else(|| malformed("a count passes 64 bits"))
+}

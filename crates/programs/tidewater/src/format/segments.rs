@@ -1,0 +1,384 @@
+//! What a mapper sends a reducer: segments in the order of [`Segment::sort_key`], equal ones merged.
+//!
+//! These bytes cross volunteers' uplinks, and so set the time of the whole job. Sorting pays twice. Of `n` windows in
+//! one bucket, each takes about `log2(n) - 1.5` bits fewer as a gap from the last. And segments of one locus become
+//! neighbours, so that one which differs by an error or by the end of a read can be told as a [`variant`].
+//!
+//! A frame is its number of segments, the order of the code for gaps between buckets, and a *run* for each bucket. A
+//! run is that gap, its length, and its segments. A segment is its window's gap, its shape and its further bases; or
+//! its shape and how it differs from the one before. Variants, and *heavy* segments, whose weight is over 1, are
+//! often rare. So they are not flagged: each says how many segments come before the next of its kind.
+//!
+//! A reducer takes any framing. A notary that checks a mapper takes only the writer's own ([`read_canonical`]), and
+//! holds every piece to a length that follows from the reads ([`piece_bytes_max`]).
+
+use std::ops::Range;
+
+use assay_commitment::{Piece, PieceReader};
+use assay_program::{Fault, Sink};
+
+use super::{
+    bits::{BitReader, BitWriter, gap_bits},
+    frame::{FrameReader, FrameWriter},
+    require,
+    shape::{self, ShapeCode},
+    variant::{self, Flanks},
+};
+use crate::{
+    cpu,
+    kmer::{Geometry, Kmer, Segment, dna::mask},
+};
+
+/// Once a frame has this many segments, it ends with the bucket.
+const FRAME_SEGMENTS: usize = 512;
+/// About what one mapper of a 20 TB job has in the busiest bucket.
+const FRAME_SEGMENTS_MAX: usize = 2048;
+/// Over the longest frame, with a bucket and a 64-bit weight for every segment. A reducer holds one for each mapper.
+const FRAME_BYTES_MAX: u64 = 40 * FRAME_SEGMENTS_MAX as u64;
+const ORDER_BITS: u32 = 5;
+/// A frame's bucket (4) and length (3), and its other fields and padding (10).
+const FRAME_OVERHEAD_BYTES_MAX: u64 = 17;
+/// The bits that a variant must save. It is enough that none takes more than [`segment_bits_max`].
+const SAVING_MIN: i32 = 20;
+
+/// The most bits that a segment takes, apart from the gap to its bucket.
+///
+/// The gaps between a run's windows take at most one bit each more than whole windows would, and its length at most a
+/// bit and a half for each. A variant saves more than it takes to say where the next is. A heavy segment's two numbers take `2 log2(weight)` bits and on average at most 16 more. Merging equal
+/// segments only saves bits, since one of these is worth more than that.
+#[inline(always)]
+pub fn segment_bits_max(more: u32, weight: u64, geometry: Geometry) -> u64 {
+    let heavy = if weight > 1 { 2 * weight.ilog2() + 16 } else { 0 };
+    (3 + shape::BITS_MAX + 2 * (geometry.flank + more) + heavy).into()
+}
+
+/// The most segments that can have this total of [`segment_bits_max`].
+pub fn segments_max(bits: u64, geometry: Geometry) -> u64 {
+    bits / segment_bits_max(0, 1, geometry)
+}
+
+/// No piece that [`SegmentWriter`] writes is longer, if `bits` is the total of its segments' [`segment_bits_max`],
+/// and they lie in a range of so many buckets.
+///
+/// It remains to bound the gaps between buckets. A frame of `n` runs that spans `s` buckets has the order
+/// `o = ⌊log2(s / n)⌋`, or 0. A gap `g` takes `o + 1 + 2 ⌊log2(1 + g / 2^o)⌋` bits, which is at most
+/// `o + 1 + 2 g / 2^o`, and the mean of `g / 2^o` is under 2. So the frame's gaps take under `n (o + 5)` bits. For any
+/// `c`, `o <= c + s / n / 2^(c + 1)`, and the spans of all frames add up to less than the range.
+pub fn piece_bytes_max(bits: u64, buckets: u64, geometry: Geometry) -> u64 {
+    let segments = segments_max(bits, geometry);
+    // Only a frame's first run can continue a bucket, and it has no gap.
+    let runs = segments.min(buckets);
+    let Some(mean_gap) = buckets.checked_div(runs) else { return 0 };
+    let order = u64::from(mean_gap.ilog2());
+    let gap_bits = runs * (order + 5) + buckets.div_ceil(2 << order);
+    let frames = segments.div_ceil(FRAME_SEGMENTS as u64);
+    bits.div_ceil(8) + gap_bits.div_ceil(8) + frames * FRAME_OVERHEAD_BYTES_MAX
+}
+
+/// Writes pieces. Segments must come in the order of [`Segment::sort_key`].
+pub struct SegmentWriter {
+    geometry: Geometry,
+    shapes: ShapeCode,
+    piece: u32,
+    frames: FrameWriter,
+    bits: BitWriter,
+    pending: Vec<(Segment, u64)>,
+    /// Where in `pending` each run starts, where each variant is, and each heavy segment.
+    places: [Vec<usize>; 3],
+}
+
+impl SegmentWriter {
+    pub fn new(geometry: Geometry, piece: u32, first_bucket: u32) -> Self {
+        let (frames, (bits, pending, places)) = (FrameWriter::new(first_bucket), Default::default());
+        Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending, places }
+    }
+
+    /// Ends this piece, and starts another.
+    pub fn switch(&mut self, piece: u32, first_bucket: u32, sink: &mut dyn Sink) -> Result<(), Fault> {
+        self.flush(sink)?;
+        self.piece = piece;
+        self.frames.restart(first_bucket);
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, segment: Segment, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let segments = self.pending.len();
+        if segments >= FRAME_SEGMENTS
+            && (segments == FRAME_SEGMENTS_MAX || self.pending[segments - 1].0.bucket != segment.bucket)
+        {
+            self.flush(sink)?;
+        }
+        self.pending.push((segment, weight));
+        Ok(())
+    }
+
+    /// Ends the frame.
+    pub fn flush(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let Some(&(Segment { bucket, .. }, _)) = self.pending.first() else { return Ok(()) };
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                self.find_places();
+                self.spell();
+            },
+        );
+        self.pending.clear();
+        sink.write(self.piece, self.frames.frame(bucket, self.bits.take()))
+    }
+
+    /// Each list ends with the frame's length. No branch depends on a segment.
+    #[inline(always)]
+    fn find_places(&mut self) {
+        let length = self.pending.len();
+        self.places.iter_mut().for_each(|places| places.resize(length + 1, 0));
+        let [runs, variants, heavy] = &mut self.places;
+        let (mut found, mut bucket, mut model) = ([0; 3], u32::MAX, Flanks::default());
+        for (at, &(segment, weight)) in self.pending.iter().enumerate() {
+            let (starts_run, flanks) = (segment.bucket != bucket, Flanks::of(segment, self.geometry));
+            (runs[found[0]], variants[found[1]], heavy[found[2]]) = (at, at, at);
+            found[0] += usize::from(starts_run);
+            found[1] += usize::from(!starts_run & (flanks.saving(model) >= SAVING_MIN));
+            found[2] += usize::from(weight > 1);
+            (bucket, model) = (segment.bucket, flanks);
+        }
+        for (places, found) in self.places.iter_mut().zip(found) {
+            places.truncate(found);
+            places.push(length);
+        }
+    }
+
+    #[inline(always)]
+    fn spell(&mut self) {
+        let (geometry, all, mut bits) = (self.geometry, &self.pending[..], std::mem::take(&mut self.bits));
+        let ([runs, variants, heavy], mut bucket) = (&self.places, all[0].0.bucket);
+        let gap_order = order_for((all[all.len() - 1].0.bucket - bucket) as usize, runs.len() - 1);
+        bits.put_number(all.len() as u64 - 1, 0);
+        bits.put(gap_order.into(), ORDER_BITS);
+        let (mut variants, mut heavy) = (Places::start(variants, &mut bits), Places::start(heavy, &mut bits));
+        for &[start, end] in runs.array_windows() {
+            if start > 0 {
+                bits.put_number((all[start].0.bucket - bucket - 1).into(), gap_order);
+            }
+            bits.put_number((end - start - 1) as u64, 0);
+            bucket = all[start].0.bucket;
+            let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, end - start), 0);
+            for (at, &(segment, weight)) in (start..).zip(&all[start..end]) {
+                let previous = std::mem::replace(&mut window, segment.head.turned_window(geometry));
+                if variants.put(at, &mut bits) {
+                    self.shapes.put(&mut bits, segment, geometry);
+                    variant::put(
+                        &mut bits,
+                        Flanks::of(segment, geometry),
+                        Flanks::of(all[at - 1].0, geometry),
+                    );
+                } else {
+                    bits.put_gap(window - previous, low_bits);
+                    self.shapes.put(&mut bits, segment, geometry);
+                    bits.put(segment.tail, 2 * segment.more);
+                }
+                if heavy.put(at, &mut bits) {
+                    bits.put_number(weight - 2, 0);
+                }
+            }
+        }
+        self.bits = bits;
+    }
+}
+
+/// The order of the code for so many numbers with this total.
+#[inline(always)]
+fn order_for(total: usize, numbers: usize) -> u32 {
+    (total / numbers).max(1).ilog2()
+}
+
+/// Writes where a frame's segments of one kind are, for a [`Countdown`] to read.
+struct Places<'a> {
+    /// The next of them, the rest, and the frame's length.
+    next: usize,
+    rest: &'a [usize],
+    order: u32,
+}
+
+impl<'a> Places<'a> {
+    #[inline(always)]
+    fn start(places: &'a [usize], bits: &mut BitWriter) -> Self {
+        let order = order_for(places[places.len() - 1] / 2, places.len());
+        bits.put(order.into(), ORDER_BITS);
+        bits.put_number(places[0] as u64, order);
+        Self { next: places[0], rest: &places[1..], order }
+    }
+
+    /// Whether this segment is of the kind. If so, writes how many come between it and the next.
+    #[inline(always)]
+    fn put(&mut self, at: usize, bits: &mut BitWriter) -> bool {
+        if at != self.next {
+            return false;
+        }
+        (self.next, self.rest) = (self.rest[0], &self.rest[1..]);
+        bits.put_number((self.next - at - 1) as u64, self.order);
+        true
+    }
+}
+
+/// How many segments come before the next of one kind.
+#[derive(Clone, Copy, Default)]
+struct Countdown {
+    before: u64,
+    order: u32,
+}
+
+impl Countdown {
+    fn start(bits: &mut BitReader) -> Self {
+        let order = bits.get(ORDER_BITS) as u32;
+        Self { before: bits.get_number(order), order }
+    }
+
+    /// Whether the next segment is of the kind.
+    #[inline(always)]
+    fn get(&mut self, bits: &mut BitReader) -> bool {
+        let is_due = self.before == 0;
+        self.before = if is_due { bits.get_number(self.order) } else { self.before - 1 };
+        is_due
+    }
+}
+
+/// Reads a piece, a range of buckets at a time.
+pub struct SegmentReader {
+    frames: FrameReader<PieceReader>,
+    buckets_end: u32,
+    cursor: Cursor,
+}
+
+/// How far a frame has been read: up to the length of a run, whose bucket is known.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    position: usize,
+    bucket: u32,
+    /// The segments that are left in the frame.
+    left: u64,
+    gap_order: u32,
+    variants: Countdown,
+    heavy: Countdown,
+}
+
+impl SegmentReader {
+    pub fn new(piece: &Piece, buckets: Range<u32>) -> Self {
+        let frames = FrameReader::new(piece.reader(), buckets.clone()).limited_to(FRAME_BYTES_MAX);
+        Self { frames, buckets_end: buckets.end, cursor: Cursor::default() }
+    }
+
+    /// Hands each further segment below the bucket `end` to `each`, with its weight.
+    #[inline(always)]
+    pub fn read_below(
+        &mut self,
+        end: u32,
+        (geometry, shapes): (Geometry, &ShapeCode),
+        mut each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        while (self.cursor.left > 0 || self.start_frame()?) && self.cursor.bucket < end {
+            let mut cursor = self.cursor;
+            let mut bits = BitReader::at(self.frames.payload(), cursor.position);
+            while cursor.bucket < end {
+                cursor.read_run(&mut bits, geometry, shapes, &mut each)?;
+                if cursor.left == 0 {
+                    // Slack would tally, and so let a mapper make a true piece as long as it likes.
+                    require(bits.is_at_padding(), "bytes follow a frame's last segment")?;
+                    break;
+                }
+                let gap = bits.get_number(cursor.gap_order);
+                let room = self.buckets_end - cursor.bucket - 1;
+                require(gap < room.into(), "a bucket lies outside its task's range")?;
+                cursor.bucket += gap as u32 + 1;
+            }
+            self.cursor = Cursor { position: bits.position(), ..cursor };
+        }
+        Ok(())
+    }
+
+    /// Returns false at the end of the piece, however often it is called.
+    fn start_frame(&mut self) -> Result<bool, Fault> {
+        let Some(bucket) = self.frames.advance()? else { return self.frames.finish().map(|()| false) };
+        require(bucket >= self.cursor.bucket, "its buckets are out of order")?;
+        let mut bits = BitReader::new(self.frames.payload());
+        let left = bits.get_number(0).saturating_add(1);
+        let gap_order = bits.get(ORDER_BITS) as u32;
+        let (variants, heavy) = (Countdown::start(&mut bits), Countdown::start(&mut bits));
+        self.cursor = Cursor { position: bits.position(), bucket, left, gap_order, variants, heavy };
+        Ok(true)
+    }
+}
+
+impl Cursor {
+    #[inline(always)]
+    fn read_run(
+        &mut self,
+        bits: &mut BitReader,
+        geometry: Geometry,
+        shapes: &ShapeCode,
+        each: &mut impl FnMut(Segment, u64) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let more = bits.get_number(0);
+        require(more < self.left.min(FRAME_SEGMENTS_MAX as u64), "a run is longer than its frame")?;
+        self.left -= more + 1;
+        let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, more as usize + 1), 0);
+        // A false piece may make a variant of this, which is as good as any other lie.
+        let mut segment = Segment { bucket: self.bucket, head: Kmer(0), more: 0, tail: 0 };
+        for _ in 0..more + 1 {
+            if self.variants.get(bits) {
+                let model = std::mem::replace(&mut segment, shapes.get(bits, self.bucket, geometry)?);
+                variant::get(bits, &mut segment, model, geometry)?;
+                window = segment.head.turned_window(geometry);
+            } else {
+                window += bits.get_gap(low_bits);
+                require(window <= mask(geometry.flank), "a k-mer is too long")?;
+                segment = shapes.get(bits, self.bucket, geometry)?;
+                segment.head = segment.head.with_turned_window(window, geometry);
+                segment.tail = bits.get(2 * segment.more);
+            }
+            let weight = if self.heavy.get(bits) { bits.get_number(0).saturating_add(2) } else { 1 };
+            require(!bits.has_overrun(), "a frame ends too soon")?;
+            each(segment, weight)?;
+        }
+        Ok(())
+    }
+}
+
+/// Hands each segment of a piece to `each`, with its weight.
+pub fn read(
+    piece: &Piece,
+    buckets: Range<u32>,
+    geometry: Geometry,
+    each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    SegmentReader::new(piece, buckets.clone()).read_below(buckets.end, (geometry, &ShapeCode::whole()), each)
+}
+
+/// Like [`read`], but rejects a piece unless it is the very bytes that a mapper writes for these segments.
+pub fn read_canonical(
+    piece: &Piece,
+    buckets: Range<u32>,
+    geometry: Geometry,
+    mut each: impl FnMut(Segment, u64),
+) -> Result<(), Fault> {
+    let mut writer = SegmentWriter::new(geometry, 0, buckets.start);
+    let (mut rewritten, mut previous) = (Hashing(blake3::Hasher::new()), None);
+    read(piece, buckets, geometry, |segment, weight| {
+        let key = segment.sort_key(geometry);
+        require(previous.replace(key) < Some(key), "its segments are out of order")?;
+        each(segment, weight);
+        writer.push(segment, weight, &mut rewritten)
+    })?;
+    writer.flush(&mut rewritten)?;
+    require(rewritten.0.finalize() == piece.name().hash.0, "its segments are not framed as a mapper's are")
+}
+
+/// A sink that keeps only the hash of what it is given.
+struct Hashing(blake3::Hasher);
+
+impl Sink for Hashing {
+    fn write(&mut self, _: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self.0.update(bytes);
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! From FASTA and FASTQ to packed reads, with a warning for a file that can hardly be what was meant.
+
+use assay_program::{
+    CutError, InputFile, InputSummary,
+    text::{Contents, Line, Records, Stop, read_records},
+};
+
+use super::part::{Packer, Seen};
+
+/// Feeds every sequence of a file, or of a slice of one, to `packer`.
+pub fn read(contents: Contents, mut packer: Packer) -> Result<InputSummary, CutError> {
+    let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
+    let summary = read_records(contents, None, &mut packer)?;
+    // A large file is judged by its first slice, so that the warning comes once, and early.
+    if is_first {
+        warn_if_barren(file, packer.seen, is_whole);
+    }
+    packer.finish().map_err(CutError::Emit)?;
+    Ok(summary)
+}
+
+fn warn_if_barren(file: &InputFile, Seen { letters, bases, kmers }: Seen, is_whole: bool) {
+    let scope = if is_whole { "" } else { "to judge by its start, " };
+    if bases < letters / 2 {
+        let percent = 100 * bases / letters;
+        file.warn(&format!(
+            "{scope}only {percent}% of its letters are A, C, G or T; the rest are skipped. Is it DNA?"
+        ));
+    } else if kmers == 0 {
+        file.warn(&format!(
+            "{scope}it yields no k-mer: no read has k letters in a row that are all A, C, G or T"
+        ));
+    }
+}
+
+impl Records for Packer<'_, '_> {
+    #[inline(always)]
+    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), Stop> {
+        if line == Line::Sequence { self.extend(text).map_err(Stop::Emit) } else { Ok(()) }
+    }
+
+    fn end_record(&mut self) -> Result<(), Stop> {
+        self.end_sequence();
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! A path or a segment, told by how it differs from another around the same anchor.
+//!
+//! That is the number of substitutions where the two overlap, each one's place and kind, and then the bases that
+//! reach further than the model's, on the left and on the right.
+
+use assay_program::Fault;
+
+use crate::{
+    format::{
+        bits::{BitReader, BitWriter},
+        malformed, require,
+    },
+    kmer::{Geometry, Segment, dna::mask},
+};
+
+/// The numbers of substitutions that can be written, commonest first, and the code of each.
+const SUBSTITUTIONS: [u32; 5] = [1, 2, 0, 3, 4];
+const SUBSTITUTIONS_CODE: [u32; 5] = [2, 0, 1, 3, 4];
+/// Forty places, and three other bases.
+const SUBSTITUTION_BITS: u32 = 7;
+/// The low bit of every base.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+
+/// A path's bases at their places, so that paths can be compared a flank at a time.
+#[derive(Clone, Copy, Default)]
+pub struct Flanks {
+    /// The left flank, and the right.
+    bases: [u64; 2],
+    /// The bits of `bases` that the path covers.
+    known: [u64; 2],
+}
+
+impl Flanks {
+    #[inline(always)]
+    pub fn of(path: Segment, geometry: Geometry) -> Self {
+        let (first, window, all) = (path.head.place(), path.head.window(), mask(geometry.flank));
+        let right = window >> (2 * (geometry.flank - first)) | path.tail << (2 * first);
+        Self {
+            bases: [window << (2 * first) & all, right],
+            known: [all & !mask(first), mask(first + path.more)],
+        }
+    }
+
+    /// The few bases next to the anchor on one side, and whether the path has them. Paths of one locus mostly share them.
+    #[inline(always)]
+    pub fn near(self, side: usize, near: u32, geometry: Geometry) -> (u64, bool) {
+        let wanted = mask(near) << if side == 0 { 2 * (geometry.flank - near) } else { 0 };
+        (self.bases[side] & wanted, self.known[side] & wanted == wanted)
+    }
+
+    /// How many bits fewer than its bases it takes to tell this path from `model`. It may be negative.
+    #[inline(always)]
+    pub fn saving(self, model: Self) -> i32 {
+        let shared =
+            (self.known[0] & model.known[0]).count_ones() + (self.known[1] & model.known[1]).count_ones();
+        let substitutions = self.substituted(model, 0).count_ones() + self.substituted(model, 1).count_ones();
+        let saving = shared as i32 - (substitutions * (SUBSTITUTION_BITS + 1)) as i32;
+        std::hint::select_unpredictable((substitutions as usize) < SUBSTITUTIONS.len(), saving, -1)
+    }
+
+    /// The low bit of each base that differs.
+    #[inline(always)]
+    fn substituted(self, model: Self, side: usize) -> u64 {
+        let differs = (self.bases[side] ^ model.bases[side]) & self.known[side] & model.known[side];
+        (differs | differs >> 1) & LOW_BITS
+    }
+
+    /// The bits on one side that the model lacks, as the lowest and how many.
+    #[inline(always)]
+    fn beyond(self, model: Self, side: usize) -> (u32, u32) {
+        let beyond = self.known[side] & !model.known[side];
+        (beyond.trailing_zeros() % 64, beyond.count_ones())
+    }
+}
+
+/// The saving must not be negative.
+#[inline(always)]
+pub fn put(bits: &mut BitWriter, path: Flanks, model: Flanks) {
+    // Forty bits on each side, of which every second is used, interleave into one word.
+    let mut substituted = path.substituted(model, 0) | path.substituted(model, 1) << 1;
+    bits.put_unary(SUBSTITUTIONS_CODE[substituted.count_ones() as usize]);
+    while substituted != 0 {
+        let at = substituted.trailing_zeros();
+        let side = at as usize % 2;
+        let change = (path.bases[side] ^ model.bases[side]) >> (at & !1) & 3;
+        bits.put(3 * u64::from(at) + change - 1, SUBSTITUTION_BITS);
+        substituted &= substituted - 1;
+    }
+    for side in 0..2 {
+        let (lowest, length) = path.beyond(model, side);
+        bits.put(path.bases[side] >> lowest & ((1 << length) - 1), length);
+    }
+}
+
+/// Fills in the bases of a path that has only its shape.
+#[inline(always)]
+pub fn get(
+    bits: &mut BitReader,
+    path: &mut Segment,
+    model: Segment,
+    geometry: Geometry,
+) -> Result<(), Fault> {
+    let (shape, model) = (Flanks::of(*path, geometry), Flanks::of(model, geometry));
+    let substitutions = usize::try_from(bits.get_unary()).ok().and_then(|code| SUBSTITUTIONS.get(code));
+    let mut bases = model.bases;
+    // Where the next one may be: within both paths, and after the last.
+    let mut open =
+        shape.known[0] & model.known[0] & LOW_BITS | (shape.known[1] & model.known[1] & LOW_BITS) << 1;
+    for _ in 0..*substitutions.ok_or_else(|| malformed("a variant has too many substitutions"))? {
+        let code = bits.get(SUBSTITUTION_BITS);
+        let (at, change) = (code / 3, code % 3 + 1);
+        require(open >> at & 1 == 1, "a substitution is out of place")?;
+        open &= !1 << at;
+        bases[at as usize % 2] ^= change << (at & !1);
+    }
+    for (side, bases) in bases.iter_mut().enumerate() {
+        let (lowest, length) = shape.beyond(model, side);
+        *bases = (*bases | bits.get(length) << lowest) & shape.known[side];
+    }
+    let (first, [left, right]) = (path.head.place(), bases);
+    path.head.0 |= (left >> (2 * first) | right << (2 * (geometry.flank - first))) & mask(geometry.flank);
+    path.tail = right >> (2 * first);
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! A job, and which buckets each of its tasks has.
+//!
+//! Ranges of buckets nest: a reducer's is split among its graph tasks, or a graph task's among its reducers, and a
+//! summary covers the ranges of the digests that it reads.
+
+use std::{io, ops::Range};
+
+use assay_dataflow::{Extra, Pipeline, TaskId, share};
+use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, cut_in_parallel};
+
+use crate::{
+    NAME, Params, VERSION,
+    format::{malformed, part::Packer, require, text},
+    kmer::{BUCKETS, Geometry},
+    plan::{self, GRAPH, SHUFFLE},
+};
+
+pub struct Job {
+    pub params: Params,
+    pub geometry: Geometry,
+    pub pipeline: Pipeline,
+}
+
+impl Job {
+    pub fn new(pipeline: &Pipeline) -> Result<Self, Fault> {
+        let program = &pipeline.program;
+        if (program.name.as_str(), program.version) != (NAME, VERSION) {
+            let cause = format!("this build runs {NAME} {VERSION}, not {} {}", program.name, program.version);
+            return Err(io::Error::other(cause).into());
+        }
+        let params = Params::from_json(&program.params).map_err(|cause| malformed(&cause.to_string()))?;
+        pipeline.validate().map_err(|cause| malformed(&cause.to_string()))?;
+        require(plan::has_our_shape(pipeline), "the stages are not those of the Tidewater job")?;
+        Ok(Self { params, geometry: Geometry::new(params.k), pipeline: pipeline.clone() })
+    }
+
+    pub fn reducers(&self) -> u32 {
+        self.pipeline.stage(SHUFFLE).tasks
+    }
+
+    pub fn reducer_buckets(&self, reducer: u32) -> Range<u32> {
+        share(reducer, self.reducers(), BUCKETS)
+    }
+
+    /// The buckets of each piece of a reducer's table that a graph task reads.
+    pub fn table_pieces(&self, reducer: u32) -> impl ExactSizeIterator<Item = Range<u32>> {
+        let pieces = self.pipeline.consumers(TaskId::new(SHUFFLE, reducer)).len() as u32;
+        (0..pieces).map(move |piece| self.table_piece(reducer, piece))
+    }
+
+    fn table_piece(&self, reducer: u32, piece: u32) -> Range<u32> {
+        let pieces = self.pipeline.consumers(TaskId::new(SHUFFLE, reducer)).len() as u32;
+        let whole = self.reducer_buckets(reducer);
+        let Range { start, end } = share(piece, pieces, whole.end - whole.start);
+        whole.start + start..whole.start + end
+    }
+
+    /// The buckets of each piece that a graph task reads.
+    pub fn graph_inputs(&self, index: u32) -> impl Iterator<Item = Range<u32>> {
+        let reads = self.pipeline.reads(TaskId::new(GRAPH, index));
+        reads.producers.map(move |reducer| self.table_piece(reducer, reads.piece))
+    }
+
+    pub fn graph_buckets(&self, index: u32) -> Range<u32> {
+        self.graph_inputs(index).reduce(|first, last| first.start..last.end).expect("every task has an input")
+    }
+
+    /// The buckets that a graph task's or a summary's digest covers.
+    pub fn digest_buckets(&self, task: TaskId) -> Range<u32> {
+        if task.stage == GRAPH {
+            return self.graph_buckets(task.index);
+        }
+        let producers = self.pipeline.producers(task);
+        let ends = [producers.clone().next(), producers.last()];
+        let [first, last] = ends.map(|end| self.digest_buckets(end.expect("every task has an input")));
+        first.start..last.end
+    }
+
+    /// At least twice the k-mer copies that the input can hold, since the planner allows 64 bytes a base.
+    pub fn kmers_max(&self) -> u64 {
+        self.pipeline.stage(SHUFFLE).output_bytes_max / 16
+    }
+
+    pub fn is_last(&self, task: TaskId) -> bool {
+        self.pipeline.consumer_stage(task.stage).is_none()
+    }
+
+    /// Only the reference, which nobody seals, does without.
+    pub fn has_witnesses(&self) -> bool {
+        self.pipeline.stage(SHUFFLE).extras.contains(&Extra::Witness)
+    }
+}
+
+#[inline(always)]
+pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
+    (((u64::from(bucket) + 1) * u64::from(reducers) - 1) / u64::from(BUCKETS)) as u32
+}
+
+pub fn cut(
+    params: Params,
+    files: &[InputFile],
+    cutting: &Cutting,
+    emit: &Emit,
+) -> Result<Vec<InputSummary>, CutError> {
+    cut_in_parallel(files, cutting, emit, |contents, parts| {
+        text::read(contents, Packer::new(params.k, cutting.part_bytes, parts))
+    })
+}

@@ -1,0 +1,275 @@
+//! Well-formed lies: outputs that pass every check of form, and spoil the result unless a seal or an audit stops them.
+
+use assay_commitment::{Hash, Piece};
+use assay_dataflow::{Pipeline, TaskId};
+use assay_program::Fault;
+
+use super::reads::Random;
+use crate::{
+    format::{
+        add,
+        block::{BlockReader, Class, Decoded},
+        digest::Digest,
+        malformed,
+        segments::{self, SegmentWriter},
+        shard::Header,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::{Kmer, Segment},
+    plan::{COUNT, GRAPH, SHUFFLE},
+    result::local_room,
+    stage::{
+        graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
+        shuffle::Table,
+        slicer::slice_order,
+        summarize::{ROOT_PIECE, SPECTRUM_PIECE},
+    },
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// One count is too high by one. An output with no k-mers gains one.
+    ChangeOne,
+    /// One count is moved from a k-mer to another, so that totals hold. With too few k-mers, it is `ChangeOne`.
+    MoveOne,
+    /// `ChangeOne` in exactly this many of a mapper's pieces. In later stages, in one.
+    InPieces(u32),
+    InEveryPiece,
+    /// A mapper's true k-mers, with one segment of every piece split in two. In later stages, `ChangeOne`.
+    Respell,
+    /// A mapper's true k-mers, each as a segment of its own. In later stages, the truth and a million invented k-mers.
+    Pad,
+}
+
+/// About 7 MB of a table.
+const PADDING_KMERS: usize = 1 << 20;
+
+/// A false output for `task`. The same seed gives the same lie, so that colluders can agree. `None` if `honest`
+/// is not an output of that task, or has fewer pieces than the lie needs.
+pub fn forge(
+    pipeline: &Pipeline,
+    task: TaskId,
+    honest: &[Piece],
+    seed: u64,
+    lie: Lie,
+) -> Option<Vec<Vec<u8>>> {
+    let job = Job::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
+    let mut forger = Forger { job: &job, random: Random(seed), lie };
+    match task.stage {
+        COUNT => forger.pieces(honest),
+        SHUFFLE | GRAPH => Contents::of(&job, task, honest).and_then(|mut contents| {
+            forger.miscount(&mut contents.kmers, task);
+            contents.encode(&job, task)
+        }),
+        _ if job.is_last(task) => forger.summary(honest),
+        _ => forger.digest(task, &honest[0]),
+    }
+    .ok()
+}
+
+struct Forger<'a> {
+    job: &'a Job,
+    random: Random,
+    lie: Lie,
+}
+
+impl Forger<'_> {
+    fn pieces(&mut self, honest: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
+        let lies = match self.lie {
+            Lie::ChangeOne | Lie::MoveOne => 1,
+            Lie::InPieces(pieces) => pieces as usize,
+            Lie::InEveryPiece | Lie::Respell | Lie::Pad => honest.len(),
+        };
+        let mut reducers: Vec<usize> = (0..honest.len()).collect();
+        reducers
+            .sort_by_cached_key(|&reducer| (honest[reducer].name().bytes == 0, self.random.below(u64::MAX)));
+        let mut output = copies(honest)?;
+        for &reducer in reducers.get(..lies).ok_or_else(|| malformed("too few pieces"))? {
+            output[reducer] = self.piece(reducer as u32, &honest[reducer])?;
+        }
+        Ok(output)
+    }
+
+    fn piece(&mut self, reducer: u32, honest: &Piece) -> Result<Vec<u8>, Fault> {
+        let (geometry, buckets) = (self.job.geometry, self.job.reducer_buckets(reducer));
+        let mut all = Vec::new();
+        segments::read(honest, buckets.clone(), geometry, |segment, weight| {
+            all.push((segment, weight));
+            Ok(())
+        })?;
+        if self.lie == Lie::Pad {
+            let singly = |(segment, weight): (Segment, u64)| {
+                segment.kmers(geometry).map(move |kmer| (alone(segment.bucket, kmer), weight))
+            };
+            all = all.into_iter().flat_map(singly).collect();
+        } else if self.lie == Lie::Respell {
+            if let Some(at) = self.pick(&all, |(segment, _)| segment.more > 0) {
+                let (whole @ Segment { bucket, more, .. }, weight) = all[at];
+                let [second, last] = [1, more].map(|index| whole.kmer(index, geometry));
+                all[at].0 = Segment::between(bucket, second, last, geometry);
+                all.push((alone(bucket, whole.first()), weight));
+            }
+        } else if let Some(at) = self.pick(&all, |(segment, _)| segment.len() >= 4) {
+            // One sighting of the segment is taken apart. Its inner k-mers have no other copy to disagree with.
+            let segment = all[at].0;
+            all[at].1 -= 1;
+            let moved = u64::from(self.lie == Lie::MoveOne);
+            let weights = [1, 2, 1 - moved].into_iter().chain(std::iter::repeat(1));
+            all.extend(segment.kmers(geometry).map(|kmer| alone(segment.bucket, kmer)).zip(weights));
+        } else {
+            all.push((alone(buckets.start, invented()), 1));
+        }
+        all.retain(|&(_, weight)| weight > 0);
+        all.sort_by_key(|(segment, _)| segment.sort_key(geometry));
+        let (mut writer, mut output) = (SegmentWriter::new(geometry, 0, buckets.start), vec![Vec::new()]);
+        all.into_iter().try_for_each(|(segment, weight)| writer.push(segment, weight, &mut output))?;
+        writer.flush(&mut output)?;
+        Ok(output.remove(0))
+    }
+
+    /// Alters only solid k-mers, whose counts are in the graph: two weak ones could trade places in the spectrum unseen.
+    fn miscount(&mut self, kmers: &mut Vec<(u32, Kmer, u64)>, task: TaskId) {
+        let min_count = self.job.params.min_count;
+        let is_whole_and_solid =
+            |&(_, kmer, count): &(u32, Kmer, u64)| kmer.halves() == 2 && count >= min_count;
+        let buckets = match task.stage {
+            SHUFFLE => self.job.reducer_buckets(task.index),
+            _ => self.job.graph_buckets(task.index),
+        };
+        if self.lie == Lie::Pad {
+            let windows = 1 << (2 * self.job.geometry.flank);
+            return kmers.extend((0..PADDING_KMERS).map(|_| {
+                let bucket = buckets.start + self.random.below(buckets.len() as u64) as u32;
+                (bucket, Kmer::new(1, self.random.below(windows), [false; 2]), min_count)
+            }));
+        }
+        let Some(gainer) = self.pick(kmers, is_whole_and_solid) else {
+            return kmers.insert(0, (buckets.start, invented(), min_count));
+        };
+        let gained = kmers[gainer];
+        let can_spare =
+            |other: &(u32, Kmer, u64)| *other != gained && is_whole_and_solid(other) && other.2 > min_count;
+        if let Some(loser) = self.pick(kmers, can_spare).filter(|_| self.lie == Lie::MoveOne) {
+            kmers[loser].2 -= 1;
+        }
+        kmers[gainer].2 += 1;
+    }
+
+    fn digest(&mut self, task: TaskId, honest: &Piece) -> Result<Vec<Vec<u8>>, Fault> {
+        let mut digest = Digest::new(self.job.digest_buckets(task));
+        digest.absorb(honest.reader())?;
+        let moved = u64::from(self.lie == Lie::MoveOne).min(digest.degrees[1][1]);
+        digest.degrees[1][1] -= moved;
+        digest.degrees[self.random.below(5) as usize][2] += 1;
+        Ok(vec![digest.encode()])
+    }
+
+    /// The output does not hold the graph's hash, so the root is merely made to differ.
+    fn summary(&mut self, honest: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
+        let mut output = copies(honest)?;
+        let text = String::from_utf8_lossy(&output[SPECTRUM_PIECE as usize]);
+        let mut numbers: Vec<u64> = text.split_whitespace().filter_map(|word| word.parse().ok()).collect();
+        match &mut numbers[..] {
+            [_, loser @ (2..), _, gainer, ..] if self.lie == Lie::MoveOne => {
+                (*loser, *gainer) = (*loser - 1, *gainer + 1)
+            }
+            [_, gainer, ..] => *gainer += 1,
+            _ => numbers = vec![1, 1],
+        }
+        let lines = numbers.as_chunks().0.iter().map(|[count, kmers]| format!("{count} {kmers}\n"));
+        output[SPECTRUM_PIECE as usize] = lines.collect::<String>().into();
+        output[ROOT_PIECE as usize] = Hash::of(&output.concat()).0.into();
+        Ok(output)
+    }
+
+    fn pick<T>(&mut self, among: &[T], suits: impl Fn(&T) -> bool) -> Option<usize> {
+        let start = self.random.below(among.len() as u64) as usize;
+        (start..among.len()).chain(0..start).find(|&at| suits(&among[at]))
+    }
+}
+
+/// What a table or a shard holds, laid open for editing.
+#[derive(Clone, Default)]
+pub(crate) struct Contents {
+    /// Bucket, k-mer and count.
+    pub kmers: Vec<(u32, Kmer, u64)>,
+    /// The spectrum that a graph task passes on. A table's follows from its k-mers.
+    pub spectrum: Spectrum,
+}
+
+impl Contents {
+    pub fn of(job: &Job, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
+        let mut contents = Self::default();
+        let mut keep = |block: &Decoded| {
+            contents.kmers.extend(block.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
+        };
+        if task.stage == SHUFFLE {
+            read_table(job, task.index, output, keep)?;
+        } else {
+            let mut shard = output[SHARD_PIECE as usize].reader();
+            Header::read(&mut shard)?;
+            let buckets = job.graph_buckets(task.index);
+            let mut blocks = BlockReader::new(shard, buckets, job.params, Class::Solid)?;
+            while let Some(block) = blocks.next(&[])? {
+                keep(block);
+            }
+            contents.spectrum.absorb(&mut output[DIGEST_PIECE as usize].reader())?;
+        }
+        Ok(contents)
+    }
+
+    /// Writes it in canonical form, with spectra, degrees and hashes to match.
+    pub fn encode(mut self, job: &Job, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
+        self.kmers.sort_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
+        let (mut output, room) =
+            (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_room(&std::env::temp_dir()));
+        if task.stage == SHUFFLE {
+            let mut table = Table::start(job, task.index, &mut output, &room);
+            for (bucket, kmer, count) in self.kmers {
+                table.add_segment(alone(bucket, kmer), count)?;
+            }
+            table.finish()?.finish()?;
+        } else {
+            let mut shard = Shard::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
+            for same in self.kmers.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1)) {
+                let ((bucket, kmer, _), count) =
+                    (same[0], same.iter().try_fold(0, |sum, it| add(sum, it.2))?);
+                shard.add(bucket, |[solid, _]| solid.push(kmer, count))?;
+            }
+            shard.finish()?.finish(self.spectrum)?;
+        }
+        Ok(output)
+    }
+}
+
+fn read_table(job: &Job, reducer: u32, table: &[Piece], mut each: impl FnMut(&Decoded)) -> Result<(), Fault> {
+    let (witness, pieces) = table.split_last().expect("a table has a witness");
+    let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
+    for (piece, buckets) in pieces.iter().zip(job.table_pieces(reducer)) {
+        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
+        while let Some(bucket) =
+            solid.peek().into_iter().chain(weak.peek()).min().filter(|&at| at < buckets.end)
+        {
+            let block = if solid.peek() == Some(bucket) { solid.next(&[])? } else { None };
+            block.into_iter().for_each(&mut each);
+            if weak.peek() == Some(bucket) {
+                weak.next(block.map_or(&[], |block| &block.paths.paths))?.into_iter().for_each(&mut each);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A segment of one k-mer.
+pub(crate) fn alone(bucket: u32, kmer: Kmer) -> Segment {
+    Segment { bucket, head: kmer, more: 0, tail: 0 }
+}
+
+fn invented() -> Kmer {
+    Kmer::new(1, 0b1001, [false, false])
+}
+
+fn copies(pieces: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
+    pieces.iter().map(|piece| Ok(piece.to_bytes()?.to_vec())).collect()
+}

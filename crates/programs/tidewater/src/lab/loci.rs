@@ -1,0 +1,96 @@
+//! What one reducer of a very large job receives, made without the rest of the job.
+//!
+//! A bucket of a 20 TB job holds up to ten million k-mers, and no input that fits one machine fills any bucket so.
+//! But a segment depends only on the 20 bases on each side of its anchor. So it is enough to make the stretches of
+//! reads around each place in the genome where one of a few chosen anchors stands.
+
+use assay_commitment::Piece;
+use assay_dataflow::Pipeline;
+use assay_program::{CutError, Fault, Parts, Sink, collect_parts, in_parallel};
+
+use super::reads::Random;
+use crate::{format::part::Packer, job::Job, kmer::dna, plan::COUNT, result::local_room, stage::count};
+
+const READ_BASES: u64 = 150;
+const BASES_PER_ERROR: u64 = 200;
+const COVERAGE: u64 = 30;
+/// An anchor that wins no junction at this many loci is left out.
+const TRIAL_LOCI: u64 = 300;
+
+/// Each mapper's piece for the first reducer, in a job of `bases` bases of reads like those of
+/// [`Shape::Genome`](super::Shape). The time that it takes grows with that reducer's share alone.
+pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) -> Result<Vec<Piece>, Fault> {
+    let job = &Job::new(pipeline)?;
+    let loci = (2 * bases / COVERAGE) >> (2 * job.geometry.m);
+    let mut buckets = Vec::new();
+    for bucket in job.reducer_buckets(0) {
+        if !map(job, &[bucket], TRIAL_LOCI, TRIAL_LOCI, 0)?.is_empty() {
+            buckets.push(bucket);
+        }
+    }
+    let starts = READ_BASES + u64::from(job.geometry.flank) + 1 - u64::from(job.geometry.k);
+    let mappers = pipeline.stage(COUNT).tasks;
+    let reads = loci * starts * COVERAGE / READ_BASES / u64::from(mappers);
+    in_parallel(mappers, threads, |mapper| {
+        map(job, &buckets, loci, reads, mapper.into()).map(Piece::from_bytes)
+    })
+}
+
+/// Runs a mapper on so many reads for each bucket, drawn from its loci.
+fn map(job: &Job, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
+    let pack = |parts: &mut Parts| {
+        let (mut packer, random) = (Packer::new(job.params.k, usize::MAX, parts), &mut Random(seed));
+        for &bucket in buckets {
+            for _ in 0..reads {
+                packer.extend(&read(job, bucket, loci, random))?;
+                packer.end_sequence();
+            }
+        }
+        packer.finish().and_then(|()| parts.flush())
+    };
+    let parts = collect_parts(|emit| pack(&mut Parts::new(usize::MAX, emit)).map_err(CutError::Emit));
+    let parts: Vec<_> = parts.map_err(std::io::Error::other)?.into_iter().map(Piece::from_bytes).collect();
+    let mut piece = FirstPiece(Vec::new());
+    count::run(job, &parts, &mut piece, &local_room(&std::env::temp_dir()))?;
+    Ok(piece.0)
+}
+
+/// The letters of one read that lie within a flank of the anchor.
+fn read(job: &Job, bucket: u32, loci: u64, random: &mut Random) -> Vec<u8> {
+    let [k, m, flank] = [job.geometry.k, job.geometry.m, job.geometry.flank].map(u64::from);
+    // Errors spoil as many anchors as they make. One that they make has flanks that no other read shares.
+    let is_made_by_error = random.below(BASES_PER_ERROR) < m;
+    let locus =
+        if is_made_by_error { random.below(u64::MAX) } else { u64::from(bucket) << 32 | random.below(loci) };
+    let mut genome = Random(Random(locus).below(u64::MAX));
+    let [left, right] = [(); 2].map(|()| u128::from(genome.below(1 << (2 * flank))));
+    let mut bases =
+        left | u128::from(job.geometry.anchor_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
+    if random.below(BASES_PER_ERROR + flank) < 2 * flank {
+        // One error or two, with about the mean and the variance of independent ones.
+        for _ in 0..1 + u64::from(random.below(BASES_PER_ERROR) < flank) {
+            let at = random.below(2 * flank);
+            bases ^= u128::from(1 + random.below(3)) << (2 * if at < flank { at } else { at + m });
+        }
+    }
+    let end = k + random.below(READ_BASES + flank + 1 - k);
+    (end.saturating_sub(READ_BASES)..end.min(k + flank))
+        .map(|at| dna::letter((bases >> (2 * at)) as u64))
+        .collect()
+}
+
+struct FirstPiece(Vec<u8>);
+
+impl Sink for FirstPiece {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self.0.extend_from_slice(if piece == 0 { bytes } else { &[] });
+        Ok(())
+    }
+}
+
+/// The lines of the spectrum in a graph task's digest: each count, and how many k-mers have it.
+pub fn spectrum_of(mut digest: &[u8]) -> Result<Vec<(u64, u64)>, Fault> {
+    let mut spectrum = crate::format::spectrum::Spectrum::default();
+    spectrum.absorb(&mut digest)?;
+    Ok(spectrum.lines().map(|(count, halves)| (count, halves / 2)).collect())
+}

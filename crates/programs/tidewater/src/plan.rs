@@ -1,0 +1,245 @@
+//! The planner: how wide each stage should be, for this input and this fleet.
+//!
+//! Planning has two steps, because notaries tally the reads for each reducer while they are uploaded. [`draft`]
+//! fixes the reducers from an estimate, and [`finish`] fits the rest to the parts that were really cut. No plan
+//! changes the result.
+//!
+//! A pipe has no size to estimate. Its reads are tallied for [`PIPE_REDUCERS`], and [`finish_for_pipes`] chooses a
+//! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
+
+use std::ops::RangeInclusive;
+
+use assay_dataflow::{Cover, Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, Risk, Stage};
+use assay_program::Growth;
+
+use crate::Params;
+
+/// Each side of the shuffle has several tasks a slot, so that work can be dealt in proportion to uneven uplinks, and a
+/// lost task is cheap. It has more than the least only while a piece stays long enough to dwarf its request.
+const TASKS_PER_SLOT: RangeInclusive<u64> = 3..=6;
+const PIECE_BASES_COMFORTABLE: u64 = 40_000;
+/// Below about a million bases, a task costs more to schedule than to run.
+const TASK_BASES_MIN: u64 = 1_000_000;
+/// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of segments.
+const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
+/// Pieces grow with the square of this: 4 million.
+const SHUFFLE_WIDTH_MAX: u64 = 2_000;
+/// The 9.5 trillion bases of 20 TB of FASTQ make 396,000 graph tasks.
+const GRAPH_TASK_BASES: u64 = 24_000_000;
+const GRAPH_TASKS_MAX: u64 = 1_600_000;
+/// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
+const SUMMARY_FAN_IN: u32 = 1_024;
+
+/// Close to the widest shuffle, and with 32 divisors, each at most half again the one before, but for the first and last.
+const PIPE_REDUCERS: u32 = 1_920;
+/// A pipe's largest part is this fraction of a mapper's input, so that mappers can be given about the same.
+const PIPE_PARTS_PER_MAPPER: u64 = 4;
+/// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
+const PIPE_MAPPERS_MIN: u32 = 16;
+/// The size that a pipe's parts start at: the input of the smallest task.
+pub const PIPE_PART_BYTES_MIN: usize = (TASK_BASES_MIN / BASES_PER_BYTE) as usize;
+
+const PART_BYTES_MIN: u64 = 1 << 10;
+const PART_BYTES_MAX: u64 = 64 << 20;
+const BASES_PER_BYTE: u64 = 4;
+
+/// A k-mer is written at most twice, each time in under 32 bytes with its framing and its line of the spectrum.
+const OUTPUT_BYTES_PER_BASE_MAX: u64 = 64;
+/// The headers of up to 65,536 pieces, and the hashes of a digest.
+const OUTPUT_BYTES_FIXED: u64 = 1 << 20;
+/// The longest spectrum, at 42 bytes a line.
+const SUMMARY_BYTES_MAX: u64 = 256 << 20;
+
+pub(crate) const COUNT: u8 = 0;
+pub(crate) const SHUFFLE: u8 = 1;
+pub(crate) const GRAPH: u8 = 2;
+
+pub(crate) const SPECTRUM_FILE: &str = "spectrum.histo";
+pub(crate) const SUMMARY_FILE: &str = "summary.json";
+pub(crate) const SHARD_FOLDER: &str = "graph";
+pub(crate) const SHARD_FILES: &str = "graph/{}.shard";
+
+/// Who is there to do the work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fleet {
+    pub workers: u32,
+    /// In all, not for each worker.
+    pub cores: u32,
+}
+
+/// Widths that the user chose. They are used exactly as given, so validate the pipeline that comes of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    pub mappers: Option<u32>,
+    pub reducers: Option<u32>,
+    pub graph_tasks: Option<u32>,
+}
+
+pub struct Draft {
+    pub pipeline: Pipeline,
+    pub part_bytes: usize,
+}
+
+/// Guesses how many bases a file holds, from its size and its first bytes (one is enough).
+pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
+    match head.first() {
+        // gzip, zstd, xz and bzip2.
+        Some(0x1f | 0x28 | 0xfd | b'B') => file_bytes.saturating_mul(2),
+        Some(b'>') => file_bytes,
+        _ => file_bytes / 21 * 10,
+    }
+}
+
+/// Plans a job of about `bases` bases, before its input is cut.
+pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> Draft {
+    let slots = u64::from(fleet.workers.max(fleet.cores));
+    let width = {
+        let affordable = (bases / PIECE_BASES_COMFORTABLE).isqrt() / slots.max(1);
+        let per_slot = affordable.clamp(*TASKS_PER_SLOT.start(), *TASKS_PER_SLOT.end());
+        let (for_fleet, for_memory) = (slots * per_slot, bases.div_ceil(TASK_BASES_COMFORTABLE));
+        // With 80 mappers on 25 workers, the shuffle waits for the five uplinks that have a fourth.
+        let even = for_fleet.max(for_memory).next_multiple_of(slots.max(1));
+        even.min(bases / TASK_BASES_MIN).clamp(1, SHUFFLE_WIDTH_MAX) as u32
+    };
+    let mappers = overrides.mappers.unwrap_or(width);
+    let reducers = overrides.reducers.unwrap_or(width);
+    let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
+    let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
+    Draft { part_bytes: part_bytes(&pipeline, bases), pipeline }
+}
+
+/// The size to cut parts to. A resumed upload calls this on the first draft, and so cuts identically.
+pub fn part_bytes(draft: &Pipeline, bases: u64) -> usize {
+    let bytes = bases / BASES_PER_BYTE;
+    let split = bytes.div_ceil(draft.stage(COUNT).tasks.max(1).into());
+    let even = match split.div_ceil(PART_BYTES_MAX) {
+        // A little over, since with one part too many some worker gets one mapper more, and every reducer waits for it.
+        0 | 1 => (split + split / 32).min(PART_BYTES_MAX),
+        parts => split.div_ceil(parts),
+    };
+    // Leaves room for an input four times its estimate.
+    even.max(bytes / u64::from(PARTS_MAX / 4)).max(PART_BYTES_MIN) as usize
+}
+
+/// Completes a draft, now that the size of each part is known.
+pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pipeline {
+    let parts = part_sizes.len().max(1) as u32;
+    let drafted = draft.stage(COUNT).tasks.max(1);
+    // Every mapper gets as many parts as the next, or some would take twice as long.
+    let parts_each = ((parts + drafted / 2) / drafted).max(1);
+    let mappers = overrides.mappers.unwrap_or(parts.div_ceil(parts_each));
+    let reducers = draft.stage(SHUFFLE).tasks;
+    let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
+    assemble(draft.program.clone(), draft.risk, [mappers, reducers, graph_tasks], part_sizes)
+}
+
+/// Plans a job whose size will be known only once it is cut. Its mappers say only how finely to cut.
+pub fn draft_for_pipes(params: Params, fleet: Fleet, overrides: Overrides) -> Pipeline {
+    let for_fleet =
+        (u64::from(fleet.workers.max(fleet.cores)) * TASKS_PER_SLOT.end()).min(SHUFFLE_WIDTH_MAX) as u32;
+    let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
+    let reducers = overrides.reducers.or(Some(PIPE_REDUCERS));
+    draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline
+}
+
+/// How the parts of each of `pipes` pipes grow, so that a mapper reads several wherever the input ends. Mappers
+/// first grow to a comfortable size, then in number, and once they are as many as can be, in size again.
+pub fn pipe_growth(draft: &Pipeline, pipes: usize) -> [Growth; 2] {
+    let rule = |mappers: u64, bytes_max| {
+        let one_in = (mappers * PIPE_PARTS_PER_MAPPER).div_ceil(pipes as u64).max(PIPE_MAPPERS_MIN.into());
+        Growth { one_in, bytes_max }
+    };
+    let comfortable = TASK_BASES_COMFORTABLE / BASES_PER_BYTE / PIPE_PARTS_PER_MAPPER;
+    [rule(draft.stage(COUNT).tasks.into(), comfortable), rule(SHUFFLE_WIDTH_MAX, PART_BYTES_MAX)]
+}
+
+/// Plans the job anew for its true size, with a number of reducers that divides the one that was tallied for.
+pub fn finish_for_pipes(
+    tallied: &Pipeline,
+    params: Params,
+    fleet: Fleet,
+    overrides: Overrides,
+    part_sizes: &[u64],
+) -> Pipeline {
+    let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
+    let (most, ideal) = (tallied.stage(SHUFFLE).tasks, wanted.stage(SHUFFLE).tasks);
+    let reducers = (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most);
+    let mappers = overrides.mappers.unwrap_or(wanted.stage(COUNT).tasks.min(part_sizes.len().max(1) as u32));
+    let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
+    assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)
+}
+
+/// Orders parts of uneven sizes so that any run of them, such as a mapper reads, has its share of the large ones.
+///
+/// They are ranked by size, and placed by the fraction of their rank times the golden ratio, which spreads the ranks
+/// evenly at every scale. So the order does not depend on the number of mappers.
+pub fn interleave<T>(mut parts: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<T> {
+    const GOLDEN_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+    parts.sort_by_key(size);
+    let mut ranked: Vec<(u64, T)> = (0..).zip(parts).collect();
+    ranked.sort_by_key(|(rank, _)| rank.wrapping_mul(GOLDEN_FRACTION));
+    ranked.into_iter().map(|(_, part)| part).collect()
+}
+
+/// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and covers.
+pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
+    is_like_ours(pipeline, |ours, theirs| {
+        (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)
+    })
+}
+
+pub(crate) fn has_our_covers(pipeline: &Pipeline) -> bool {
+    is_like_ours(pipeline, |ours, theirs| ours.cover == theirs.cover)
+}
+
+fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool) -> bool {
+    let [count, shuffle, graph, .., _] = &pipeline.stages[..] else { return false };
+    let ours =
+        assemble(pipeline.program.clone(), pipeline.risk, [count.tasks, shuffle.tasks, graph.tasks], &[]);
+    ours.stages.len() == pipeline.stages.len()
+        && ours.stages.iter().zip(&pipeline.stages).all(|(ours, theirs)| are_alike(ours, theirs))
+}
+
+/// A whole number of graph tasks for each reducer.
+fn graph_width(bases: u64, reducers: u32) -> u32 {
+    let wanted = (bases / GRAPH_TASK_BASES).min(GRAPH_TASKS_MAX) as u32;
+    (wanted / reducers.max(1)).max(1) * reducers
+}
+
+fn bases_max(part_sizes: &[u64]) -> u64 {
+    part_sizes.iter().sum::<u64>().saturating_mul(BASES_PER_BYTE)
+}
+
+fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64]) -> Pipeline {
+    let [mappers, reducers, graph_tasks] = widths;
+    let parts = part_sizes.len() as u32;
+    let largest_part = part_sizes.iter().copied().max().unwrap_or(0);
+    let split_bases = largest_part * u64::from(parts.div_ceil(mappers.max(1))) * BASES_PER_BYTE;
+    let room_for =
+        |bases: u64| bases.saturating_mul(OUTPUT_BYTES_PER_BASE_MAX).saturating_add(OUTPUT_BYTES_FIXED);
+    // In the worst case, one bucket takes the whole input.
+    let whole = room_for(bases_max(part_sizes));
+    let to_graph = if graph_tasks < reducers { Edge::FanIn } else { Edge::FanOut };
+
+    let stage = |name: &str, tasks, edge, extras, output_bytes_max, cover| Stage {
+        name: name.into(),
+        tasks,
+        edge,
+        extras,
+        output_bytes_max,
+        cover,
+    };
+    let mut stages = vec![
+        stage("count", mappers, Edge::FanIn, vec![], room_for(split_bases), Cover::NextSeal),
+        stage("shuffle", reducers, Edge::AllToAll, vec![Extra::Witness], whole, Cover::Seal),
+        stage("graph", graph_tasks, to_graph, vec![Extra::File(SHARD_FILES.into())], whole, Cover::Seal),
+    ];
+    let mut digests = graph_tasks;
+    while digests > SUMMARY_FAN_IN {
+        digests = digests.div_ceil(SUMMARY_FAN_IN);
+        stages.push(stage("summarize", digests, Edge::FanIn, vec![], SUMMARY_BYTES_MAX, Cover::NotaryRun));
+    }
+    let result = vec![Extra::File(SPECTRUM_FILE.into()), Extra::File(SUMMARY_FILE.into()), Extra::Root];
+    stages.push(stage("summarize", 1, Edge::FanIn, result, SUMMARY_BYTES_MAX, Cover::NotaryRun));
+    Pipeline { program, parts, stages, risk }
+}

@@ -1,0 +1,35 @@
+//! The job as the engine sees it: which kernel runs for which stage.
+
+use assay_commitment::Piece;
+use assay_dataflow::TaskId;
+use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+
+use crate::{
+    job::{Job, cut},
+    plan::{COUNT, GRAPH, SHUFFLE},
+    stage::{count, graph, shuffle, summarize},
+};
+
+impl Program for Job {
+    fn cut(
+        &self,
+        files: &[InputFile],
+        cutting: &Cutting,
+        emit: &Emit,
+    ) -> Result<Vec<InputSummary>, CutError> {
+        cut(self.params, files, cutting, emit)
+    }
+
+    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+        match task.stage {
+            COUNT => count::run(self, inputs, output, room),
+            SHUFFLE => shuffle::run(self, task.index, inputs, output, room),
+            GRAPH => graph::run(self, task.index, inputs, output, room),
+            _ => summarize::run(self, task, inputs, output),
+        }
+    }
+
+    fn seal(&self) -> Option<&dyn Seal> {
+        Some(self)
+    }
+}

@@ -1,0 +1,138 @@
+//! Checks that lists of blocks are the ones that an honest task would write for their k-mers.
+//!
+//! Writing takes four steps, and each has its check. Counting leaves no k-mer twice, and linking makes paths:
+//! [`Links`] checks both. A large bucket is cut into slices, and each path gets a model: both are checked here.
+//! Last, each block is spelled in bits, and its reader takes no other spelling.
+
+use std::{io::BufRead, ops::RangeInclusive};
+
+use assay_program::Fault;
+
+use super::links::{Links, Pair};
+use crate::{
+    cpu,
+    format::{
+        block::{BlockReader, Class, Decoded, Models, SLICE_KMERS},
+        require,
+    },
+    kmer::{Geometry, Kmer, Segment},
+    stage::{
+        linker::{Rule, closed_junctions},
+        slicer::{neighbourhood, slice_order},
+    },
+};
+
+const MISCUT: &str = "a bucket is cut in the wrong place";
+
+pub struct Form {
+    geometry: Geometry,
+    rule: Rule,
+    links: Links,
+    models: Models,
+    /// How many more k-mers there may be. A few hostile bytes can stand for many.
+    allowance: u64,
+}
+
+impl Form {
+    /// A table is linked by [`Rule::Heaviest`], and has both classes. A shard has no weak blocks.
+    pub fn new(geometry: Geometry, rule: Rule, kmers_max: u64) -> Self {
+        let (links, models) = (Links::new(geometry, rule), Models::new(geometry));
+        Self { geometry, rule, links, models, allowance: kmers_max }
+    }
+
+    /// Checks every block below the bucket `end`, and hands each to `each`, with its payload.
+    pub fn check<S: BufRead, W: BufRead>(
+        &mut self,
+        solid: &mut BlockReader<S>,
+        weak: &mut BlockReader<W>,
+        end: u32,
+        mut each: impl FnMut(Class, &Decoded, &[u8]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let none = &Decoded::default();
+        // Where the bucket's previous slice ended, in `slice_order`.
+        let mut previous = None;
+        while let Some(bucket) = solid.peek().into_iter().chain(weak.peek()).min().filter(|&next| next < end)
+        {
+            let (has_solid, has_weak) = (solid.peek() == Some(bucket), weak.peek() == Some(bucket));
+            if has_solid {
+                self.read(solid, none)?;
+                each(Class::Solid, solid.last(), solid.last_payload())?;
+            }
+            let solid_block = if has_solid { solid.last() } else { none };
+            if has_weak {
+                self.read(weak, solid_block)?;
+                each(Class::Weak, weak.last(), weak.last_payload())?;
+            }
+            let blocks = [solid_block, if has_weak { weak.last() } else { none }];
+            let has_more = solid.peek() == Some(bucket) || weak.peek() == Some(bucket);
+            let is_cut = has_more || previous.is_some();
+            // In a cut bucket each list has a block for every slice, even an empty one. That is what pairs them.
+            let are_due = [is_cut, is_cut && self.rule == Rule::Heaviest];
+            require(blocks.map(|block| block.paths.is_cut) == are_due, MISCUT)?;
+            let kmers = blocks[0].kmers.len() + blocks[1].kmers.len();
+            require(
+                if has_more { kmers == SLICE_KMERS } else { (1..=SLICE_KMERS).contains(&kmers) },
+                MISCUT,
+            )?;
+            let span = is_cut.then(|| span(blocks, self.geometry));
+            if let Some(span) = &span {
+                require(previous < Some(*span.start()), MISCUT)?;
+                previous = has_more.then_some(*span.end());
+            }
+            self.check_links(blocks, span)?;
+        }
+        Ok(())
+    }
+
+    /// Reads a block, and checks its models.
+    fn read(&mut self, blocks: &mut BlockReader<impl BufRead>, solid: &Decoded) -> Result<(), Fault> {
+        blocks.next(&solid.paths.paths)?;
+        let block = blocks.last();
+        require(block.kmers.len() as u64 <= self.allowance, "it has more k-mers than the whole input")?;
+        self.allowance -= block.kmers.len() as u64;
+        let has_its_models = cpu::fastest(
+            #[inline(always)]
+            || self.models.choose(&block.paths, &solid.paths.paths) == block.models,
+        );
+        require(has_its_models, "a path has the wrong model")
+    }
+
+    fn check_links(
+        &mut self,
+        [solid, weak]: [&Decoded; 2],
+        span: Option<RangeInclusive<u128>>,
+    ) -> Result<(), Fault> {
+        let geometry = self.geometry;
+        let closed = span.filter(|_| self.rule == Rule::Unbranched).map(|span| {
+            let outermost = [span.start(), span.end()].map(|&key| Kmer::of_low_bits(key));
+            closed_junctions(outermost.map(|kmer| neighbourhood(kmer, geometry)), geometry)
+        });
+        if let Some(is_closed) = &closed {
+            // Unless it passes the middle, all of a path's k-mers have the neighbourhood of its first.
+            let is_open = |path: &Segment| {
+                path.more == 0
+                    || !is_closed(path.head) && path.split_after(geometry.middle(), geometry).is_none()
+            };
+            let are_open = solid.paths.paths.iter().all(is_open);
+            require(are_open, "a path goes through a junction that is not all in its slice")?;
+        }
+        let is_closed = &|kmer| closed.as_ref().is_some_and(|is_closed| is_closed(kmer));
+        self.links.check(&Pair { solid, weak, is_closed })
+    }
+}
+
+/// The first and the last of a slice's k-mers in [`slice_order`].
+fn span(blocks: [&Decoded; 2], geometry: Geometry) -> RangeInclusive<u128> {
+    let (mut first, mut last) = (u128::MAX, 0);
+    for path in blocks.into_iter().flat_map(|block| &block.paths.paths) {
+        // A path's neighbourhoods are those of its two ends. Few paths have one that could move the span.
+        let [least, most] =
+            [0, path.more].map(|at| u128::from(neighbourhood(path.kmer(at, geometry), geometry)));
+        if least <= first >> Kmer::BITS || most >= last >> Kmer::BITS {
+            for key in path.kmers(geometry).map(|kmer| slice_order(kmer, geometry)) {
+                (first, last) = (first.min(key), last.max(key));
+            }
+        }
+    }
+    first..=last
+}

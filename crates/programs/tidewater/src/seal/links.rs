@@ -1,0 +1,190 @@
+//! Checks that no k-mer of a bucket stands twice, and that its paths are those that the linker would make.
+//!
+//! Both are questions about junctions that are visited more than once: two equal k-mers leave the same junction,
+//! and where a path is alone no rule can end it or lead it elsewhere. So every visit goes into a hash table, and
+//! only the few that meet another are looked at.
+
+use assay_program::Fault;
+
+use crate::{
+    cpu,
+    format::{block::Decoded, require},
+    kmer::{Geometry, Kmer, Side},
+    stage::{
+        index::secret_factor,
+        linker::{Meeting, Rule},
+    },
+};
+
+/// A visit is a k-mer that leaves its left junction, or the name of a junction at which a path ends, under these.
+const WEAK: u64 = 1 << Kmer::BITS;
+const LAST_OF_PATH: u64 = WEAK << 1;
+const END: u64 = WEAK << 2;
+const SLOTS_PER_VISIT: usize = 8;
+/// These stay in the fastest cache, so fewer would only collide more.
+const SLOTS_MIN: usize = 4096;
+
+pub struct Links {
+    geometry: Geometry,
+    rule: Rule,
+    factor: u64,
+    /// The solid k-mers, the weak ones, and then the ends of paths.
+    visits: Vec<u64>,
+    /// For each end, the visit of its k-mer.
+    ends: Vec<u32>,
+    /// The latest visit with each hash. Visits are numbered on from `first`, so that this need not be cleared.
+    slots: Vec<u32>,
+    first: u32,
+    shift: u32,
+    /// For each visit, the one before it with the same hash. If there is none, it is out of range.
+    earlier: Vec<u32>,
+    /// The visits that have an earlier one.
+    suspects: Vec<u32>,
+}
+
+/// A bucket's blocks of both classes, and for [`Rule::Unbranched`] the k-mers after which no path goes on.
+pub struct Pair<'a> {
+    pub solid: &'a Decoded,
+    pub weak: &'a Decoded,
+    pub is_closed: &'a dyn Fn(Kmer) -> bool,
+}
+
+impl Links {
+    pub fn new(geometry: Geometry, rule: Rule) -> Self {
+        let (visits, ends, slots, earlier, suspects) = Default::default();
+        Self {
+            geometry,
+            rule,
+            factor: secret_factor(),
+            visits,
+            ends,
+            slots,
+            first: 1,
+            shift: 0,
+            earlier,
+            suspects,
+        }
+    }
+
+    pub fn check(&mut self, pair: &Pair) -> Result<(), Fault> {
+        cpu::fastest(
+            #[inline(always)]
+            || self.list_visits(pair),
+        );
+        let suspects = self.chain();
+        let junction = self.junction_mask() | WEAK;
+        for &suspect in &self.suspects[..suspects] {
+            let (visit, mut has_company) = (self.visits[suspect as usize], false);
+            for other in self.chain_from(self.earlier[suspect as usize]) {
+                let differs = visit ^ self.visits[other];
+                require(differs & !(WEAK | LAST_OF_PATH) | visit & END != 0, "a k-mer stands twice")?;
+                has_company |= differs & junction == 0;
+            }
+            if has_company {
+                require(self.is_linked_by_the_rule(visit, pair), "paths are not joined as they should be")?;
+            }
+        }
+        self.first += self.visits.len() as u32;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn list_visits(&mut self, Pair { solid, weak, .. }: &Pair) {
+        self.visits.clear();
+        self.visits.extend(solid.kmers.iter().map(|kmer| kmer.0));
+        self.visits.extend(weak.kmers.iter().map(|kmer| kmer.0 | WEAK));
+        let (kmers, paths) = (self.visits.len(), solid.paths.paths.len() + weak.paths.paths.len());
+        self.visits.resize(kmers + paths, 0);
+        self.ends.resize(paths, 0);
+        let (visits, ends, mut next, mut found) = (&mut self.visits[..], &mut self.ends[..], 0, 0);
+        for block in [solid, weak] {
+            for path in &block.paths.paths {
+                next += path.len() as usize;
+                let last = visits[next - 1];
+                visits[next - 1] = last | LAST_OF_PATH;
+                visits[kmers + found] = Kmer(last).junction(Side::Right, self.geometry) | last & WEAK | END;
+                ends[found] = next as u32 - 1;
+                // No k-mer leaves a foreign junction.
+                found += usize::from(!path.head.is_foreign(Side::Right));
+            }
+        }
+        self.visits.truncate(kmers + found);
+        self.ends.truncate(found);
+    }
+
+    /// Enters every visit, with no branch on whether it meets another. Returns the number of suspects.
+    fn chain(&mut self) -> usize {
+        let visits = self.visits.len();
+        let slots = (SLOTS_PER_VISIT * visits).next_power_of_two().max(SLOTS_MIN);
+        if self.slots.len() < slots || self.first > u32::MAX / 2 {
+            (self.slots, self.first) = (vec![0; slots.max(self.slots.len())], 1);
+        }
+        if self.earlier.len() < visits {
+            self.earlier.resize(visits, 0);
+            self.suspects.resize(visits, 0);
+        }
+        self.shift = 64 - slots.ilog2();
+        let (slot_of, first, all) = (self.slot_of(), self.first, &self.visits[..]);
+        let (slots, earlier, suspects) = (&mut self.slots[..], &mut self.earlier[..], &mut self.suspects[..]);
+        cpu::fastest(
+            #[inline(always)]
+            move || {
+                let (earlier, mut found) = (&mut earlier[..all.len()], 0);
+                for (at, &visit) in all.iter().enumerate() {
+                    let latest = std::mem::replace(&mut slots[slot_of(visit)], first + at as u32);
+                    (earlier[at], suspects[found]) = (latest.wrapping_sub(first), at as u32);
+                    found += usize::from(latest >= first);
+                }
+                found
+            },
+        )
+    }
+
+    /// Whether the one path that goes through this visit's junction is the one that the rule picks, or else
+    /// none does and the rule picks none.
+    #[inline(never)]
+    fn is_linked_by_the_rule(&self, visit: u64, Pair { solid, weak, is_closed }: &Pair) -> bool {
+        let kmers = self.visits.len() - self.ends.len();
+        let (block, start) = if visit & WEAK == 0 { (solid, 0) } else { (weak, solid.kmers.len()) };
+        let (mut meeting, mut through, mut paths_through) = (Meeting::default(), None, 0);
+        let mut offer = |side, at: usize| {
+            let (kmer, count) = (block.kmers[at - start], block.paths.counts[at - start]);
+            meeting.offer(self.rule, side, (at - start) as u32 + 1, kmer, count, self.geometry);
+            (at - start) as u32 + 1
+        };
+        let latest = self.slots[self.slot_of()(visit)] - self.first;
+        let junction = self.junction_mask() | WEAK;
+        for at in self.chain_from(latest).filter(|&at| (self.visits[at] ^ visit) & junction == 0) {
+            if at >= kmers {
+                offer(Side::Right, self.ends[at - kmers] as usize);
+                continue;
+            }
+            let leaves = offer(Side::Left, at);
+            if at > 0 && self.visits[at - 1] & LAST_OF_PATH == 0 {
+                through = Some((offer(Side::Right, at - 1), leaves));
+                paths_through += 1;
+            }
+        }
+        let link = meeting.link().filter(|&(enters, _)| !is_closed(block.kmers[enters as usize - 1]));
+        paths_through <= 1 && through == link
+    }
+
+    #[inline(always)]
+    fn chain_from(&self, visit: u32) -> impl Iterator<Item = usize> {
+        let within = |visit: u32| Some(visit as usize).filter(|&visit| visit < self.visits.len());
+        std::iter::successors(within(visit), move |&visit| within(self.earlier[visit]))
+    }
+
+    /// The class is left out, so that a k-mer cannot be both solid and weak.
+    #[inline(always)]
+    fn slot_of(&self) -> impl Fn(u64) -> usize + use<> {
+        let (junction, factor, shift) = (self.junction_mask(), self.factor, self.shift);
+        move |visit| ((visit & junction).wrapping_mul(factor) >> shift) as usize
+    }
+
+    /// The bits of a k-mer that name its left junction.
+    #[inline(always)]
+    fn junction_mask(&self) -> u64 {
+        Kmer(u64::MAX).junction(Side::Left, self.geometry)
+    }
+}

@@ -1,0 +1,210 @@
+//! Proves tables and shards, without the inputs that they were made from.
+//!
+//! **What is conserved.** An item is a bucket and one copy of a k-mer in it: its place, its bases, and which of its
+//! junctions the bucket holds. Its weight is the count. The reads imply these items for each reducer, so a k-mer in
+//! the wrong bucket, or with one copy missing, breaks a seal like any other miscount. A table implies its solid
+//! items for each graph task, and an item for each line of the spectrum that passes through.
+//!
+//! **The form.** A multiset has exactly one encoding that passes: the bytes that an honest task would write. [`form`]
+//! checks the blocks. All that derives from them (spectra, degrees, hashes) is derived again, and compared.
+
+mod batches;
+mod form;
+mod limits;
+mod links;
+
+use std::{
+    io::{self, BufRead},
+    ops::Range,
+};
+
+use assay_commitment::Piece;
+use assay_dataflow::TaskId;
+use assay_program::{Fault, Room, Seal, Tallied, Tallier, Tally, TallyKey};
+
+use self::{batches::SegmentTallier, form::Form};
+use crate::{
+    Params, cpu,
+    format::{
+        block::{BlockReader, Class, Decoded},
+        digest::Digest,
+        frame::at_end,
+        malformed, require, segments,
+        shard::Header,
+        spectrum::Spectrum,
+    },
+    job::{Job, reducer_of},
+    kmer::Geometry,
+    plan::{GRAPH, SHUFFLE},
+    stage::{
+        count,
+        graph::{DIGEST_PIECE, Digester, SHARD_PIECE},
+        linker::Rule,
+    },
+};
+
+/// The kind of a k-mer's item is its bucket. This is no bucket.
+const SPECTRUM_KIND: u64 = u64::MAX;
+
+impl Seal for Job {
+    fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
+        let (reducers, geometry) = (self.reducers(), self.geometry);
+        let mut tallier = SegmentTallier::new(key, reducers as usize, geometry);
+        count::scan(
+            part,
+            geometry,
+            #[inline(always)]
+            |segment, weight| {
+                tallier.add(reducer_of(segment.bucket, reducers), segment, weight);
+                Ok(())
+            },
+        )?;
+        Ok(tallier.finish())
+    }
+
+    /// A reducer has a range of buckets, and the ranges of `n` reducers are unions of those of `n * m`.
+    fn tallies_nest(&self) -> bool {
+        true
+    }
+
+    fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
+        let mut tallier = SegmentTallier::new(key, 1, self.geometry);
+        let each = |segment, weight| tallier.add(0, segment, weight);
+        segments::read_canonical(piece, self.reducer_buckets(task.index), self.geometry, each)?;
+        Ok(tallier.finish()[0])
+    }
+
+    fn input_bytes_max(&self, task: TaskId, implied: Tally) -> u64 {
+        limits::piece_bytes_max(self, task.index, implied.bits())
+    }
+
+    fn output_bytes_max(&self, task: TaskId, expected: Tally) -> u64 {
+        match task.stage {
+            SHUFFLE => limits::table_bytes_max(self, task.index, expected.bits()),
+            _ => limits::shard_bytes_max(expected.bits()),
+        }
+    }
+
+    fn tally_output(
+        &self,
+        key: &TallyKey,
+        task: TaskId,
+        output: &[Piece],
+        room: &Room,
+    ) -> Result<Tallied, Fault> {
+        require(output.len() == self.pipeline.pieces(task) as usize, "it has the wrong number of pieces")?;
+        match task.stage {
+            SHUFFLE => self.tally_table(key, task.index, output),
+            GRAPH => self.tally_shard(key, task.index, output, room),
+            _ => Err(malformed("this stage has no seal")),
+        }
+    }
+}
+
+impl Job {
+    fn tally_table(&self, key: &TallyKey, reducer: u32, output: &[Piece]) -> Result<Tallied, Fault> {
+        let (witness, pieces) = output.split_last().expect("a table has a witness");
+        // An account for the k-mers of each piece, and then one for the spectrum of each but the witness.
+        let mut tallier = Tallier::new(key, output.len() + pieces.len());
+        let mut form = Form::new(self.geometry, Rule::Heaviest, self.kmers_max());
+        let mut weak =
+            BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, Class::Weak)?;
+        for ((index, piece), buckets) in (0..).zip(pieces).zip(self.table_pieces(reducer)) {
+            let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, Class::Solid)?;
+            let mut spectrum = Spectrum::default();
+            form.check(&mut solid, &mut weak, buckets.end, |class, block, _| {
+                tally_block(
+                    &mut tallier,
+                    if class == Class::Solid { index } else { pieces.len() as u32 },
+                    block,
+                );
+                cpu::fastest(
+                    #[inline(always)]
+                    || spectrum.add_all(&block.kmers, &block.paths.counts),
+                )
+            })?;
+            let mut trailer = Vec::new();
+            spectrum.encode(&mut trailer);
+            require(is_just(solid.rest()?, &trailer)?, "its spectrum is not that of its k-mers")?;
+            tally_spectrum(&mut tallier, output.len() as u32 + index, &spectrum);
+        }
+        weak.finish()?;
+        let accounts = tallier.finish();
+        let (kmers, spectra) = accounts.split_at(output.len());
+        let implied = (kmers.iter().zip(spectra).zip(pieces))
+            .map(|((&kmers, &spectrum), piece)| (kmers + spectrum).with_bits(8 * piece.name().bytes))
+            .collect();
+        Ok(Tallied { tally: kmers.iter().copied().sum(), implied })
+    }
+
+    fn tally_shard(
+        &self,
+        key: &TallyKey,
+        index: u32,
+        output: &[Piece],
+        room: &Room,
+    ) -> Result<Tallied, Fault> {
+        let (mut shard, digest) = (output[SHARD_PIECE as usize].reader(), &output[DIGEST_PIECE as usize]);
+        let Header { params, buckets } = Header::read(&mut shard)?;
+        require(params == self.params && buckets == self.graph_buckets(index), "it is another task's shard")?;
+        let mut tallier = Tallier::new(key, 1);
+        let each = |block: &Decoded| tally_block(&mut tallier, 0, block);
+        let mut derived = check_shard(shard, params, buckets, self.kmers_max(), room, each)?;
+        derived.spectrum.absorb(&mut digest.reader())?;
+        tally_spectrum(&mut tallier, 0, &derived.spectrum);
+        require(is_just(digest.reader(), &derived.encode())?, "its digest is not that of its shard")?;
+        Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
+    }
+}
+
+/// Checks the form of what follows a shard's header, and returns its digest, less the spectrum.
+pub fn check_shard(
+    blocks: impl BufRead,
+    params: Params,
+    buckets: Range<u32>,
+    kmers_max: u64,
+    room: &Room,
+    mut each: impl FnMut(&Decoded),
+) -> Result<Digest, Fault> {
+    let geometry = Geometry::new(params.k);
+    let mut solid = BlockReader::new(blocks, buckets.clone(), params, Class::Solid)?;
+    let mut no_weak = BlockReader::new(io::empty(), buckets.clone(), params, Class::Weak)?;
+    let mut digester = Digester::new(geometry, buckets.clone(), room);
+    Form::new(geometry, Rule::Unbranched, kmers_max).check(
+        &mut solid,
+        &mut no_weak,
+        buckets.end,
+        |_, block, payload| {
+            each(block);
+            digester.add_block(block.bucket, &block.paths, payload)
+        },
+    )?;
+    solid.finish()?;
+    digester.finish()
+}
+
+fn tally_block(tallier: &mut Tallier, account: u32, block: &Decoded) {
+    cpu::fastest(
+        #[inline(always)]
+        || tallier.add_each(account, block.bucket.into(), &block.kmers, &block.paths.counts),
+    );
+}
+
+fn tally_spectrum(tallier: &mut Tallier, account: u32, spectrum: &Spectrum) {
+    let (counts, halves): (Vec<_>, Vec<_>) = spectrum.lines().unzip();
+    tallier.add_each(account, SPECTRUM_KIND, &counts, &halves);
+}
+
+/// Whether `source` holds these bytes, and no more.
+fn is_just(mut source: impl BufRead, mut bytes: &[u8]) -> Result<bool, Fault> {
+    while !bytes.is_empty() {
+        let available = source.fill_buf()?;
+        let length = available.len().min(bytes.len());
+        if length == 0 || available[..length] != bytes[..length] {
+            return Ok(false);
+        }
+        source.consume(length);
+        bytes = &bytes[length..];
+    }
+    at_end(&mut source)
+}

@@ -1,0 +1,168 @@
+//! Sorts weighted keys and adds up the weights of equal ones, within a budget of memory.
+//!
+//! Beyond the budget it writes sorted runs to nameless files and merges them. The output is the same either way,
+//! which is why no kernel's bytes depend on its room.
+
+mod piles;
+mod radix;
+mod run;
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    io,
+    ops::Range,
+};
+
+use assay_program::{Fault, Scratch};
+
+use self::{piles::Piles, run::Run};
+use crate::format::add;
+
+/// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
+/// Few weights need a second record, and records stay at 16 bytes.
+const DIGIT_BITS: u32 = 12;
+const WEIGHT_BITS: u32 = DIGIT_BITS + 3;
+const RECORD_BYTES: usize = 16;
+const RECORDS_MIN: usize = 256;
+/// The radix sort counts in 32 bits.
+const RECORDS_MAX: usize = 1 << 30;
+/// Runs merged at once. With 256 MB of memory, two levels sort 87 GB.
+const MERGE_WAYS: usize = 32;
+
+pub struct Sorter<'a> {
+    scratch: &'a Scratch,
+    records_max: usize,
+    piles: Piles,
+    /// The sorted records that are being handed over.
+    records: Vec<u128>,
+    /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
+    runs: Vec<(u32, Run)>,
+}
+
+impl<'a> Sorter<'a> {
+    pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
+        // At worst all records are in one pile, which is copied to be sorted, and needs as much again for that.
+        let records_max = (memory_bytes / (3 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
+        Self { scratch, records_max, piles: Piles::new(), records: Vec::new(), runs: Vec::new() }
+    }
+
+    /// Makes an empty sorter faster for about so many records, spread evenly over `keys`. It also allocates once, so
+    /// that the memory can be used again by the next task rather than mapped afresh.
+    pub fn expect(&mut self, records: u64, keys: Range<u128>) {
+        let high = |key: u128| u64::try_from(key >> (64 - WEIGHT_BITS)).unwrap_or(u64::MAX);
+        self.piles.expect(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, key: u128, weight: u64) -> io::Result<()> {
+        if weight < 1 << DIGIT_BITS && self.piles.try_push(key << WEIGHT_BITS | u128::from(weight)) {
+            return Ok(());
+        }
+        self.push_with_care(key, weight)
+    }
+
+    #[inline(never)]
+    fn push_with_care(&mut self, key: u128, weight: u64) -> io::Result<()> {
+        if self.piles.size() >= self.records_max {
+            self.spill()?;
+        }
+        for at in 0..(64 - weight.leading_zeros()).div_ceil(DIGIT_BITS) {
+            let digit = weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1);
+            self.piles.push(key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit));
+        }
+        Ok(())
+    }
+
+    /// Hands over each key once, ascending, with its total weight. The sorter is then empty.
+    #[inline(always)]
+    pub fn drain(&mut self, mut each: impl FnMut(u128, u64) -> Result<(), Fault>) -> Result<(), Fault> {
+        let mut merge = self.start_draining()?;
+        let (mut key, mut weight) = (0, 0);
+        while self.refill(&mut merge)? {
+            for &record in &self.records {
+                if record >> WEIGHT_BITS != key {
+                    if weight > 0 {
+                        each(key, weight)?;
+                    }
+                    (key, weight) = (record >> WEIGHT_BITS, 0);
+                }
+                let (at, digit) = (record as u32 >> DIGIT_BITS & 7, record as u64 & ((1 << DIGIT_BITS) - 1));
+                weight = add(weight, digit << (at * DIGIT_BITS))?;
+            }
+        }
+        if weight > 0 { each(key, weight) } else { Ok(()) }
+    }
+
+    /// If anything has been spilled, all is, and comes back through a merge.
+    fn start_draining(&mut self) -> io::Result<Option<Merge>> {
+        if self.runs.is_empty() {
+            return Ok(None);
+        }
+        self.spill()?;
+        Merge::new(self.runs.drain(..).map(|(_, run)| run)).map(Some)
+    }
+
+    /// Replaces `records` with the next few of the merge, or else of the piles. Returns whether there were any.
+    fn refill(&mut self, merge: &mut Option<Merge>) -> io::Result<bool> {
+        match merge {
+            Some(merge) => merge.refill(&mut self.records)?,
+            None => self.piles.refill(&mut self.records),
+        }
+        Ok(!self.records.is_empty())
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        self.write_run(0, None)?;
+        while let Some(full) = self.runs.len().checked_sub(MERGE_WAYS)
+            && self.runs[full].0 == self.runs[self.runs.len() - 1].0
+        {
+            let level = self.runs[full].0 + 1;
+            let merge = Merge::new(self.runs.drain(full..).map(|(_, run)| run))?;
+            self.write_run(level, Some(merge))?;
+        }
+        Ok(())
+    }
+
+    fn write_run(&mut self, level: u32, mut merge: Option<Merge>) -> io::Result<()> {
+        let mut run = Run::new(self.scratch)?;
+        while self.refill(&mut merge)? {
+            self.records.iter().try_for_each(|&record| run.push(record))?;
+        }
+        run.rewind()?;
+        self.runs.push((level, run));
+        Ok(())
+    }
+}
+
+struct Merge {
+    runs: Vec<Run>,
+    heads: BinaryHeap<Reverse<(u128, usize)>>,
+}
+
+impl Merge {
+    fn new(runs: impl IntoIterator<Item = Run>) -> io::Result<Self> {
+        let mut merge = Self { runs: Vec::new(), heads: BinaryHeap::new() };
+        for (index, mut run) in runs.into_iter().enumerate() {
+            merge.heads.extend(run.pop()?.map(|record| Reverse((record, index))));
+            merge.runs.push(run);
+        }
+        Ok(merge)
+    }
+
+    /// Replaces `records` with the next few, or with none at the end.
+    fn refill(&mut self, records: &mut Vec<u128>) -> io::Result<()> {
+        records.clear();
+        while records.len() < RECORDS_MIN
+            && let Some(mut head) = self.heads.peek_mut()
+        {
+            let Reverse((record, run)) = *head;
+            records.push(record);
+            match self.runs[run].pop()? {
+                Some(next) => *head = Reverse((next, run)),
+                None => drop(PeekMut::pop(head)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! The graph task: from solid k-mers to a *shard* of the overlap graph, and a digest of it.
+//!
+//! A shard holds the graph compacted within each bucket: every junction inside a path has one k-mer on each side,
+//! and every other junction is where paths end. So it stands for all of its junctions' records at about a tenth of
+//! their size, and unitigs come of gluing paths.
+
+use std::ops::Range;
+
+use assay_commitment::Piece;
+use assay_program::{Fault, Room, Sink};
+
+use super::{
+    linker::{Linker, Rule},
+    slicer::{Slice, SliceSink, Slicer},
+};
+use crate::{
+    Params, cpu,
+    format::{
+        block::{BlockReader, BlockWriter, Class},
+        digest::Digest,
+        frame::{FrameWriter, at_end},
+        require,
+        shard::Header,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::{Geometry, Paths},
+    result::{junctions::Junctions, tree::Leaf},
+};
+
+pub const DIGEST_PIECE: u32 = 0;
+pub const SHARD_PIECE: u32 = 1;
+
+pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    let mut shard = Shard::start(job.params, job.graph_buckets(index), output, room)?;
+    let (mut spectrum, mut kmers) = (Spectrum::default(), 0);
+    for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
+        let mut blocks = BlockReader::new(table.reader(), buckets, job.params, Class::Solid)?;
+        while let Some(block) = blocks.next(&[])? {
+            kmers += block.kmers.len() as u64;
+            require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
+            // A true table has each k-mer once, in order, so nothing is counted again. A false one gives a false shard,
+            // but the same one in every run.
+            shard.add(block.bucket, |[solid, _]| {
+                solid.kmers.extend(&block.kmers);
+                solid.counts.extend(&block.paths.counts);
+            })?;
+        }
+        let mut rest = blocks.rest()?;
+        spectrum.absorb(&mut rest)?;
+        require(at_end(&mut rest)?, "bytes follow a table's spectrum")?;
+    }
+    shard.finish()?.finish(spectrum)
+}
+
+/// Writes the one shard, and the one digest, that a set of solid k-mers has.
+pub struct Shard<'a> {
+    output: &'a mut dyn Sink,
+    linker: Linker,
+    writer: BlockWriter,
+    frames: FrameWriter,
+    digester: Digester<'a>,
+}
+
+impl<'a> Shard<'a> {
+    pub fn start(
+        params: Params,
+        buckets: Range<u32>,
+        output: &'a mut dyn Sink,
+        room: &'a Room,
+    ) -> Result<Slicer<Self>, Fault> {
+        let geometry = Geometry::new(params.k);
+        output.write(SHARD_PIECE, &Header { params, buckets: buckets.clone() }.encode())?;
+        let shard = Self {
+            output,
+            linker: Linker::new(geometry),
+            writer: BlockWriter::new(params, Class::Solid),
+            frames: FrameWriter::new(buckets.start),
+            digester: Digester::new(geometry, buckets, room),
+        };
+        Ok(Slicer::new(geometry, shard))
+    }
+
+    /// The spectrum passes through, since it counts weak k-mers too.
+    pub fn finish(self, spectrum: Spectrum) -> Result<(), Fault> {
+        self.output.write(DIGEST_PIECE, &Digest { spectrum, ..self.digester.finish()? }.encode())
+    }
+}
+
+impl SliceSink for Shard<'_> {
+    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
+        let (paths, writer) = (self.linker.link(&slice, Class::Solid, Rule::Unbranched), &mut self.writer);
+        let payload = cpu::fastest(
+            #[inline(always)]
+            || writer.encode(paths, &[]),
+        );
+        self.digester.add_block(slice.bucket, paths, payload)?;
+        self.output.write(SHARD_PIECE, self.frames.frame(slice.bucket, payload))
+    }
+}
+
+/// Derives the degrees, overlaps and hashes of a shard from its blocks.
+pub struct Digester<'a> {
+    geometry: Geometry,
+    leaf: Option<Leaf>,
+    /// The junctions at which paths end.
+    ends: Junctions<'a>,
+    digest: Digest,
+}
+
+impl<'a> Digester<'a> {
+    pub fn new(geometry: Geometry, buckets: Range<u32>, room: &'a Room) -> Self {
+        Self { geometry, leaf: None, ends: Junctions::new(geometry, room), digest: Digest::new(buckets) }
+    }
+
+    pub fn add_block(&mut self, bucket: u32, paths: &Paths, payload: &[u8]) -> Result<(), Fault> {
+        if self.leaf.is_some_and(|leaf| leaf.bucket != bucket) {
+            self.end_bucket()?;
+        }
+        let inner_junctions = (paths.counts.len() - paths.paths.len()) as u64;
+        self.digest.degrees[1][1] += inner_junctions;
+        self.digest.overlaps += inner_junctions;
+        self.leaf.get_or_insert_with(|| Leaf::new(bucket)).add_block(payload);
+        paths.iter().try_for_each(|(path, counts)| self.ends.add_ends(path, counts))
+    }
+
+    /// Its spectrum is empty.
+    pub fn finish(mut self) -> Result<Digest, Fault> {
+        self.end_bucket()?;
+        Ok(self.digest)
+    }
+
+    fn end_bucket(&mut self) -> Result<(), Fault> {
+        if let Some(leaf) = self.leaf.take() {
+            self.digest.forest.push(leaf.bucket, leaf.hash);
+        }
+        self.ends.drain(|junction| {
+            let [left, right] = junction.degrees();
+            self.digest.degrees[left][right] += 1;
+            self.digest.overlaps += junction.overlaps(self.geometry);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! The reducer: from segments to a *table* of exact counts.
+//!
+//! A table has a piece for each graph task that reads it: the solid k-mers of that task's buckets, and the
+//! spectrum of those buckets. Its last piece, the witness, holds the weak k-mers. Only the seal reads that.
+
+use std::ops::Range;
+
+use assay_commitment::Piece;
+use assay_dataflow::share;
+use assay_program::{Fault, Room, Sink};
+
+use super::{
+    bytes,
+    counter::Counter,
+    linker::{Linker, Rule},
+    slicer::{Slice, SliceSink},
+};
+use crate::{
+    cpu,
+    format::{
+        block::{BlockWriter, Class},
+        frame::{END, FrameWriter},
+        segments::SegmentReader,
+        shape::ShapeCode,
+        spectrum::Spectrum,
+    },
+    job::Job,
+    kmer::Segment,
+    sorter::Sorter,
+};
+
+/// A little under the usual, for k = 31.
+const PIECE_BYTES_PER_SEGMENT: u64 = 8;
+/// The bytes of input that are sorted at a time. Their segments stay in the processor's second cache.
+const PASS_BYTES: u64 = 512 << 10;
+/// What an open piece holds in memory: a window of the file, and a frame.
+const READER_BYTES: u64 = 96 << 10;
+
+/// Every piece is in bucket order, so the reducer reads them side by side, and sorts a few buckets at a time. However
+/// large its input, it then needs scratch space only for a bucket that outgrows the room.
+pub fn run(
+    job: &Job,
+    reducer: u32,
+    pieces: &[Piece],
+    output: &mut dyn Sink,
+    room: &Room,
+) -> Result<(), Fault> {
+    let (buckets, shapes, memory) =
+        (job.reducer_buckets(reducer), &ShapeCode::whole(), room.memory_bytes as u64);
+    let readers_bytes: u64 = pieces.iter().map(|piece| (2 * piece.name().bytes).min(READER_BYTES)).sum();
+    // With no room to keep all pieces open, each is read whole in its turn.
+    let (passes, readers_bytes) = match readers_bytes <= memory / 2 {
+        true => ((bytes(pieces) / PASS_BYTES).clamp(1, buckets.len() as u64) as u32, readers_bytes),
+        false => (1, 0),
+    };
+    let mut readers: Vec<_> =
+        pieces.iter().map(|piece| Some(SegmentReader::new(piece, buckets.clone()))).collect();
+    let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &room.scratch);
+    let mut table = Table::start(job, reducer, output, room);
+    for pass in 0..passes {
+        let Range { start, end } = share(pass, passes, buckets.len() as u32);
+        let (start, end) = (buckets.start + start, buckets.start + end);
+        sorter.expect(bytes(pieces) / PIECE_BYTES_PER_SEGMENT / u64::from(passes), Segment::keys(start..end));
+        for slot in &mut readers {
+            let reader = slot.as_mut().expect("it is closed in the last pass");
+            let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
+            cpu::fastest(
+                #[inline(always)]
+                || reader.read_below(end, (job.geometry, shapes), push),
+            )?;
+            slot.take_if(|_| end == buckets.end);
+        }
+        cpu::fastest(
+            #[inline(always)]
+            || {
+                sorter.drain(
+                    #[inline(always)]
+                    |key, weight| table.add_segment(Segment::from_key(key), weight),
+                )
+            },
+        )?;
+    }
+    table.finish()?.finish()
+}
+
+/// Writes the one table that a multiset of k-mers has.
+pub struct Table<'a> {
+    output: &'a mut dyn Sink,
+    /// The buckets of each piece but the witness, and the one being written.
+    pieces: Vec<Range<u32>>,
+    piece: usize,
+    spectrum: Spectrum,
+    solid: (BlockWriter, FrameWriter),
+    weak: Option<(BlockWriter, FrameWriter)>,
+    linker: Linker,
+}
+
+impl<'a> Table<'a> {
+    pub fn start(job: &Job, reducer: u32, output: &'a mut dyn Sink, room: &'a Room) -> Counter<'a, Self> {
+        let writer = |class| {
+            (BlockWriter::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start))
+        };
+        let table = Self {
+            output,
+            pieces: job.table_pieces(reducer).collect(),
+            piece: 0,
+            spectrum: Spectrum::default(),
+            solid: writer(Class::Solid),
+            weak: job.has_witnesses().then(|| writer(Class::Weak)),
+            linker: Linker::new(job.geometry),
+        };
+        Counter::new(job.params, job.kmers_max(), room, table)
+    }
+
+    pub fn finish(mut self) -> Result<(), Fault> {
+        (self.piece..self.pieces.len()).try_for_each(|_| self.end_piece())
+    }
+
+    fn end_piece(&mut self) -> Result<(), Fault> {
+        let mut trailer = vec![END];
+        std::mem::take(&mut self.spectrum).encode(&mut trailer);
+        self.output.write(self.piece as u32, &trailer)?;
+        self.solid.1.restart(self.pieces[self.piece].end);
+        self.piece += 1;
+        Ok(())
+    }
+}
+
+impl SliceSink for Table<'_> {
+    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
+        while slice.bucket >= self.pieces[self.piece].end {
+            self.end_piece()?;
+        }
+        for class in slice.classes {
+            cpu::fastest(
+                #[inline(always)]
+                || self.spectrum.add_all(&class.kmers, &class.counts),
+            )?;
+        }
+        let mut write =
+            |class: Class, piece: usize, (writer, frames): &mut (BlockWriter, FrameWriter), solid: &[_]| {
+                if slice.classes[class as usize].is_empty() && !slice.is_cut {
+                    return Ok(false);
+                }
+                let paths = self.linker.link(&slice, class, Rule::Heaviest);
+                let payload = cpu::fastest(
+                    #[inline(always)]
+                    || writer.encode(paths, solid),
+                );
+                self.output.write(piece as u32, frames.frame(slice.bucket, payload)).map(|()| true)
+            };
+        let has_solid = write(Class::Solid, self.piece, &mut self.solid, &[])?;
+        if let Some(weak) = &mut self.weak {
+            write(
+                Class::Weak,
+                self.pieces.len(),
+                weak,
+                if has_solid { self.solid.0.written() } else { &[] },
+            )?;
+        }
+        Ok(())
+    }
+}

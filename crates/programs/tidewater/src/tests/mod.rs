@@ -1,0 +1,229 @@
+//! One harness for every test of the whole job: a grid in memory, with a notary's view of each sealed task.
+
+mod attacks;
+mod forms;
+mod hostile;
+mod hostile_numbers;
+mod input;
+mod limits;
+mod naive;
+mod peers;
+mod plans;
+mod result;
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use assay_commitment::{Hash, Piece};
+use assay_dataflow::{Cover, Extra, ResultFile, TaskId};
+use assay_program::{
+    Cutting, Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey, collect_parts,
+};
+use tempfile::TempDir;
+
+use crate::{
+    Export, Params, export,
+    job::{self, Job},
+    lab::{Shape, forge::Contents, write_reads},
+    plan::{self, Fleet, Overrides, SHUFFLE},
+    stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
+};
+
+const GFA: Export = Export::Gfa { memory_bytes_max: u64::MAX };
+
+const SECRET: [u8; 16] = [42; 16];
+
+#[derive(Clone)]
+struct Grid {
+    job: Arc<Job>,
+    parts: Vec<Piece>,
+    room: Room,
+    scratch: Arc<TempDir>,
+    outputs: BTreeMap<TaskId, Vec<Piece>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Proven,
+    /// It is well formed, but its tally is wrong.
+    Broken,
+    Malformed,
+}
+
+impl Grid {
+    /// Plans a job with these widths of mappers, reducers and graph tasks, and runs it honestly.
+    fn run(text: &[u8], params: Params, widths: [u32; 3]) -> Self {
+        Self::plan(text, params, widths, 1000).finished()
+    }
+
+    fn plan(text: &[u8], params: Params, widths: [u32; 3], part_bytes: usize) -> Self {
+        let [mappers, reducers, graph_tasks] = widths.map(Some);
+        let overrides = Overrides { mappers, reducers, graph_tasks };
+        let parts = cut(text, params, part_bytes);
+        let sizes: Vec<_> = parts.iter().map(|part| part.len() as u64).collect();
+        let draft = plan::draft(params, text.len() as u64, Fleet::default(), overrides);
+        let job = Job::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
+        let scratch = Arc::new(tempfile::tempdir().unwrap());
+        let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
+        Self { job, parts: pieces(parts), room, scratch, outputs: BTreeMap::new() }
+    }
+
+    fn with_memory(mut self, bytes: usize) -> Self {
+        self.room.memory_bytes = bytes;
+        self
+    }
+
+    /// Runs every task that has no output yet.
+    fn finished(mut self) -> Self {
+        for task in self.job.clone().pipeline.tasks() {
+            if !self.outputs.contains_key(&task) {
+                self.outputs.insert(task, pieces(self.attempt(task, &self.inputs(task)).unwrap()));
+            }
+        }
+        self
+    }
+
+    fn attempt(&self, task: TaskId, inputs: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
+        let mut output = vec![Vec::new(); self.job.pipeline.pieces(task) as usize];
+        self.job.run(task, inputs, &mut output, &self.room)?;
+        assert!(output.concat().len() as u64 <= self.job.pipeline.stage(task.stage).output_bytes_max);
+        Ok(output)
+    }
+
+    fn inputs(&self, task: TaskId) -> Vec<Piece> {
+        let reads = self.job.pipeline.reads(task);
+        let piece = |from| match task.stage {
+            0 => self.parts[from as usize].clone(),
+            stage => self.outputs[&TaskId::new(stage - 1, from)][reads.piece as usize].clone(),
+        };
+        reads.producers.map(piece).collect()
+    }
+
+    /// The same grid, had `task` written `output`. Later stages are yet to run.
+    fn with_output(&self, task: TaskId, output: Vec<Vec<u8>>) -> Self {
+        let mut grid = self.clone();
+        grid.outputs.retain(|other, _| other.stage <= task.stage);
+        grid.outputs.insert(task, pieces(output));
+        grid
+    }
+
+    fn output(&self, task: TaskId) -> Vec<Vec<u8>> {
+        self.outputs[&task].iter().map(|piece| piece.to_bytes().unwrap().to_vec()).collect()
+    }
+
+    /// What the parts, or the tables that it read, imply for a sealed task.
+    fn expected(&self, task: TaskId, key: &TallyKey) -> Tally {
+        let reads = self.job.pipeline.reads(task);
+        if task.stage == SHUFFLE {
+            return self
+                .parts
+                .iter()
+                .map(|part| self.job.tally_part(key, part).unwrap()[task.index as usize])
+                .sum();
+        }
+        let of_table = |table| self.job.tally_output(key, table, &self.outputs[&table], &self.room).unwrap();
+        self.job.pipeline.producers(task).map(|table| of_table(table).implied[reads.piece as usize]).sum()
+    }
+
+    fn verdict(&self, task: TaskId) -> Verdict {
+        let key = TallyKey::new(SECRET);
+        match self.tally(task, &self.outputs[&task]) {
+            Some(tally) if tally == self.expected(task, &key) => Verdict::Proven,
+            Some(_) => Verdict::Broken,
+            None => Verdict::Malformed,
+        }
+    }
+
+    fn is_well_formed(&self, task: TaskId, output: &[Piece]) -> bool {
+        self.tally(task, output).is_some()
+    }
+
+    /// `None` if the seal refuses the form. It must do so exactly if writing the output again changes it.
+    fn tally(&self, task: TaskId, output: &[Piece]) -> Option<Tally> {
+        let tally = match self.job.tally_output(&TallyKey::new(SECRET), task, output, &self.room) {
+            Ok(tallied) => Some(tallied.tally),
+            Err(Fault::Rejected(_)) => None,
+            Err(Fault::Local(cause)) => panic!("{cause}"),
+        };
+        let is_rewritten = output.len() == self.job.pipeline.pieces(task) as usize
+            && Contents::of(&self.job, task, output)
+                .and_then(|contents| contents.encode(&self.job, task))
+                .is_ok_and(|again| pieces(again).iter().map(Piece::name).eq(output.iter().map(Piece::name)));
+        assert_eq!(tally.is_some(), is_rewritten, "the seal, and writing it again");
+        tally
+    }
+
+    fn unproven(&self) -> Vec<TaskId> {
+        let sealed = |task: &TaskId| self.job.pipeline.stage(task.stage).cover == Cover::Seal;
+        self.outputs
+            .keys()
+            .copied()
+            .filter(sealed)
+            .filter(|&task| self.verdict(task) != Verdict::Proven)
+            .collect()
+    }
+
+    fn last_piece(&self, piece: u32) -> Vec<u8> {
+        self.output(*self.outputs.keys().last().unwrap()).swap_remove(piece as usize)
+    }
+
+    fn root(&self) -> Hash {
+        Hash(self.last_piece(ROOT_PIECE).try_into().unwrap())
+    }
+
+    fn spectrum(&self) -> String {
+        String::from_utf8(self.last_piece(SPECTRUM_PIECE)).unwrap()
+    }
+
+    fn summary(&self) -> String {
+        String::from_utf8(self.last_piece(SUMMARY_PIECE)).unwrap()
+    }
+
+    /// The result, as a client would fetch it.
+    fn fetch(&self) -> TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join(plan::SHARD_FOLDER)).unwrap();
+        for (task, output) in &self.outputs {
+            for (index, extra) in self.job.pipeline.extras(*task) {
+                if let (Extra::File(template), piece) = (extra, &output[index as usize]) {
+                    let path = ResultFile::new(template, task.index, piece.name()).path;
+                    fs::write(folder.path().join(path), piece.to_bytes().unwrap()).unwrap();
+                }
+            }
+        }
+        folder
+    }
+}
+
+fn pieces(output: Vec<Vec<u8>>) -> Vec<Piece> {
+    output.into_iter().map(Piece::from_bytes).collect()
+}
+
+fn file(text: &[u8]) -> InputFile {
+    InputFile::in_memory("reads", text)
+}
+
+fn cut(text: &[u8], params: Params, part_bytes: usize) -> Vec<Vec<u8>> {
+    collect_parts(|emit| job::cut(params, &[file(text)], &Cutting::new(part_bytes), emit)).unwrap()
+}
+
+fn reads(shape: Shape, bases: u64) -> Vec<u8> {
+    let mut text = Vec::new();
+    write_reads(shape, bases, 7, &mut text).unwrap();
+    text
+}
+
+fn fasta(sequences: &[String]) -> Vec<u8> {
+    sequences.iter().flat_map(|sequence| format!(">\n{sequence}\n").into_bytes()).collect()
+}
+
+fn exported(what: Export, result: &Path) -> Vec<String> {
+    let mut text = Vec::new();
+    export(what, result, &mut text).unwrap();
+    sorted_lines(&text)
+}
+
+fn sorted_lines(text: &[u8]) -> Vec<String> {
+    let mut lines: Vec<_> = str::from_utf8(text).unwrap().lines().map(String::from).collect();
+    lines.sort();
+    lines
+}

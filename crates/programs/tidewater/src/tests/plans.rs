@@ -1,0 +1,290 @@
+//! The result is the definition's, whatever the plan, the room or the processor.
+
+use proptest::{collection::vec, prelude::*};
+
+use super::{naive::*, *};
+use crate::{
+    cpu,
+    format::{block::SLICE_KMERS, segments},
+    kmer::{BUCKETS, Geometry, dna},
+    lab::reads::Random,
+    plan::{COUNT, GRAPH},
+    query, reference, root_of,
+};
+
+fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
+    let Params { k, min_count } = grid.job.params;
+    let (naive, result) = (Naive::count(sequences, k, min_count), grid.fetch());
+    assert_eq!(grid.spectrum(), naive.spectrum());
+    assert_eq!(grid.summary(), naive.summary());
+    assert!(exported(Export::Kmers, result.path()) == naive.kmers());
+    assert!(exported(Export::Graph, result.path()) == naive.graph());
+    let (kmers, counts) = naive.queries();
+    assert!(query(result.path(), &kmers).unwrap() == counts);
+    // Alone, a k-mer cannot be found in a bucket that was read for the sake of another.
+    for (kmer, count) in kmers.iter().zip(counts).step_by(kmers.len() / 16 + 1) {
+        assert_eq!(query(result.path(), &[kmer]).unwrap(), [count], "{kmer}");
+    }
+    let gfa = exported(GFA, result.path());
+    let segments =
+        gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
+    assert!(as_unitigs(segments, k) == naive.unitigs());
+    assert_eq!(root_of(result.path()).unwrap(), grid.root());
+    assert_eq!(grid.unproven(), []);
+}
+
+/// Overlapping reads, with errors, of a genome that is full of tandem repeats and hairpins.
+fn awkward_reads() -> impl Strategy<Value = Vec<String>> {
+    let stretch = prop_oneof![
+        "[ACGT]{1,60}",
+        "[AT]{10,40}",
+        ("[ACGT]{1,6}", 2..30usize).prop_map(|(unit, times)| unit.repeat(times)),
+        "[ACGT]{5,25}".prop_map(|arm| format!("{arm}{}", mirror(&arm))),
+    ];
+    let read = (any::<usize>(), 0..300usize, any::<bool>(), 0..600usize, "[ACGTNa]");
+    (vec(stretch, 1..10), vec(read, 0..30)).prop_map(|(stretches, reads)| {
+        let genome = stretches.concat();
+        let read = |(start, length, flipped, error_at, error): (usize, usize, bool, usize, String)| {
+            let strand = if flipped { mirror(&genome) } else { genome.clone() };
+            let mut read: String = strand.chars().skip(start % genome.len()).take(length).collect();
+            if error_at < read.len() {
+                read.replace_range(error_at..=error_at, &error);
+            }
+            read
+        };
+        reads.into_iter().map(read).collect()
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn any_plan_gives_the_result_of_a_naive_counter(
+        sequences in awkward_reads(),
+        k in prop_oneof![Just(31), (5..16u32).prop_map(|half| 2 * half + 1)],
+        min_count in 1..5u64,
+        widths in [1..6u32, 1..6u32, 1..12u32],
+        part_bytes in 1..400usize,
+    ) {
+        let (text, params) = (fasta(&sequences), Params::new(k, min_count).unwrap());
+        let grid = Grid::plan(&text, params, widths, part_bytes).finished();
+        assert_matches_the_definition(&grid, &sequences);
+        prop_assert_eq!(grid.root(), Grid::run(&text, params, [1, 1, 1]).root());
+    }
+}
+
+#[test]
+fn wide_plans_and_a_summary_of_two_levels_give_the_references_root() {
+    let (text, out) = (reads(Shape::Metagenome, 300_000), tempfile::tempdir().unwrap());
+    let root =
+        reference(&[file(&text)], Params::default(), out.path(), crate::Machine::with_threads(3)).unwrap();
+    for widths in [[200, 3, 3000], [2, 1500, 7]] {
+        let grid = Grid::run(&text, Params::default(), widths);
+        assert_eq!(grid.job.pipeline.stages[..3].iter().map(|stage| stage.tasks).collect::<Vec<_>>(), widths);
+        assert_eq!(grid.root(), root);
+    }
+}
+
+#[test]
+fn the_reference_gives_one_root_in_any_memory_and_on_any_threads() {
+    // Several parts, from several files.
+    let files =
+        vec![reads(Shape::Metagenome, 3_000_000); 7].iter().map(|text| file(text)).collect::<Vec<_>>();
+    let roots = [(1, u64::MAX), (5, 0), (5, 1 << 30)].map(|(threads, memory_bytes)| {
+        let out = tempfile::tempdir().unwrap();
+        let root = reference(&files, Params::default(), out.path(), crate::Machine { threads, memory_bytes })
+            .unwrap();
+        assert!(fs::read_to_string(out.path().join("summary.json")).unwrap().contains("total\":16800000,"));
+        root
+    });
+    assert_eq!(roots, [roots[0]; 3]);
+}
+
+#[test]
+fn no_byte_depends_on_the_room_or_the_processor() {
+    let plan = Grid::plan(&reads(Shape::Hot, 400_000), Params::default(), [2, 2, 3], 30_000);
+    let names = |grid: Grid| {
+        assert_eq!(grid.unproven(), []);
+        assert_eq!(fs::read_dir(grid.scratch.path()).unwrap().count(), 0);
+        grid.outputs.values().flatten().map(Piece::name).collect::<Vec<_>>()
+    };
+    let cramped = names(plan.clone().with_memory(0).finished());
+    assert!(cpu::at_every_level(|| names(plan.clone().finished())).iter().all(|roomy| *roomy == cramped));
+}
+
+#[test]
+fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
+    let mut grid =
+        Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
+    grid.room.scratch = Scratch::unlimited(grid.scratch.path().join("missing"));
+    let mapper = TaskId::new(COUNT, 0);
+    assert!(matches!(grid.attempt(mapper, &grid.inputs(mapper)), Err(Fault::Local(_))));
+}
+
+/// Sequences around an 11-mer that anchors all of their junctions.
+fn crowd(sequences: usize) -> Vec<String> {
+    let (geometry, mut random) = (Geometry::new(31), Random(1));
+    let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
+    let busiest = (0..BUCKETS)
+        .map(|bucket| geometry.anchor_bases(bucket))
+        .min_by_key(|&mmer| geometry.priority_of(mmer as u32, dna::reverse_complement(mmer, 11) as u32));
+    let mut anchor = Vec::new();
+    dna::write(busiest.unwrap(), 11, &mut anchor).unwrap();
+    // Few choices near the anchor, so that paths branch and neighbourhoods straddle blocks.
+    let near = ["ACCGTTGACTGAAT", "ACCGTTGACTGAAC", "TTGACAGGCATCGA"];
+    let anchor = String::from_utf8(anchor).unwrap();
+    let sequence = |at: usize| match at % 4 {
+        0 => format!("{}{}{anchor}{}{}", bases(6), near[at % 3], near[at / 3 % 3], bases(6)),
+        1 => format!("{}{anchor}{}", bases(20), bases(20)),
+        _ => format!("{}{anchor}{}{}", bases(20), &near[0][..12], bases(8)),
+    };
+    (0..sequences).map(sequence).collect()
+}
+
+#[test]
+fn a_bucket_of_many_blocks_is_still_right() {
+    let mut sequences = crowd(10_000);
+    sequences.extend_from_within(..5_000);
+    let plan = Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 2], 50_000);
+    let grid = plan.clone().with_memory(1 << 20).finished();
+
+    let table = TaskId::new(SHUFFLE, 0);
+    let mut sizes = BTreeMap::<_, usize>::new();
+    for (bucket, _, count) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
+        *sizes.entry((bucket, count >= 2)).or_default() += 1;
+    }
+    assert_eq!(sizes.values().filter(|&&kmers| kmers > SLICE_KMERS).count(), 2, "both classes overflow");
+    assert_matches_the_definition(&grid, &sequences);
+    assert_eq!(plan.finished().output(table), grid.output(table));
+}
+
+#[test]
+fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
+    let mut sequences = crowd(1);
+    let (random, anchored) = (&mut Random(2), sequences[0][10..31].to_string());
+    let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
+    sequences.extend((0..14_000).map(|_| format!("{}{anchored}{}", bases(10), bases(10))));
+    sequences.extend_from_within(..3_000);
+    let grid =
+        Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 1], 50_000).with_memory(1 << 20).finished();
+
+    let (table, mut sizes) = (TaskId::new(SHUFFLE, 0), BTreeMap::<_, usize>::new());
+    for (bucket, kmer, _) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
+        *sizes.entry((bucket, crate::stage::slicer::neighbourhood(kmer, grid.job.geometry))).or_default() +=
+            1;
+    }
+    assert!(sizes.values().any(|&kmers| kmers > SLICE_KMERS));
+    assert_matches_the_definition(&grid, &sequences);
+}
+
+#[test]
+fn a_reducer_that_sorts_in_passes_writes_the_same_table_with_no_scratch_space() {
+    let (mut grid, table) =
+        (Grid::run(&reads(Shape::Genome, 6_000_000), Params::default(), [5, 1, 1]), TaskId::new(SHUFFLE, 0));
+    assert!(grid.clone().with_memory(0).attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
+    grid.room =
+        Room { memory_bytes: 8 << 20, scratch: Scratch::unlimited(grid.scratch.path().join("missing")) };
+    assert!(grid.attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
+}
+
+#[test]
+fn counts_pass_32_bits() {
+    // A mapper's output for five billion copies of a read is its output for one, weighted.
+    const COPIES: u64 = 5_000_000_000;
+    let read = ["GATTACAGGCCATGACGTTCATTGACCGTAAGCTT".to_string()];
+    let (once, mapper) = (Grid::run(&fasta(&read), Params::default(), [1, 1, 1]), TaskId::new(COUNT, 0));
+    let (mut writer, mut piece) = (segments::SegmentWriter::new(once.job.geometry, 0, 0), vec![Vec::new()]);
+    segments::read(&once.outputs[&mapper][0], 0..BUCKETS, once.job.geometry, |segment, _| {
+        writer.push(segment, COPIES, &mut piece)
+    })
+    .unwrap();
+    writer.flush(&mut piece).unwrap();
+
+    let grid = once.with_output(mapper, piece).finished();
+
+    assert_eq!(grid.spectrum(), format!("{COPIES} 5\n"));
+    assert!(grid.summary().contains(&format!("\"kmers_total\":{},", 5 * COPIES)));
+    assert!(
+        exported(Export::Kmers, grid.fetch().path())
+            .iter()
+            .all(|line| line.ends_with(&format!("\t{COPIES}")))
+    );
+    assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
+}
+
+#[test]
+fn a_hot_kmer_makes_no_hot_piece() {
+    let grid = Grid::run(&reads(Shape::Hot, 900_000), Params::default(), [1, 8, 8]);
+    let sizes: Vec<_> = grid.output(TaskId::new(COUNT, 0)).iter().map(Vec::len).collect();
+    assert!(grid.summary().contains("\"max_count\":240000,"));
+    assert!(sizes.iter().max().unwrap() * 2 < sizes.iter().min().unwrap() * 3, "{sizes:?}");
+}
+
+#[test]
+fn the_planner_fits_the_input_and_the_fleet() {
+    let widths = |bases: u64, workers| {
+        let draft =
+            plan::draft(Params::default(), bases, Fleet { workers, cores: workers }, Overrides::default());
+        assert_eq!(plan::part_bytes(&draft.pipeline, bases), draft.part_bytes);
+        let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
+        let pipeline = plan::finish(&draft.pipeline, Overrides::default(), &parts);
+        assert!(Job::new(&draft.pipeline).is_ok() && Job::new(&pipeline).is_ok());
+        pipeline.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>()
+    };
+    assert_eq!(widths(0, 0), [1, 1, 1, 1]);
+    assert_eq!(widths(10_000, 25_000), [1, 1, 1, 1]);
+    assert!(widths(1_000_000_000, 200)[..3].iter().all(|tasks| (200..=1000).contains(tasks)));
+    assert_eq!(widths(5_000_000_000, 25)[..2], [146, 150], "never a part more than was planned for");
+    let full_size = widths(plan::estimate_bases(20_000_000_000_000, b"@"), 25_000);
+    assert_eq!(full_size[..2], [2000, 2000]);
+    assert!((390_000..=410_000).contains(&full_size.iter().sum::<u32>()));
+}
+
+#[test]
+fn a_pipeline_of_another_shape_or_version_does_not_load() {
+    let ours = plan::draft(Params::default(), 0, Fleet::default(), Overrides::default()).pipeline;
+    let (mut newer, mut no_witness, mut even_k) = (ours.clone(), ours.clone(), ours);
+    newer.program.version += 1;
+    no_witness.stages[usize::from(SHUFFLE)].extras.clear();
+    even_k.program.params = r#"{"k":30,"min_count":2}"#.into();
+    assert!(matches!(Job::new(&newer), Err(Fault::Local(_))));
+    assert!(
+        [no_witness, even_k].iter().all(|pipeline| matches!(Job::new(pipeline), Err(Fault::Rejected(_))))
+    );
+}
+
+/// The sizes of the parts that a pipe of this many packed bytes is cut into.
+fn pipe_parts(bytes: u64, growth: [assay_program::Growth; 2]) -> Vec<u64> {
+    let (mut parts, mut total) = (Vec::new(), 0);
+    while total < bytes {
+        let sizes = growth.map(|rule| rule.part_bytes(total));
+        parts.push(sizes.into_iter().fold(plan::PIPE_PART_BYTES_MIN as u64, u64::max));
+        total += parts[parts.len() - 1];
+    }
+    plan::interleave(parts, |&size| size)
+}
+
+#[test]
+fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
+    let (params, free) = (Params::default(), plan::Overrides::default());
+    for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
+    {
+        let (fleet, bases) = (plan::Fleet { workers, cores: workers }, bases as u64);
+        let draft = plan::draft_for_pipes(params, fleet, free);
+        let parts = pipe_parts(bases / 4, plan::pipe_growth(&draft, 1));
+        let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);
+        pipeline.validate().unwrap();
+        let of_file = plan::draft(params, bases, fleet, free).pipeline;
+        for stage in [COUNT, plan::SHUFFLE] {
+            let ratio = f64::from(pipeline.stage(stage).tasks) / f64::from(of_file.stage(stage).tasks);
+            assert!((0.9..1.35).contains(&ratio), "{bases} bases, stage {stage}: {ratio}");
+        }
+        let mappers = pipeline.stage(COUNT).tasks;
+        let load =
+            |mapper| pipeline.reads(TaskId::new(COUNT, mapper)).producers.map(|at| parts[at as usize]).sum();
+        let heaviest: u64 = (0..mappers).map(load).max().unwrap();
+        let over_mean = (heaviest * u64::from(mappers)) as f64 / parts.iter().sum::<u64>() as f64;
+        assert!(over_mean < 1.4, "{bases} bases: {over_mean}");
+    }
+}

@@ -1,0 +1,194 @@
+//! Many real workers to a process, each with its own key, account, socket, session and folder.
+//!
+//! A [`Swarm`] starts `lab host` processes, and tells each on its standard input whom to start and whom to drop.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, PipeWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use assay_commitment::{NodeId, SecretKey};
+use assay_dataflow::{JobId, STAGES_MAX, TaskId};
+use assay_program::Catalog;
+use assay_protocol::{Assignment, Report, Ticket};
+use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
+use assay_worker::{Config, Worker};
+use nix::libc;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    sync::Semaphore,
+};
+
+use crate::{
+    Cluster, Liar, Role,
+    cluster::census::Census,
+    liar::{Cabal, Conduct},
+    traffic::Meter,
+    waiting::block_on,
+    worker::Hooks,
+};
+
+/// A worker keeps two descriptors, and opens files besides. These stay far under a limit of 20,000.
+const WORKERS_PER_HOST: usize = 250;
+/// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
+const THREADS_PER_HOST: &str = "4";
+/// All at once they get in too, but so many dials time out that it takes longer.
+const ARRIVALS_AT_ONCE: usize = 500;
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Start {
+        number: usize,
+        invitation: String,
+        liar: Option<Liar>,
+    },
+    /// As in a crash, disk and all.
+    Drop {
+        number: usize,
+    },
+}
+
+pub(super) struct Swarm {
+    hosts: Vec<PipeWriter>,
+    honest: Vec<usize>,
+    started: usize,
+    random: StdRng,
+}
+
+impl Swarm {
+    /// Returns when all have joined.
+    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>], turns: u32) -> Result<Self> {
+        let mut host = |number: usize| -> Result<_> {
+            let (orders, sender) = io::pipe()?;
+            let mut command = cluster.assay().command(["lab", "host"]);
+            command.arg(cluster.dir()).arg(turns.to_string()).args(Census::of(cluster.dir()).flag());
+            command.env("TOKIO_WORKER_THREADS", THREADS_PER_HOST).stdin(orders);
+            cluster.spawn(&format!("host-{number}"), Role::Worker, &mut command)?;
+            Ok(sender)
+        };
+        let hosts = (0..liars.len().div_ceil(WORKERS_PER_HOST)).map(&mut host).collect::<Result<_>>()?;
+        let random = StdRng::seed_from_u64(cluster.spec().seed);
+        let mut swarm = Self { hosts, honest: Vec::new(), started: 0, random };
+        for arrivals in liars.chunks(ARRIVALS_AT_ONCE) {
+            swarm.add(cluster, arrivals)?;
+            cluster.await_workers(swarm.started.saturating_sub(ARRIVALS_AT_ONCE))?;
+        }
+        cluster.await_workers(liars.len())?;
+        Ok(swarm)
+    }
+
+    pub fn add(&mut self, cluster: &Cluster, liars: &[Option<Liar>]) -> Result<()> {
+        let numbers = self.started..self.started + liars.len();
+        let accounts = numbers.clone().map(|number| format!("worker-{number}"));
+        let invitations = block_on(cluster.client().invite(accounts, None))?;
+        self.started = numbers.end;
+        for ((number, liar), issued) in numbers.zip(liars).zip(invitations) {
+            self.honest.extend(liar.is_none().then_some(number));
+            self.send(number, &Order::Start { number, invitation: issued.invitation, liar: liar.clone() })?;
+        }
+        Ok(())
+    }
+
+    /// Drops so many honest workers, at random.
+    pub fn drop_some(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count.min(self.honest.len()) {
+            let number = self.honest.swap_remove(self.random.random_range(0..self.honest.len()));
+            self.send(number, &Order::Drop { number })?;
+        }
+        Ok(())
+    }
+
+    fn send(&self, number: usize, order: &Order) -> Result<()> {
+        let mut host = &self.hosts[number % self.hosts.len()];
+        Ok(host.write_all((serde_json::to_string(order)? + "\n").as_bytes())?)
+    }
+}
+
+/// A host's whole life, which ends with its input.
+pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
+    forgo_netlink()?;
+    let (meter, mut workers) = (Meter::start(lab)?, BTreeMap::new());
+    let turns: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(turns)).collect();
+    let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
+    let mut orders = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(order) = orders.next_line().await? {
+        match serde_json::from_str(&order)? {
+            Order::Start { number, invitation, liar } => {
+                let key = SecretKey::from_bytes(rand::random());
+                let conduct =
+                    liar.map(|liar| Arc::new(Conduct::new(liar, key.id(), number as u64, Cabal::of(lab))));
+                let mut config = Config::new(invitation.parse()?, disk(number));
+                let hooks = Hooks {
+                    conduct,
+                    meter: Some(meter.clone()),
+                    audit_hold: None,
+                    glutton: None,
+                    congestion_note: None,
+                };
+                config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
+                config.key = Some(key);
+                workers.insert(number, Worker::start(config, catalog.clone()).await?);
+            }
+            Order::Drop { number } => {
+                workers.remove(&number);
+                tokio::spawn(tokio::fs::remove_dir_all(disk(number)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Keeps this process from watching the network's interfaces, which a worker on loopback has no use for.
+///
+/// iroh subscribes each endpoint to their changes, and Linux walks all subscribers under one lock whenever one comes
+/// or goes. With 25,000 on one kernel, that was a minute to start them, and most of another to stop them.
+fn forgo_netlink() -> Result<()> {
+    let is_netlink =
+        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AF_NETLINK as u64)?;
+    let rules = [(libc::SYS_socket, vec![SeccompRule::new(vec![is_netlink])?])].into();
+    let refuse = SeccompAction::Errno(libc::EAFNOSUPPORT as u32);
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refuse, std::env::consts::ARCH.try_into()?)?;
+    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
+}
+
+/// One worker of a host. It takes turns with the others at starting attempts.
+///
+/// They share a runtime, as separate PCs do not. With all their attempts under way at once, a session's beat queued
+/// for seconds behind other workers' handshakes, and most of a calm fleet was taken for gone. Each stage has turns
+/// of its own, so that readers who wait never keep their producers out.
+struct Tenant {
+    hooks: Hooks,
+    turns: Arc<[Semaphore]>,
+}
+
+#[async_trait]
+impl Mischief for Tenant {
+    async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
+        let Assignment { task, duty, .. } = *attempt.assignment();
+        let _turn = self.turns[usize::from(task.stage)].acquire().await;
+        match self.hooks.perform(attempt).await {
+            None if duty.runs_kernel() => Some(attempt.run_and_answer().await),
+            outcome => outcome,
+        }
+    }
+
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+        self.hooks.serve(job, task, piece)
+    }
+
+    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+        self.hooks.moved(ticket, peer, direction, bytes);
+    }
+
+    fn connected(&self, peer: NodeId, was_dialled: bool) {
+        self.hooks.connected(peer, was_dialled);
+    }
+}

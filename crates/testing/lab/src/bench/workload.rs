@@ -1,0 +1,66 @@
+//! What a benchmark runs on, and what one command costs.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use assay_commitment::Hash;
+use serde_json::Value;
+
+use crate::{Assay, Process, Scratch};
+
+/// New reads, and the root that they must give.
+pub struct Workload {
+    pub reads: PathBuf,
+    pub root: Hash,
+    pub reference: Cost,
+    pub scratch: Scratch,
+}
+
+impl Workload {
+    pub fn make(assay: &Assay, bases: &str, shape: &str, seed: u64) -> Result<Self> {
+        let scratch = Scratch::new(assay)?;
+        let reads = scratch.path().join("reads.fq");
+        // Always by this build, so that another one is measured on the same reads.
+        Assay::current()?.reads(bases, shape, seed, &reads)?;
+        eprintln!("made {bases} bases ({shape})");
+        Self::of(assay, reads, scratch)
+    }
+
+    /// Runs the reference on reads that are in `scratch` already.
+    pub fn of(assay: &Assay, reads: PathBuf, scratch: Scratch) -> Result<Self> {
+        let result = scratch.path().join("reference");
+        // Otherwise the kernel writes the file back in the middle of somebody's timing.
+        File::open(&reads)?.sync_all()?;
+        let mut reference = assay.command(["reference", "--json", "--out"]);
+        let (reference, printed) = Cost::of(reference.arg(&result).arg(&reads), scratch.path())?;
+        let root = serde_json::from_value(serde_json::from_str::<Value>(&printed)?["root"].take())?;
+        fs::remove_dir_all(result)?;
+        eprintln!("the reference took {:.1} s", reference.wall.as_secs_f64());
+        Ok(Self { reads, root, reference, scratch })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    pub wall: Duration,
+    pub cpu: Duration,
+}
+
+impl Cost {
+    /// Runs a command that must succeed. Returns what it cost, and what it printed.
+    pub fn of(command: &mut Command, scratch: &Path) -> Result<(Self, String)> {
+        let (out, said) = (scratch.join("stdout"), scratch.join("stderr"));
+        command.stdin(Stdio::null()).stdout(File::create(&out)?).stderr(File::create(&said)?);
+        let name = command.get_program().display().to_string();
+        let began = Instant::now();
+        let mut process = Process::spawn(command).with_context(|| format!("`{name}` cannot be run"))?;
+        let (status, wall) = (process.wait(), began.elapsed());
+        ensure!(status.success(), "`{name}` ended with {status}: {}", fs::read_to_string(said)?.trim());
+        Ok((Self { wall, cpu: process.cpu() }, fs::read_to_string(out)?))
+    }
+}

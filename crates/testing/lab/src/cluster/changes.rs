@@ -1,0 +1,138 @@
+//! The operator's changes to a lab's grid: more nodes, fewer nodes, and new secrets.
+//!
+//! A change is made by the code behind `assay add-host` and its kin, and rewrites the nodes' configurations. Nothing is
+//! restarted, so whoever makes the change chooses when each node learns of it.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
+use assay_client::{Client, Settings};
+use assay_deploy::{Grid, Secret};
+use serde::de::DeserializeOwned;
+
+use super::{
+    Cluster, Manifest, Ports, Role,
+    founding::{self, config_file, install},
+};
+use crate::{Assay, waiting::block_on};
+
+/// The name under which the whole [`Grid`] is kept among the nodes' configurations.
+const GRID: &str = "grid";
+/// The same as it was last written, to tell what has been edited since.
+const APPLIED: &str = "grid.applied";
+
+/// One step of a change.
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Change {
+    /// Add nodes
+    Add {
+        #[arg(long, default_value_t = 0)]
+        coordinators: u8,
+        #[arg(long, default_value_t = 0)]
+        notaries: u8,
+    },
+    /// Begin to take these coordinators and notaries out
+    Drain {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+    /// Drop the drained nodes, if the grid says that their drain has ended
+    Remove,
+    /// Draw a new secret
+    Rotate { secret: Secret },
+    /// Put the new secrets to use, if the nodes that are up have learned them
+    FinishRotation,
+    /// Take up edits to config/grid.toml, unless they would harm the grid
+    Reconfigure,
+}
+
+impl Change {
+    /// Rewrites the configurations and the manifest in `lab`. New nodes get their ports from `ports`.
+    pub(crate) fn make(&self, assay: &Assay, lab: &Path, ports: &mut Ports) -> Result<Grid> {
+        let mut grid: Grid = read(lab, GRID)?;
+        grid.check_edit_of(&read(lab, APPLIED)?)?;
+        match self {
+            Self::Reconfigure => grid.changes.revision += 1,
+            Self::Add { coordinators, notaries } => {
+                let mut nodes = |role, count: u8| {
+                    let first =
+                        (0..).find(|&number| !config_file(lab, &founding::name(role, number)).exists());
+                    let numbers = first.into_iter().flat_map(|first| first..first + usize::from(count));
+                    numbers.map(|number| founding::node(lab, role, number, ports)).collect::<Result<_>>()
+                };
+                grid.add(nodes(Role::Coordinator, *coordinators)?, nodes(Role::Notary, *notaries)?)?;
+            }
+            Self::Drain { names } => {
+                let id = |name: &String| {
+                    let node = grid.nodes().find(|node| node.name == *name);
+                    Ok(node.with_context(|| format!("there is no node called {name}"))?.key.id())
+                };
+                grid.drain(&names.iter().map(id).collect::<Result<Vec<_>>>()?)?;
+            }
+            Self::Remove => drop(grid.remove_drained(&block_on(grid.status(None))?)?),
+            Self::Rotate { secret } => grid.begin_rotation(*secret)?,
+            Self::FinishRotation => grid.finish_rotation(&block_on(grid.status(None))?)?,
+        }
+        write(assay, lab, &grid)?;
+        Ok(grid)
+    }
+}
+
+pub(super) fn save(lab: &Path, grid: &Grid) -> Result<()> {
+    let text = toml::to_string(grid)?;
+    Ok([GRID, APPLIED].iter().try_for_each(|name| fs::write(config_file(lab, name), &text))?)
+}
+
+fn read<T: DeserializeOwned>(lab: &Path, name: &str) -> Result<T> {
+    let file = config_file(lab, name);
+    Ok(toml::from_str(
+        &fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?,
+    )?)
+}
+
+/// What `lab up` was told about every coordinator or notary is taken from the first one's file, which outlasts it.
+fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
+    let first_coordinator: assay_coordinator::Config = read(lab, &founding::name(Role::Coordinator, 0))?;
+    let first_notary: assay_notary::Config = read(lab, &founding::name(Role::Notary, 0))?;
+    let mut trusted = Vec::new();
+    for host in &grid.coordinators {
+        let mut config = grid.coordinator_config(host);
+        config.lab = first_coordinator.lab;
+        trusted.push(install(assay, lab, Role::Coordinator, host, &config)?);
+    }
+    for host in &grid.notaries {
+        let assay_notary::Config { link_mbit, cores, imports, .. } = first_notary.clone();
+        let config = assay_notary::Config { link_mbit, cores, imports, ..grid.notary_config(host) };
+        trusted.push(install(assay, lab, Role::Notary, host, &config)?);
+    }
+    if let Some(host) = &grid.relay {
+        trusted.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
+    }
+    save(lab, grid)?;
+
+    let mut manifest = Manifest::read(lab)?;
+    for node in &mut trusted {
+        node.pid = manifest.nodes.iter().find(|old| old.name == node.name).map_or(0, |old| old.pid);
+    }
+    manifest.nodes.retain(|node| node.role == Role::Worker);
+    manifest.nodes.splice(..0, trusted);
+    manifest.api = grid.coordinators.iter().map(assay_deploy::Node::url).collect();
+    manifest.write(lab)
+}
+
+impl Cluster {
+    /// Makes a change, and kills the nodes that it removes. The rest learn of it when they are restarted.
+    pub fn change(&mut self, change: &Change) -> Result<()> {
+        let ports = self.ports.as_mut().context("this cluster is only a part of its grid")?;
+        self.roster = change.make(&self.assay, &self.dir, ports)?.roster();
+        let before = std::mem::replace(&mut self.manifest, Manifest::read(&self.dir)?);
+        for node in before.nodes {
+            if self.node(&node.name).is_err() {
+                self.kill(&node.name);
+            }
+        }
+        let Manifest { api, token, .. } = self.manifest.clone();
+        self.client = Client::new(Settings { api, token, ca: None })?;
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Using a cluster as its scientist would.
+
+use std::{collections::BTreeSet, ffi::OsStr, process::Command, time::Duration};
+
+use anyhow::{Context, Result};
+use assay_api::{Acknowledged, JobStatus};
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+
+use super::Cluster;
+use crate::{
+    Lie, Run,
+    liar::Cabal,
+    waiting::{block_on, until},
+};
+
+/// Far more than a test's job takes on a busy laptop.
+const JOB_PATIENCE: Duration = Duration::from_secs(600);
+
+impl Cluster {
+    /// A command of `assay`, pointed at this cluster.
+    pub fn command(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
+        let mut command = self.assay.command(args);
+        command.env("ASSAY_API", self.manifest.api.join(",")).env("ASSAY_TOKEN", &self.manifest.token);
+        command
+    }
+
+    /// `args` are those of `assay job submit`: flags, then files.
+    pub fn submit(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Result<JobId> {
+        Ok(self.command(["job", "submit", "--json"]).args(args).json::<Acknowledged>()?.id)
+    }
+
+    pub fn status(&self, job: JobId) -> Result<JobStatus> {
+        Ok(block_on(self.client.status(job))?)
+    }
+
+    /// The job's last status, finalized or failed.
+    pub fn wait(&self, job: JobId) -> Result<JobStatus> {
+        self.wait_until(job, |_| false)
+    }
+
+    /// The first status that is `wanted`, or else the job's last. Outages are waited out.
+    pub fn wait_until(&self, job: JobId, mut wanted: impl FnMut(&JobStatus) -> bool) -> Result<JobStatus> {
+        let seen = until(&format!("job {job}"), JOB_PATIENCE, || {
+            Ok(self.status(job).ok().filter(|status| wanted(status) || status.phase.is_final()))
+        });
+        seen.with_context(|| format!("{:?}\n{:?}", self.status(job), block_on(self.client.explain(job))))
+    }
+
+    /// Every lie told so far.
+    pub fn lies(&self) -> Result<Vec<Lie>> {
+        Cabal::of(&self.dir).lies()
+    }
+
+    /// The convicted workers, in any job, who never signed a lie. There must be none.
+    pub fn wrongly_convicted(&self) -> Result<BTreeSet<NodeId>> {
+        let convicted = block_on(self.client.convictions())?.into_iter().map(|conviction| conviction.worker);
+        let liars: BTreeSet<_> =
+            self.lies()?.into_iter().filter(|lie| lie.signed).map(|lie| lie.worker).collect();
+        Ok(convicted.filter(|worker| !liars.contains(worker)).collect())
+    }
+}

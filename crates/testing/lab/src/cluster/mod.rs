@@ -1,0 +1,322 @@
+//! A whole grid on this machine, each node a process of its own.
+//!
+//! ```text
+//! cluster.json   the nodes, and how to restart each     lies.jsonl   every lie that was told
+//! config/        keys and configuration                 logs/        a file for each node
+//! nodes/NAME/    a node's disk                          pids/        see `census`
+//! ```
+
+pub(crate) mod census;
+mod changes;
+mod churn;
+pub(crate) mod cores;
+mod faults;
+pub(crate) mod founding;
+mod jobs;
+mod manifest;
+mod metrics;
+mod ports;
+pub(crate) mod process;
+pub(crate) mod scratch;
+mod spec;
+pub(crate) mod supervisor;
+mod troubles;
+mod volunteers;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    ops::Range,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use assay_api::{NodeHealth, NodeState};
+use assay_client::{Client, Settings};
+use assay_deploy::Grid;
+use assay_protocol::Roster;
+use census::Census;
+pub use changes::Change;
+pub use churn::{Churn, ChurnRate};
+pub use manifest::{Manifest, Node, Role};
+pub use metrics::Metrics;
+pub(crate) use ports::Ports;
+pub use process::Process;
+use rand::{SeedableRng, rngs::StdRng};
+pub use scratch::Scratch;
+pub use spec::{Link, Spec, bytes_per_second};
+pub use troubles::Troubles;
+
+use crate::{
+    Assay,
+    reads::Share,
+    waiting::{block_on, pause, until},
+};
+
+const START_PATIENCE: Duration = Duration::from_secs(300);
+/// Hundreds of hosts may be asking at once.
+const HOST_POLL: Duration = Duration::from_secs(1);
+const LOG_TAIL_LINES: usize = 12;
+
+/// What one host runs of a grid.
+pub(crate) struct Part {
+    pub spec: Spec,
+    pub grid: Grid,
+    /// The names of the trusted nodes that run here.
+    pub trusted: Vec<String>,
+    /// This host's place among those that run workers, if it is one.
+    pub workers: Option<Share>,
+    /// The UDP ports that workers use in turn. With none, the system chooses.
+    pub worker_ports: Option<Range<u16>>,
+}
+
+/// Dropping it kills every node.
+pub struct Cluster {
+    assay: Assay,
+    dir: PathBuf,
+    spec: Spec,
+    roster: Roster,
+    manifest: Manifest,
+    client: Client,
+    /// Every process that was ever started, oldest first, by node name. The dead still account for their CPU.
+    processes: BTreeMap<String, Vec<(Role, Process)>>,
+    workers_started: usize,
+    random: StdRng,
+    /// Which of the workers run on this machine.
+    share: Share,
+    worker_ports: Option<Range<u16>>,
+    ports: Option<Ports>,
+    scratch: Option<Scratch>,
+}
+
+impl Cluster {
+    /// Starts a cluster in a temporary folder, and returns when every node is ready. Nothing is left behind,
+    /// even if this process is killed.
+    pub fn start(assay: &Assay, spec: &Spec) -> Result<Self> {
+        let scratch = Scratch::new(assay)?;
+        let mut cluster = Self::start_in(assay, scratch.path(), spec)?;
+        cluster.scratch = Some(scratch);
+        Ok(cluster)
+    }
+
+    pub(crate) fn start_in(assay: &Assay, dir: &Path, spec: &Spec) -> Result<Self> {
+        let roles = spec.roles()?;
+        let mut ports = Ports::claim()?;
+        let grid = founding::on_loopback(dir, spec, &mut ports)?;
+        let trusted = grid.nodes().map(|node| node.name.clone()).collect();
+        let part =
+            Part { spec: spec.clone(), grid, trusted, workers: Some(Share::WHOLE), worker_ports: None };
+        let mut cluster = Self::start_trusted(assay, dir, part)?;
+        cluster.ports = Some(ports);
+        cluster.await_trusted()?;
+        cluster.add_workers(&roles)?;
+        cluster.await_workers(
+            roles.iter().map(|liar| liar.as_ref().map_or(1, |it| it.kind.identities())).sum(),
+        )?;
+        Ok(cluster)
+    }
+
+    /// Starts one host's nodes of a larger grid. If it has workers, it waits for coordinators to invite them.
+    pub(crate) fn start_part(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
+        let has_workers = part.workers.is_some();
+        let mut cluster = Self::start_trusted(assay, dir, part)?;
+        let roles =
+            if has_workers { cluster.spec.roles()?[cluster.first_workers()].to_vec() } else { Vec::new() };
+        until("the coordinators to answer", START_PATIENCE, || {
+            pause(HOST_POLL)?;
+            cluster.check_running(|_| true)?;
+            Ok((!has_workers || block_on(cluster.client.fleet()).is_ok()).then_some(()))
+        })?;
+        cluster.add_workers(&roles)?;
+        Ok(cluster)
+    }
+
+    fn start_trusted(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
+        let manifest = founding::found(assay, dir, &part)?;
+        let settings = Settings { api: manifest.api.clone(), token: manifest.token.clone(), ca: None };
+        let mut cluster = Self {
+            assay: assay.clone(),
+            dir: dir.into(),
+            client: Client::new(settings)?,
+            roster: part.grid.roster(),
+            manifest,
+            processes: BTreeMap::new(),
+            workers_started: 0,
+            random: StdRng::seed_from_u64(part.spec.seed),
+            spec: part.spec,
+            share: part.workers.unwrap_or(Share::WHOLE),
+            worker_ports: part.worker_ports,
+            ports: None,
+            scratch: None,
+        };
+        for at in 0..cluster.manifest.nodes.len() {
+            cluster.launch(at)?;
+        }
+        cluster.manifest.write(dir)?;
+        Ok(cluster)
+    }
+
+    pub fn assay(&self) -> &Assay {
+        &self.assay
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Its calls are asynchronous: see [`block_on`].
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.manifest.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn names(&self, role: Role) -> Vec<String> {
+        self.nodes(role).map(|node| node.name.clone()).collect()
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        Ok(&self.manifest.nodes[self.place_of(name)?])
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.dir.join("logs").join(format!("{name}.log"))
+    }
+
+    /// The CPU time of every process that ever had this role.
+    pub fn cpu(&self, role: Role) -> Duration {
+        self.processes_in(role).map(Process::cpu).sum()
+    }
+
+    /// The CPU time of every process that was ever started for this node.
+    pub fn cpu_of(&self, name: &str) -> Duration {
+        self.processes.get(name).into_iter().flatten().map(|(_, process)| process.cpu()).sum()
+    }
+
+    /// The peak of the largest living process in this role.
+    pub fn peak_rss_bytes(&self, role: Role) -> u64 {
+        self.processes_in(role).filter_map(Process::peak_rss_bytes).max().unwrap_or(0)
+    }
+
+    fn processes_in(&self, role: Role) -> impl Iterator<Item = &Process> {
+        self.processes.values().flatten().filter(move |(its, _)| *its == role).map(|(_, process)| process)
+    }
+
+    fn place_of(&self, name: &str) -> Result<usize> {
+        let place = self.manifest.nodes.iter().position(|node| node.name == name);
+        place.with_context(|| format!("there is no node called {name}"))
+    }
+
+    fn launch(&mut self, at: usize) -> Result<()> {
+        let Node { name, role, argv, .. } = self.manifest.nodes[at].clone();
+        let mut command = Command::new(&argv[0]);
+        self.manifest.nodes[at].pid =
+            self.spawn(&name, role, command.args(&argv[1..]).stdin(Stdio::null()))?;
+        Ok(())
+    }
+
+    /// Starts a process whose life, log and costs are the cluster's. Its arguments must hold the census's flag.
+    pub(crate) fn spawn(&mut self, name: &str, role: Role, command: &mut Command) -> Result<u32> {
+        fs::create_dir_all(self.dir.join("logs"))?;
+        let log = File::options().create(true).append(true).open(self.log(name))?;
+        // In a group of its own it misses our Ctrl-C, which a worker would take as its cue to hand over.
+        command.stdout(log.try_clone()?).stderr(log).process_group(0);
+        let mut start = || Process::spawn(command);
+        let process = if self.spec.cores_apart { cores::apart(role, start)? } else { start() };
+        let process = process.with_context(|| format!("{name} could not be started"))?;
+        let pid = process.pid();
+        self.processes.entry(name.into()).or_default().push((role, process));
+        Census::of(&self.dir).enter(pid)?;
+        Ok(pid)
+    }
+
+    /// Collects the processes that have ended, so that they do not linger as zombies.
+    pub fn reap(&mut self) {
+        for (_, process) in self.processes.values_mut().flatten() {
+            process.poll();
+        }
+    }
+
+    /// Whether the process that we last started for this node still runs.
+    pub fn is_running(&mut self, name: &str) -> bool {
+        let latest = self.processes.get_mut(name).and_then(|started| started.last_mut());
+        latest.is_some_and(|(_, process)| process.poll().is_none())
+    }
+
+    /// Waits until every coordinator and notary is ready, and every object has all its copies.
+    pub fn await_trusted(&mut self) -> Result<()> {
+        until("the coordinators and notaries to be ready", START_PATIENCE, || {
+            self.check_running(|node| node.role != Role::Worker)?;
+            let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
+            // The notaries of an older build, which a benchmark may be compared with, cannot say how they are.
+            let is_older =
+                grid.notaries.iter().all(|node| node.detail.iter().any(|why| why.contains("no such route")));
+            let mut nodes = grid.coordinators.iter().chain(grid.notaries.iter().filter(|_| !is_older));
+            let is_retired = |node: &NodeHealth| node.draining && node.votes == Some(false);
+            let all_ready = nodes
+                .all(|node| is_retired(node) || matches!(node.state, NodeState::Leader | NodeState::Ready));
+            let all_copies = is_older || grid.store.is_some_and(|store| store.all_copies);
+            Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
+        })
+    }
+
+    /// Waits until the leader knows of at least so many workers.
+    pub fn await_workers(&mut self, workers: usize) -> Result<()> {
+        let running: Vec<_> = self.names(Role::Worker).into_iter().filter(|it| self.is_running(it)).collect();
+        until(&format!("{workers} workers to join"), START_PATIENCE, || {
+            self.check_running(|node| running.contains(&node.name))?;
+            Ok(block_on(self.client.fleet()).ok().filter(|fleet| fleet.workers >= workers as u64).map(drop))
+        })
+    }
+
+    fn check_running(&mut self, which: impl Fn(&Node) -> bool) -> Result<()> {
+        let nodes = self.manifest.nodes.iter().filter(|node| which(node));
+        for name in nodes.map(|node| node.name.clone()).collect::<Vec<_>>() {
+            if !self.is_running(&name) {
+                bail!("{name} has stopped:\n{}", self.log_tail(&name));
+            }
+        }
+        Ok(())
+    }
+
+    fn log_tail(&self, name: &str) -> String {
+        let log = fs::read_to_string(self.log(name)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    /// The nodes whose logs show a panic. No peer, however hostile, may cause one.
+    pub fn panicked(&self) -> Vec<&str> {
+        let log = |name| fs::read_to_string(self.log(name)).unwrap_or_default();
+        self.processes.keys().filter(|name| log(name).contains("panicked at")).map(String::as_str).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for name in self.processes.keys() {
+                eprintln!("--- {name}\n{}", self.log_tail(name));
+            }
+        }
+        let _ = Census::of(&self.dir).stop_all();
+    }
+}

@@ -1,0 +1,136 @@
+//! The one file that describes a grid on many hosts.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::{SocketAddr, ToSocketAddrs},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use assay_client::cli::Usage;
+use assay_deploy::{Grid, Node};
+use clap::Parser;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Role, Spec,
+    cluster::{Part, founding::disk},
+    reads::Share,
+};
+
+/// A coordinator uses two ports, three apart.
+const PORTS_PER_NODE: u16 = Node::COUNCIL_PORT_OFFSET + 1;
+/// Trusted nodes take the ports below this offset, and workers the next [`WORKER_PORTS`].
+const WORKER_PORTS_OFFSET: u16 = 1_000;
+const WORKER_PORTS: u16 = 4_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The plan holds the grid's keys, so keep it private
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// One coordinator runs on each of these
+    #[arg(long, value_name = "HOST", num_args = 1..=7, required = true)]
+    coordinators: Vec<String>,
+    /// One notary runs on each of these
+    #[arg(long, value_name = "HOST", num_args = 1..=200, required = true)]
+    notaries: Vec<String>,
+    /// The workers are shared evenly among these. Liars come last, and collude with those on their own host
+    #[arg(long, value_name = "HOST", num_args = 1.., required = true)]
+    workers: Vec<String>,
+    /// Where the relay runs, if any worker needs one [default: the last notary's host]
+    #[arg(long, value_name = "HOST")]
+    relay: Option<String>,
+    /// The grid uses TCP and UDP ports from this one to 5,000 above it
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    port: u16,
+    /// Flags of `assay lab up`, as in: -- --workers 160 --link 100/20 --liars always=1 --churn 10/3600
+    #[arg(last = true)]
+    flags: Vec<String>,
+}
+
+/// Hosts are kept by name, and each looks the others up when it starts.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    flags: Vec<String>,
+    worker_hosts: Vec<String>,
+    first_worker_port: u16,
+    grid: Grid,
+}
+
+pub fn write(args: Args) -> Result<()> {
+    let spec = parse(&args.flags)?;
+    let mut ports = (args.port..).step_by(PORTS_PER_NODE.into());
+    let mut nodes = |role: Role, hosts: &[String]| -> Vec<_> {
+        let node = |((number, host), port): ((usize, &String), u16)| {
+            let unresolved = SocketAddr::from(([0; 4], port));
+            Node {
+                host: host.clone(),
+                ..Node::new(format!("{}-{number}", role.name()), unresolved, PathBuf::new())
+            }
+        };
+        hosts.iter().enumerate().zip(&mut ports).map(node).collect()
+    };
+    let relay = args.relay.or(args.notaries.last().cloned()).filter(|_| spec.needs_relay());
+    let grid = Grid::new(
+        nodes(Role::Coordinator, &args.coordinators),
+        nodes(Role::Notary, &args.notaries),
+        nodes(Role::Relay, relay.as_slice()).pop(),
+    );
+    let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
+    ensure!(is_distinct, Usage("--workers names one host twice".into()));
+    let first_worker_port = args.port + WORKER_PORTS_OFFSET;
+    let plan = Plan { flags: args.flags, worker_hosts: args.workers, first_worker_port, grid };
+    let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(&args.out);
+    let text = toml::to_string(&plan)?;
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {}", args.out.display()))
+}
+
+fn parse(flags: &[String]) -> Result<Spec> {
+    let spec = Spec::try_parse_from(flags).map_err(|error| Usage(format!("after --: {error}")))?;
+    spec.roles().map(|_| spec)
+}
+
+impl Plan {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("{} is not a plan", path.display()))
+    }
+
+    /// The part of the host with this name, whose nodes keep their data under `lab`.
+    pub fn part(&self, lab: &Path, host: &str) -> Result<Part> {
+        let trusted =
+            self.grid.nodes().filter(|node| node.host == host).map(|node| node.name.clone()).collect();
+        let mut grid = self.grid.clone();
+        for node in grid.coordinators.iter_mut().chain(&mut grid.notaries).chain(&mut grid.relay) {
+            let found = (node.host.as_str(), node.address.port()).to_socket_addrs();
+            let address = found
+                .into_iter()
+                .flatten()
+                .filter(SocketAddr::is_ipv4)
+                .min_by_key(|address| address.ip().is_loopback());
+            let address = address.with_context(|| format!("the host {} has no IPv4 address", node.host))?;
+            *node = Node {
+                key: node.key.clone(),
+                ..Node::new(node.name.clone(), address, disk(lab, &node.name))
+            };
+        }
+        // Debian gives a host's own name a loopback address, at which no other host would find it.
+        let on_loopback = grid.nodes().filter(|node| node.address.ip().is_loopback()).count();
+        ensure!(
+            [0, grid.nodes().count()].contains(&on_loopback),
+            "some of the plan's hosts have loopback addresses here, and some do not. Plan with IP addresses"
+        );
+        let index = self.worker_hosts.iter().position(|name| name == host);
+        Ok(Part {
+            spec: parse(&self.flags)?,
+            grid,
+            trusted,
+            workers: index.map(|index| Share { index: index as u64, of: self.worker_hosts.len() as u64 }),
+            worker_ports: Some(self.first_worker_port..self.first_worker_port + WORKER_PORTS),
+        })
+    }
+}

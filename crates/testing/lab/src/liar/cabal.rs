@@ -1,0 +1,92 @@
+//! What the liars share: a folder of forged outputs, so that a friend can repeat a lie, and the log of all lies.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use assay_api::JobStatus;
+use assay_client::{Client, Settings};
+use assay_commitment::{Hash, NodeId, Piece};
+use assay_dataflow::{JobId, TaskId};
+use serde::{Deserialize, Serialize};
+
+use super::forgery::Forgery;
+use crate::Manifest;
+
+/// A line of `lies.jsonl`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lie {
+    pub worker: NodeId,
+    pub job: JobId,
+    pub stage: String,
+    pub task: u32,
+    /// Whether it is a false root under the liar's signature, and so can convict.
+    pub signed: bool,
+    /// The pieces that it is about, if any in particular.
+    pub pieces: Vec<u32>,
+}
+
+pub struct Cabal(PathBuf);
+
+/// One run of a kernel. A lie is worth repeating only about the very same run.
+#[derive(Clone, Copy, Serialize)]
+pub struct Subject {
+    job: JobId,
+    task: TaskId,
+    inputs: Hash,
+}
+
+impl Subject {
+    pub fn new(job: JobId, task: TaskId, inputs: &[Piece]) -> Self {
+        let names: Vec<_> = inputs.iter().map(Piece::name).collect();
+        Self { job, task, inputs: Hash::of_value("assay lab inputs", &names) }
+    }
+}
+
+impl Cabal {
+    pub fn of(lab: &Path) -> Self {
+        Self(lab.into())
+    }
+
+    pub fn share(&self, subject: Subject, forgery: &Forgery) -> io::Result<()> {
+        let folder = self.0.join("cabal");
+        fs::create_dir_all(&folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(&postcard::to_stdvec(forgery).map_err(io::Error::other)?)?;
+        Ok(draft.persist(self.path(subject)).map(drop)?)
+    }
+
+    /// What a friend has said of this run, if anything.
+    pub fn recall(&self, subject: Subject) -> Option<Forgery> {
+        postcard::from_bytes(&fs::read(self.path(subject)).ok()?).ok()
+    }
+
+    fn path(&self, subject: Subject) -> PathBuf {
+        self.0.join("cabal").join(Hash::of_value("assay lab subject", &subject).to_string())
+    }
+
+    /// A job's status, so that liars can choose their moment.
+    pub async fn status(&self, job: JobId) -> Result<JobStatus> {
+        let Manifest { api, token, .. } = Manifest::read(&self.0)?;
+        Ok(Client::new(Settings { api, token, ca: None })?.status(job).await?)
+    }
+
+    /// One write in append mode, so that the lines of many liars never mix.
+    pub fn confess(&self, lie: &Lie) -> io::Result<()> {
+        let line = serde_json::to_string(lie)? + "\n";
+        File::options().create(true).append(true).open(self.log())?.write_all(line.as_bytes())
+    }
+
+    pub fn lies(&self) -> Result<Vec<Lie>> {
+        let log = fs::read_to_string(self.log())?;
+        let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        Ok(whole_lines.map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.0.join("lies.jsonl")
+    }
+}

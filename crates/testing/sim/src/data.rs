@@ -1,0 +1,112 @@
+//! Data without bytes. An output is known by which of its pieces are wrong, and how.
+//!
+//! That is all that the grid can tell of real data too: equal outputs have equal roots, a wrong input gives a wrong
+//! output, and a seal breaks on anything wrong.
+
+use std::collections::BTreeMap;
+
+use assay_commitment::{Hash, PieceRef, PieceTable, Root};
+use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_protocol::INLINE_PIECES_MAX;
+
+use crate::JobModel;
+
+/// How a piece differs from the right one. 0 if it does not.
+pub(crate) type Flaw = u64;
+
+/// A flaw that makes its reader reject it.
+pub(crate) const MALFORMED: Flaw = u64::MAX;
+
+/// A flaw of every piece of an output that is [`PADDING`] times its honest size. A notary refuses to read a longer one.
+pub(crate) const PADDED: Flaw = MALFORMED - 1;
+const PADDING: u64 = 9;
+
+/// A flaw that spells the right items in another way. It changes the root, and neither a tally nor a reader's output.
+pub(crate) const RESPELLED: Flaw = MALFORMED - 2;
+
+/// Whether a piece says something false.
+pub(crate) fn is_harmful(flaw: Flaw) -> bool {
+    flaw != 0 && flaw != RESPELLED
+}
+
+/// The wrong pieces of one output.
+pub(crate) type Flaws = BTreeMap<u32, Flaw>;
+
+pub(crate) struct JobData {
+    id: JobId,
+    pub model: JobModel,
+    pub pipeline: Pipeline,
+    pub program: Hash,
+    wrong: BTreeMap<Root, Flaws>,
+}
+
+impl JobData {
+    pub fn new(id: JobId, model: JobModel) -> Self {
+        let pipeline = model.pipeline();
+        Self { id, program: pipeline.program.digest(), pipeline, model, wrong: BTreeMap::new() }
+    }
+
+    /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.
+    pub fn run(&self, task: TaskId, inputs: impl Iterator<Item = Flaw>) -> Option<Flaws> {
+        let mut flaws = Flaws::new();
+        for (at, input) in inputs.enumerate().filter(|&(_, flaw)| is_harmful(flaw)) {
+            if input == MALFORMED {
+                return None;
+            }
+            let flaw = mix(&(at, input));
+            // Its lowest bit is always set.
+            let spoiled =
+                flaws.entry(((flaw >> 1) % u64::from(self.pipeline.pieces(task))) as u32).or_default();
+            *spoiled = mix(&(*spoiled, flaw));
+        }
+        Some(flaws)
+    }
+
+    /// Gives an output its root, and its table if that is short.
+    pub fn commit(&mut self, task: TaskId, flaws: Option<Flaws>) -> (Root, Option<PieceTable>) {
+        let Some(flaws) = flaws else { return (Root::REJECTED, None) };
+        let pieces = self.pipeline.pieces(task);
+        let piece = |piece| PieceRef {
+            hash: Hash::of_value("piece", &(self.id, task, piece, flaws.get(&piece))),
+            bytes: self.model.piece_bytes(&self.pipeline, task, piece) * padding(&flaws),
+        };
+        let table = (pieces <= INLINE_PIECES_MAX).then(|| PieceTable((0..pieces).map(piece).collect()));
+        let root = table
+            .as_ref()
+            .map_or_else(|| Root(Hash::of_value("table", &(self.id, task, &flaws))), PieceTable::root);
+        if !flaws.is_empty() {
+            self.wrong.insert(root, flaws);
+        }
+        (root, table)
+    }
+
+    pub fn flaw(&self, root: Root, piece: u32) -> Flaw {
+        self.wrong.get(&root).and_then(|flaws| flaws.get(&piece)).copied().unwrap_or(0)
+    }
+
+    pub fn is_right(&self, root: Root) -> bool {
+        let says_something_false = |flaws: &Flaws| flaws.values().copied().any(is_harmful);
+        root != Root::REJECTED && !self.wrong.get(&root).is_some_and(says_something_false)
+    }
+
+    /// How many times its honest size an output is.
+    pub fn padding(&self, root: Root) -> u64 {
+        self.wrong.get(&root).map_or(1, padding)
+    }
+
+    pub fn changed(&self, task: TaskId, earlier: Root, later: Root) -> Vec<u32> {
+        (0..self.pipeline.pieces(task))
+            .filter(|&piece| self.flaw(earlier, piece) != self.flaw(later, piece))
+            .collect()
+    }
+}
+
+fn padding(flaws: &Flaws) -> u64 {
+    if flaws.get(&0) == Some(&PADDED) { PADDING } else { 1 }
+}
+
+/// A number that depends on `value`, and is neither 0 nor one of the named flaws.
+pub(crate) fn mix(value: &impl serde::Serialize) -> u64 {
+    let bytes = Hash::of_value("mix", value).0;
+    u64::from_le_bytes(*bytes.first_chunk().expect("a hash is longer")) >> 1 | 1
+}

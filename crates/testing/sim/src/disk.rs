@@ -1,0 +1,111 @@
+//! What a runner keeps, within its limit.
+
+use std::collections::BTreeMap;
+
+use assay_commitment::Root;
+use assay_dataflow::{JobId, TaskId};
+use assay_protocol::Holding;
+
+use crate::reader::Name;
+
+type Key = (JobId, TaskId);
+
+/// Outputs and the inputs of running attempts must fit. The inputs of ended attempts, and prefetched parts, stay only
+/// while there is room.
+#[derive(Default)]
+pub(crate) struct Disk {
+    outputs: BTreeMap<Key, (Root, u64)>,
+    kept_inputs: BTreeMap<Key, (Vec<Option<Name>>, u64)>,
+    prefetched: BTreeMap<(JobId, u32), u64>,
+    claimed_bytes: u64,
+    kept_bytes: u64,
+}
+
+impl Disk {
+    /// Makes room for this many bytes, and says whether it could.
+    pub fn claim(&mut self, bytes: u64, limit: u64) -> bool {
+        if self.claimed_bytes + bytes > limit {
+            return false;
+        }
+        self.claimed_bytes += bytes;
+        while self.claimed_bytes + self.kept_bytes > limit {
+            let kept = self.kept_inputs.pop_first().map(|(_, (_, bytes))| bytes);
+            self.kept_bytes -= kept.or_else(|| Some(self.prefetched.pop_first()?.1)).unwrap_or(0);
+        }
+        true
+    }
+
+    pub fn release(&mut self, bytes: u64) {
+        self.claimed_bytes -= bytes;
+    }
+
+    pub fn claimed_bytes(&self) -> u64 {
+        self.claimed_bytes
+    }
+
+    /// Holds an output in place of any other of its task. There must be room for it.
+    pub fn put(&mut self, key: Key, root: Root, bytes: u64, limit: u64) {
+        self.discard(key);
+        assert!(self.claim(bytes, limit), "an output was made without room for it");
+        self.outputs.insert(key, (root, bytes));
+    }
+
+    pub fn output(&self, key: Key) -> Option<Root> {
+        self.outputs.get(&key).map(|&(root, _)| root)
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        self.outputs.iter().map(|(&(job, task), &(root, _))| Holding { job, task, root }).collect()
+    }
+
+    pub fn discard(&mut self, key: Key) {
+        self.claimed_bytes -= self.outputs.remove(&key).map_or(0, |(_, bytes)| bytes);
+    }
+
+    /// Keeps the pieces that were fetched for a task. Their bytes must have just been released.
+    pub fn keep_inputs(&mut self, key: Key, pieces: Vec<Option<Name>>, bytes: u64) {
+        self.take_inputs(key);
+        self.kept_inputs.insert(key, (pieces, bytes));
+        self.kept_bytes += bytes;
+    }
+
+    pub fn kept_inputs(&self, key: Key) -> Option<&[Option<Name>]> {
+        self.kept_inputs.get(&key).map(|(pieces, _)| pieces.as_slice())
+    }
+
+    pub fn take_inputs(&mut self, key: Key) -> Option<(Vec<Option<Name>>, u64)> {
+        self.kept_inputs.remove(&key).inspect(|(_, bytes)| self.kept_bytes -= bytes)
+    }
+
+    /// Keeps a part that has been prefetched. Its bytes must have just been released.
+    pub fn keep_prefetched(&mut self, part: (JobId, u32), bytes: u64) {
+        self.drop_prefetched(part);
+        self.prefetched.insert(part, bytes);
+        self.kept_bytes += bytes;
+    }
+
+    pub fn has_prefetched(&self, part: (JobId, u32)) -> bool {
+        self.prefetched.contains_key(&part)
+    }
+
+    pub fn prefetched_bytes(&self) -> u64 {
+        self.prefetched.values().sum()
+    }
+
+    pub fn drop_prefetched(&mut self, part: (JobId, u32)) {
+        self.kept_bytes -= self.prefetched.remove(&part).unwrap_or(0);
+    }
+
+    /// Kept inputs do not outlive their process.
+    pub fn drop_inputs(&mut self) {
+        (self.kept_inputs, self.prefetched, self.kept_bytes) = Default::default();
+    }
+
+    pub fn forget(&mut self, job: JobId) {
+        let keys = self.outputs.keys().chain(self.kept_inputs.keys()).filter(|key| key.0 == job);
+        for key in keys.copied().collect::<Vec<_>>() {
+            self.discard(key);
+            self.take_inputs(key);
+        }
+    }
+}

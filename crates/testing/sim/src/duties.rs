@@ -1,0 +1,185 @@
+//! What a modelled runner does once it has its inputs.
+
+use std::time::Duration;
+
+use assay_commitment::{Hash, PieceRef, Root};
+use assay_protocol::{
+    Answer, Assignment, AttemptId, Commitment, Deposit, Duty, FailureKind, Finding, INLINE_PIECES_MAX,
+    Report, Table, manifest, spot_check_pieces,
+};
+use rand::seq::index;
+
+use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, data::is_harmful, due::Due, node::Attempt};
+
+impl Sim {
+    pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
+        let node = &mut self.nodes[who];
+        let Assignment { job, task, duty, .. } = node.attempts[&id].assignment;
+        let stage = self.jobs[&job].model.stage(task);
+        let seconds = match duty {
+            Duty::Seal => stage.seal_cpu_s,
+            _ if duty.runs_kernel() => stage.run_cpu_s,
+            _ => 0.0,
+        } / f64::from(stage.tasks);
+        self.totals.cpu_s += seconds;
+        self.totals.making_cpu_s += if matches!(duty, Duty::Produce | Duty::Restore) { seconds } else { 0.0 };
+        // Tasks share the cores, but none can use more than one.
+        let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
+        self.at(shared.max(self.now + Duration::from_secs_f64(seconds)), Due::Computed { who, attempt: id });
+    }
+
+    pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {
+        let node = &mut self.nodes[who];
+        let Some(Attempt { assignment, .. }) = node.attempts.get(&id) else { return };
+        if node.conduct.stalls_at(assignment.task) {
+            return;
+        }
+        if assignment.duty == Duty::Prefetch {
+            return self.finish_prefetch(who, id, Report::Prefetched(id));
+        }
+        let bytes = self.jobs[&assignment.job].model.output_bytes(assignment.task);
+        if !node.has_room_for(bytes) {
+            return self.give_up(who, id, FailureKind::DiskFull);
+        }
+        let mut attempt = node.attempts.remove(&id).expect("it was just there");
+        let finding = |finding| Report::Finding { attempt: id, finding };
+        let report = match attempt.assignment.duty {
+            _ if self.nodes[who].conduct == Conduct::GivesUp => {
+                Report::GaveUp { attempt: id, error: FailureKind::DiskFull.because("disk full") }
+            }
+            _ if self.store_fault.is_some() && writes_to_store(&attempt.assignment) => {
+                let kind = self.store_fault.filter(|_| self.nodes[who].is_notary);
+                let error = kind.unwrap_or(FailureKind::Unavailable).because("nothing can be saved");
+                Report::GaveUp { attempt: id, error }
+            }
+            Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
+            Duty::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
+            Duty::Prefetch => unreachable!("it has been finished above"),
+            Duty::Judge => finding(self.judge(who, &attempt)),
+            Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
+                Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
+            }
+            Duty::SpotCheck => finding(self.spot_check(&attempt)),
+            Duty::Seal => finding(self.seal(who, &attempt)),
+            Duty::Keep => {
+                let root = self.hold_fetched(who, &attempt);
+                self.stored.insert(root);
+                finding(Finding::Kept { root })
+            }
+            Duty::Publish => finding(self.publish(&attempt.assignment)),
+        };
+        attempt.report = Some(report.clone());
+        self.nodes[who].attempts.insert(id, attempt);
+        self.report(who, report);
+    }
+
+    /// Ends an attempt that has not finished, for a fault of its own machine.
+    pub(crate) fn give_up(&mut self, who: NodeIndex, id: AttemptId, kind: FailureKind) {
+        self.close_transfers(who, id);
+        self.totals.full_disks += u64::from(kind == FailureKind::DiskFull);
+        let report = Report::GaveUp { attempt: id, error: kind.because("it was simulated") };
+        let attempt = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        (attempt.fetch.is_over, attempt.report) = (true, Some(report.clone()));
+        self.report(who, report);
+    }
+
+    /// Keeps an output, for which there is room.
+    fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root) {
+        let node = &mut self.nodes[who];
+        node.disk.put((job, task), root, self.jobs[&job].model.output_bytes(task), node.machine.disk_bytes);
+        let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
+        self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
+    }
+
+    fn run(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Answer {
+        let Assignment { job, task, attempt, duty, replaces, .. } = *assignment;
+        let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
+        let output = self.testify(who, assignment, truth);
+        let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
+        self.hold(who, assignment, root);
+        let (data, node) = (&self.jobs[&job], &self.nodes[who]);
+        *self.totals.produced.entry(task.stage).or_default() += u64::from(duty == Duty::Produce);
+        let table = match inline {
+            Some(table) => Table::Inline(table),
+            None if root == Root::REJECTED || !matches!(duty, Duty::Produce | Duty::Judge) => Table::Omitted,
+            None => {
+                let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
+                let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
+                let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
+                let bytes = if matches!(node.conduct, Conduct::Drips | Conduct::Inflates) {
+                    bytes * INFLATION
+                } else {
+                    bytes * data.padding(root)
+                };
+                Table::Deposited(node.sign(Deposit { job, root, pieces, bytes, changed }).into())
+            }
+        };
+        let commitment =
+            Commitment { job, task, attempt, program: data.program, manifest: manifest(fetch.roots()), root };
+        Answer { commitment: node.sign(commitment), table }
+    }
+
+    fn judge(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+        let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
+        let can_blame = *diagnose && pipeline.is_sealed_against_input(task.stage);
+        let blame = can_blame
+            .then(|| attempt.fetch.flaws().filter(|&(_, flaw)| is_harmful(flaw)).map(|(at, _)| at).collect());
+        Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
+    }
+
+    fn chokes_on(&self, Attempt { assignment, fetch, .. }: &Attempt) -> bool {
+        self.lies_choke_notaries && fetch.roots().any(|root| !self.jobs[&assignment.job].is_right(root))
+    }
+
+    fn spot_check(&mut self, Attempt { assignment, fetch, .. }: &Attempt) -> Finding {
+        let (root, pieces) = (
+            fetch.roots().next().expect("it fetched the output"),
+            assignment.pipeline.pieces(assignment.task),
+        );
+        let drawn = index::sample(&mut self.dice, pieces as usize, spot_check_pieces(pieces) as usize);
+        let passed = drawn.iter().all(|piece| self.jobs[&assignment.job].flaw(root, piece as u32) == 0);
+        Finding::SpotChecked { root, passed }
+    }
+
+    fn seal(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+        let Assignment { job, task, tally_round, .. } = attempt.assignment;
+        let root = attempt.fetch.roots().next().expect("it fetched the output");
+        let holds = self.jobs[&job].is_right(root)
+            && !(tally_round == 0 && self.faulty_tallies.contains(&(job, task)));
+        if holds {
+            self.hold_fetched(who, attempt);
+            self.stored.insert(root);
+        }
+        Finding::Sealed { root, tally_round, holds }
+    }
+
+    fn hold_fetched(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Root {
+        let root = fetch.roots().next().expect("it fetched the output");
+        self.hold(who, assignment, root);
+        root
+    }
+
+    /// The notary lists whatever the ledger has. The checker notes what that listing is worth.
+    fn publish(&mut self, assignment: &Assignment) -> Finding {
+        let job = self.leader.ledger.job(assignment.job).expect("it was submitted");
+        let roots: Vec<_> = job.kept_outputs(0).map(|output| output.root).collect();
+        let root = Hash::of_value("listing", &roots);
+        let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
+        self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));
+        Finding::Published {
+            revision: job.revision,
+            root,
+            listing: PieceRef { hash: root, bytes: 0 },
+            bytes: 0,
+        }
+    }
+}
+
+/// Notaries save what they seal, keep and publish, and whoever makes an output deposits its table if that is long.
+fn writes_to_store(Assignment { task, duty, pipeline, .. }: &Assignment) -> bool {
+    match duty {
+        Duty::Seal | Duty::Keep | Duty::Publish => true,
+        Duty::Produce | Duty::Judge => pipeline.pieces(*task) > INLINE_PIECES_MAX,
+        _ => false,
+    }
+}

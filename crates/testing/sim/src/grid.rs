@@ -1,0 +1,304 @@
+//! The simulation's clock, and what a test can do to the grid.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    time::Duration,
+};
+
+use assay_commitment::{Hash, Root};
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{Admin, Command, Job, Ledger};
+use assay_protocol::{Assignment, AttemptId, Build, Duty, FailureKind, Report, Welcome};
+use assay_scheduler::Event;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{
+    Conduct, Machine, NodeIndex, Timing,
+    check::Checker,
+    data::{Flaws, JobData},
+    disk::Disk,
+    due::Due,
+    leader::Leader,
+    network::Network,
+    node::{Line, Node},
+};
+
+pub struct Sim {
+    pub(crate) timing: Timing,
+    pub(crate) now: Duration,
+    pub(crate) dice: StdRng,
+    pub(crate) leader: Leader,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) notaries: Vec<NodeIndex>,
+    pub(crate) jobs: BTreeMap<JobId, JobData>,
+    /// What the liars share: for a task, the true output and what one of them said instead.
+    pub(crate) told: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
+    pub(crate) stored: BTreeSet<Root>,
+    pub(crate) network: Network,
+    /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
+    pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
+    pub(crate) lies_choke_notaries: bool,
+    pub(crate) store_fault: Option<FailureKind>,
+    pub(crate) checker: Checker,
+    pub(crate) totals: Totals,
+    pub(crate) assigned: Vec<Assigned>,
+    agenda: BinaryHeap<Reverse<(Duration, Due)>>,
+}
+
+/// One attempt that the scheduler handed out.
+#[derive(Clone, Copy, Debug)]
+pub struct Assigned {
+    pub at: Duration,
+    pub who: NodeIndex,
+    pub job: JobId,
+    pub task: TaskId,
+    pub duty: Duty,
+}
+
+/// What has been counted since the simulation began.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Totals {
+    pub lies: u64,
+    pub pieces_fetched: u64,
+    pub bytes_between_workers: u64,
+    pub bytes_relayed: u64,
+    pub bytes_from_notaries: u64,
+    /// The part of it that was the job's input.
+    pub input_bytes_from_notaries: u64,
+    /// The part of the input that workers sent to each other.
+    pub input_bytes_between_workers: u64,
+    pub bytes_to_notaries: u64,
+    /// Attempts that were given up because a disk was full.
+    pub full_disks: u64,
+    /// The most that any worker had to keep on its disk.
+    pub disk_bytes_max: u64,
+    pub cpu_s: f64,
+    /// The part of it that went into producing and restoring outputs.
+    pub making_cpu_s: f64,
+    pub messages_to_coordinators: u64,
+    pub messages_to_runners: u64,
+    pub log_bytes: u64,
+    /// How many times each task's kernel was run to produce it, by stage.
+    pub produced: BTreeMap<u8, u64>,
+}
+
+impl Sim {
+    pub fn new(seed: u64, timing: Timing) -> Self {
+        let mut dice = StdRng::seed_from_u64(seed);
+        Self {
+            timing,
+            now: Duration::ZERO,
+            leader: Leader::new(&mut dice, timing.beat),
+            dice,
+            nodes: Vec::new(),
+            notaries: Vec::new(),
+            jobs: BTreeMap::new(),
+            told: BTreeMap::new(),
+            stored: BTreeSet::new(),
+            network: Network::default(),
+            faulty_tallies: BTreeSet::new(),
+            lies_choke_notaries: false,
+            store_fault: None,
+            checker: Checker::default(),
+            totals: Totals::default(),
+            assigned: Vec::new(),
+            agenda: BinaryHeap::new(),
+        }
+    }
+
+    pub fn add_notary(&mut self, machine: Machine) -> NodeIndex {
+        self.notaries.push(self.nodes.len());
+        self.add(true, machine, Conduct::Honest)
+    }
+
+    /// A worker with an account of its own.
+    pub fn add_worker(&mut self, machine: Machine, conduct: Conduct) -> NodeIndex {
+        self.add_identity(&format!("account-{}", self.nodes.len()), machine, conduct)
+    }
+
+    pub fn add_identity(&mut self, account: &str, machine: Machine, conduct: Conduct) -> NodeIndex {
+        let (index, invitation) = (self.add(false, machine, conduct), Hash::of(account.as_bytes()));
+        self.leader.append(Command::Admin(Admin::Invite {
+            invitation,
+            account: account.into(),
+            expires: None,
+        }));
+        self.leader.append(Command::Enroll { worker: self.nodes[index].id, invitation, at: 0 });
+        index
+    }
+
+    fn add(&mut self, is_notary: bool, machine: Machine, conduct: Conduct) -> NodeIndex {
+        let index = self.nodes.len();
+        self.nodes.push(Node::new(index, self.dice.random(), is_notary, machine, conduct));
+        self.at(self.now, Due::Connect(index));
+        index
+    }
+
+    /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
+    pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
+        self.attempt_ids(who).into_iter().for_each(|attempt| self.end(who, attempt));
+        self.break_transfers_from(who);
+        let node = &mut self.nodes[who];
+        (node.is_up, node.is_connected) = (false, false);
+        node.disk.drop_inputs();
+        node.prefetches.clear();
+        node.cpu = Line::default();
+        if loses_disk {
+            node.disk = Disk::default();
+        }
+        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+    }
+
+    pub fn restart(&mut self, who: NodeIndex) {
+        self.nodes[who].is_up = true;
+        self.at(self.now, Due::Connect(who));
+    }
+
+    /// The PC goes to sleep, and its connections break. When it wakes, its attempts go on where they were.
+    pub fn suspend(&mut self, who: NodeIndex, span: Duration) {
+        self.attempt_ids(who).into_iter().for_each(|attempt| self.close_transfers(who, attempt));
+        self.break_transfers_from(who);
+        self.nodes[who].suspended_until = self.now + span;
+        self.cut_off(who, span);
+        self.at(self.now + span, Due::Resume(who));
+    }
+
+    fn attempt_ids(&self, who: NodeIndex) -> Vec<AttemptId> {
+        self.nodes[who].attempts.keys().copied().collect()
+    }
+
+    /// Changes a runner's line, without a word to anybody.
+    pub fn set_machine(&mut self, who: NodeIndex, machine: Machine) {
+        self.nodes[who].machine = machine;
+    }
+
+    /// The runner loses its session for a while, and works on.
+    pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
+        self.nodes[who].is_connected = false;
+        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+        self.at(self.now + span, Due::Connect(who));
+    }
+
+    /// The runner's coordinator dies, and is not the leader. The runner joins another after `span`.
+    pub fn lose_coordinator(&mut self, who: NodeIndex, span: Duration) {
+        self.nodes[who].is_connected = false;
+        self.leader.tell(Event::Away(self.nodes[who].id));
+        self.at(self.now + span, Due::Connect(who));
+    }
+
+    /// The runner says that it is leaving, and goes when it is released.
+    pub fn ask_to_leave(&mut self, who: NodeIndex) {
+        self.report(who, Report::Leaving);
+    }
+
+    /// The runner restarts on a release that has only this version of the model's program. Jobs use version 1.
+    pub fn install_program_version(&mut self, who: NodeIndex, version: u32) {
+        self.kill(who, false);
+        self.nodes[who].build = Build::current([("model", version)]).into();
+        self.restart(who);
+    }
+
+    pub fn set_conduct(&mut self, who: NodeIndex, conduct: Conduct) {
+        self.nodes[who].conduct = conduct;
+    }
+
+    /// While there is a fault, nothing can be saved, and notaries that try give up with a failure of this kind.
+    pub fn set_store_fault(&mut self, fault: Option<FailureKind>) {
+        self.store_fault = fault;
+    }
+
+    pub fn corrupt_tally(&mut self, job: JobId, task: TaskId) {
+        self.faulty_tallies.insert((job, task));
+    }
+
+    pub fn step(&mut self) {
+        let end = self.now + self.timing.tick;
+        while let Some(&Reverse((at, due))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= end) {
+            self.agenda.pop();
+            self.now = self.now.max(at);
+            match due.actor().map(|who| self.nodes[who].suspended_until).filter(|&until| self.now < until) {
+                Some(until) => self.at(until, due),
+                None => self.handle(due),
+            }
+        }
+        self.now = end;
+        self.step_leader();
+        self.check();
+    }
+
+    fn handle(&mut self, due: Due) {
+        match due {
+            Due::Requested(transfer) => self.on_requested(transfer),
+            Due::Acknowledged(transfer) => self.on_acknowledged(transfer),
+            Due::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
+            Due::Arrived(transfer) => self.on_arrived(transfer),
+            Due::Broken(transfer) => self.on_broken(transfer),
+            Due::Wake { who, attempt } => self.on_wake(who, attempt),
+            Due::Report { who, attempt } => self.on_report_due(who, attempt),
+            Due::Computed { who, attempt } => self.on_computed(who, attempt),
+            Due::Resume(who) => {
+                self.attempt_ids(who).into_iter().for_each(|attempt| self.advance(who, attempt))
+            }
+            Due::Connect(who) => self.connect(who),
+            Due::Missed(who) if self.nodes[who].is_connected => {}
+            Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),
+        }
+    }
+
+    /// Steps until `done`, and says whether that was within `limit` of virtual time.
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) && self.now < end {
+            self.step();
+        }
+        done(self)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    pub(crate) fn at(&mut self, time: Duration, due: Due) {
+        self.agenda.push(Reverse((time, due)));
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.leader.ledger
+    }
+
+    pub fn job(&self, id: JobId) -> &Job {
+        self.ledger().job(id).expect("an acknowledged job is never lost")
+    }
+
+    pub fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    /// Every attempt so far, the oldest first.
+    pub fn assigned(&self) -> &[Assigned] {
+        &self.assigned
+    }
+
+    /// The open assignments of every runner, as they were given.
+    pub fn assignments(&self) -> impl Iterator<Item = &Assignment> {
+        self.nodes.iter().flat_map(|node| node.attempts.values()).map(|attempt| &attempt.assignment)
+    }
+
+    pub fn id_of(&self, who: NodeIndex) -> assay_commitment::NodeId {
+        self.nodes[who].id
+    }
+
+    pub fn is_convicted(&self, who: NodeIndex) -> bool {
+        self.ledger().convictions().iter().any(|conviction| conviction.worker() == self.nodes[who].id)
+    }
+
+    /// The workers that are running.
+    pub fn workers(&self) -> Vec<NodeIndex> {
+        (0..self.nodes.len()).filter(|&who| self.nodes[who].is_up && !self.nodes[who].is_notary).collect()
+    }
+}

@@ -1,0 +1,194 @@
+//! The coordinators, as one log and one scheduler. Raft itself is tested in `assay-raft`; here it is what it
+//! promises: a failover keeps some prefix of the entries under way, and nothing else of the old leader.
+
+use std::{
+    fmt,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use assay_ledger::{Command, Ledger, Outcome};
+use assay_protocol::{Assignment, Report, Ticket, ToRunner, Welcome};
+use assay_scheduler::{Activity, Effect, Event, Proposal, Scheduler, Start};
+use rand::{RngExt, rngs::StdRng};
+
+use crate::{
+    Assigned, NodeIndex, Sim,
+    due::Due,
+    node::{Node, index_of},
+};
+
+pub(crate) struct Leader {
+    pub ledger: Ledger,
+    scheduler: Scheduler,
+    term: u64,
+    elected: Duration,
+    inbox: Vec<Event>,
+    uncommitted: Vec<(Proposal, Command)>,
+    /// In real time. It is only reported, and steers nothing.
+    pub longest_conviction: Duration,
+}
+
+impl Leader {
+    pub fn new(dice: &mut StdRng, beat: Duration) -> Self {
+        let ledger = Ledger::default();
+        Self {
+            scheduler: scheduler(1, Duration::ZERO, dice, &ledger),
+            ledger,
+            term: 1,
+            elected: Duration::ZERO,
+            inbox: vec![Event::Beat(beat)],
+            uncommitted: Vec::new(),
+            longest_conviction: Duration::ZERO,
+        }
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        self.inbox.push(event);
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "measures how long the ledger stalls")]
+    pub fn append(&mut self, command: Command) -> Outcome {
+        let (mut changes, began, convictions) = (Vec::new(), Instant::now(), self.ledger.convictions().len());
+        let outcome = self.ledger.apply(command, &mut changes);
+        if self.ledger.convictions().len() > convictions {
+            self.longest_conviction = self.longest_conviction.max(began.elapsed());
+        }
+        self.inbox.extend(changes.into_iter().map(Event::Changed));
+        outcome
+    }
+}
+
+fn scheduler(term: u64, now: Duration, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
+    Scheduler::new(Start { term, seed: dice.random(), unix_time: now.as_secs() }, ledger)
+}
+
+impl Sim {
+    /// The leader dies. Its successor starts from a snapshot, and a third of the runners are slow to find it.
+    pub fn fail_over(&mut self) {
+        let mut uncommitted = std::mem::take(&mut self.leader.uncommitted);
+        uncommitted.truncate(self.dice.random_range(0..=uncommitted.len()));
+        uncommitted.into_iter().for_each(|(_, command)| _ = self.leader.append(command));
+        let snapshot = postcard::to_stdvec(&self.leader.ledger).expect("a ledger serializes");
+        let leader = &mut self.leader;
+        leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
+        (leader.term, leader.elected) = (leader.term + 1, self.now);
+        leader.scheduler = scheduler(leader.term, self.now, &mut self.dice, &leader.ledger);
+        leader.inbox = vec![Event::Beat(self.timing.beat)];
+        for who in 0..self.nodes.len() {
+            if std::mem::take(&mut self.nodes[who].is_connected) {
+                let beats = if self.dice.random_ratio(1, 3) { Welcome::BEATS_MISSED_MAX } else { 1 };
+                let delay = (self.timing.beat * beats).mul_f64(self.dice.random());
+                self.at(self.now + delay, Due::Connect(who));
+            }
+        }
+    }
+
+    pub fn activity(&self) -> Activity {
+        self.leader.scheduler.activity()
+    }
+
+    pub(crate) fn connect(&mut self, who: NodeIndex) {
+        let node = &mut self.nodes[who];
+        if node.is_up {
+            node.is_connected = true;
+            self.leader.tell(Event::Present {
+                runner: node.id,
+                notary: node.is_notary,
+                build: node.build.clone(),
+                inventory: node.inventory(),
+            });
+            self.totals.messages_to_coordinators += 1;
+            let of_prefetches = node.prefetches.values().map(|prefetch| &prefetch.report);
+            let reports = node.attempts.values().map(|attempt| &attempt.report).chain(of_prefetches);
+            let reports: Vec<_> = reports.flatten().cloned().collect();
+            reports.into_iter().for_each(|report| self.report(who, report));
+            self.report_progress(who, |_| true);
+        }
+    }
+
+    pub(crate) fn report(&mut self, who: NodeIndex, report: Report) {
+        if self.nodes[who].is_connected {
+            match &report {
+                Report::Progress(_) => {}
+                Report::Answer(it) => {
+                    self.trace(who, format_args!("answers {:?}", it.commitment.body.attempt))
+                }
+                other => self.trace(who, format_args!("says {other:?}")),
+            }
+            self.totals.messages_to_coordinators += 1;
+            self.leader.tell(Event::Report { runner: self.nodes[who].id, report });
+        }
+    }
+
+    pub(crate) fn step_leader(&mut self) {
+        let leader = &mut self.leader;
+        for (proposal, command) in std::mem::take(&mut leader.uncommitted) {
+            self.totals.log_bytes +=
+                postcard::to_stdvec(&command).expect("a command serializes").len() as u64;
+            let outcome = Some(leader.append(command));
+            leader.tell(Event::Decided { proposal, outcome });
+        }
+        let now = self.now - leader.elected;
+        for event in std::mem::take(&mut leader.inbox) {
+            leader.scheduler.handle(&leader.ledger, now, event);
+        }
+        for effect in leader.scheduler.step(&leader.ledger, now) {
+            match effect {
+                Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
+                Effect::Assign { to, assignment } => {
+                    let Assignment { job, task, attempt, duty, .. } = assignment;
+                    self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, duty });
+                    self.trace(index_of(to), format_args!("is given {attempt:?}: {duty:?} {task:?}"));
+                    self.check_assignment(index_of(to), &assignment);
+                    if self.nodes[index_of(to)].is_connected {
+                        self.begin(index_of(to), assignment);
+                    }
+                }
+                Effect::Prefetch { to, prefetch } => {
+                    if self.nodes[index_of(to)].is_connected {
+                        self.begin_prefetch(index_of(to), prefetch);
+                    }
+                }
+                Effect::Renew(ticket) => self.renew(&ticket),
+                Effect::Send { to, message } => {
+                    to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
+                }
+            }
+        }
+    }
+
+    fn trace(&self, who: NodeIndex, event: fmt::Arguments) {
+        static IS_ON: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ASSAY_TRACE").is_some());
+        if *IS_ON {
+            let Node { is_notary, conduct, .. } = self.nodes[who];
+            let role = if is_notary { "notary".into() } else { format!("{conduct:?}") };
+            println!("{:9.2} {who} ({role}) {event}", self.now.as_secs_f64());
+        }
+    }
+
+    fn renew(&mut self, ticket: &Ticket) {
+        self.totals.messages_to_runners += 1;
+        let node = &mut self.nodes[index_of(ticket.bearer)];
+        if let Some(attempt) = node.attempts.get_mut(&ticket.attempt).filter(|_| node.is_connected) {
+            attempt.issued = self.now;
+        }
+    }
+
+    fn deliver(&mut self, who: NodeIndex, message: &ToRunner) {
+        self.totals.messages_to_runners += 1;
+        let node = &mut self.nodes[who];
+        match message {
+            _ if !node.is_connected => {}
+            ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, Some(*stage), sources),
+            ToRunner::End(attempt) => {
+                self.end(who, *attempt);
+                self.end_prefetch(who, *attempt);
+            }
+            ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
+            ToRunner::Forget(job) => self.forget(who, *job),
+            ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
+            other => unreachable!("the scheduler does not send {other:?}"),
+        }
+    }
+}

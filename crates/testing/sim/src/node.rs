@@ -1,0 +1,133 @@
+//! A modelled runner.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use assay_commitment::{Hash, NodeId, Signed};
+use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Report};
+
+use crate::{
+    Conduct, Machine,
+    disk::Disk,
+    network::{Downlink, Uplink},
+    progress::Reporter,
+    reader::Fetch,
+    upload::Prefetching,
+};
+
+/// A runner's place in the simulation.
+pub type NodeIndex = usize;
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    /// Keys its pseudo-random order of holders.
+    pub seed: u64,
+    pub is_notary: bool,
+    pub build: Arc<Build>,
+    pub machine: Machine,
+    pub conduct: Conduct,
+    pub has_lied: bool,
+    pub is_up: bool,
+    pub suspended_until: Duration,
+    /// Whether the present leader has its inventory.
+    pub is_connected: bool,
+    pub uplink: Uplink,
+    pub downlink: Downlink,
+    pub cpu: Line,
+    pub disk: Disk,
+    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub prefetches: BTreeMap<AttemptId, Prefetching>,
+}
+
+pub(crate) struct Attempt {
+    pub assignment: Assignment,
+    /// When its latest ticket was issued.
+    pub issued: Duration,
+    pub fetch: Fetch,
+    pub reporter: Reporter,
+    /// How it ended, to be repeated after each inventory.
+    pub report: Option<Report>,
+}
+
+impl Attempt {
+    pub fn is_background(&self) -> bool {
+        self.assignment.duty.is_background(&self.assignment.pipeline, self.assignment.task)
+    }
+}
+
+/// Something that serves one request after another.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Line {
+    free_at: Duration,
+}
+
+impl Line {
+    /// Joins the line with a request that takes this long, and returns when it will be done.
+    pub fn reserve(&mut self, now: Duration, seconds: f64) -> Duration {
+        self.free_at = self.free_at.max(now) + Duration::from_secs_f64(seconds);
+        self.free_at
+    }
+}
+
+impl Node {
+    pub fn new(index: NodeIndex, seed: u64, is_notary: bool, machine: Machine, conduct: Conduct) -> Self {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&(index as u64).to_le_bytes());
+        Self {
+            id: NodeId::from_bytes(id),
+            seed,
+            is_notary,
+            build: Arc::new(Build::current([("model", 1)])),
+            machine,
+            conduct,
+            has_lied: false,
+            is_up: true,
+            is_connected: false,
+            uplink: Uplink::default(),
+            suspended_until: Duration::ZERO,
+            downlink: Downlink::default(),
+            cpu: Line::default(),
+            disk: Disk::default(),
+            attempts: BTreeMap::new(),
+            prefetches: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_awake(&self, now: Duration) -> bool {
+        self.is_up && now >= self.suspended_until
+    }
+
+    /// Makes room for this many bytes, and says whether it could.
+    pub fn claim_disk(&mut self, bytes: u64) -> bool {
+        self.disk.claim(bytes, self.machine.disk_bytes)
+    }
+
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.disk.claimed_bytes() + bytes <= self.machine.disk_bytes
+    }
+
+    /// The core takes signatures as checked, so the simulation makes none.
+    pub fn sign<T>(&self, body: T) -> Signed<T> {
+        Signed { body, signer: self.id, signature: [Hash([0; 32]); 2] }
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        Inventory {
+            peer: Peer { id: self.id, addresses: Vec::new() },
+            cores: self.machine.cores,
+            disk_bytes: self.machine.disk_bytes,
+            running: self
+                .attempts
+                .values()
+                .filter(|attempt| !self.prefetches.contains_key(&attempt.assignment.attempt))
+                .map(|attempt| attempt.assignment.ticket(self.id, attempt.issued.as_secs()))
+                .chain(self.prefetches.values().map(|prefetch| prefetch.ticket.clone()))
+                .map(|ticket| self.sign(ticket))
+                .collect(),
+            holding: self.disk.holdings(),
+        }
+    }
+}
+
+pub(crate) fn index_of(id: NodeId) -> NodeIndex {
+    u64::from_le_bytes(*id.as_bytes().first_chunk().expect("an id is longer")) as NodeIndex
+}

@@ -1,0 +1,329 @@
+//! An attempt's inputs. The real [`Plan`] decides what to ask of whom, and the modelled network carries it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use assay_commitment::Root;
+use assay_dataflow::{JobId, TaskId};
+use assay_fetch::{Action, Downlink, Holder, Plan};
+use assay_protocol::{Assignment, AttemptId, DIAL_BYTES, Duty, FailureKind, Peer, Source, spot_check_pieces};
+
+use crate::{
+    NodeIndex, Sim,
+    data::{Flaw, JobData, mix},
+    due::Due,
+    network::TransferId,
+    node::{Attempt, index_of},
+    progress::Reporter,
+};
+
+/// Stands for a piece's hash: its flaw if a kernel reads it, and otherwise the start of its output's root.
+pub(crate) type Name = u64;
+
+/// What is asked for of one source. Several pieces of one output are modelled as one.
+#[derive(Clone, Copy)]
+pub(crate) struct Piece {
+    pub input: u32,
+    name: Name,
+    pub bytes: u64,
+}
+
+/// What a reader hears from a holder.
+pub(crate) enum Reply<'a> {
+    Queued,
+    /// These pieces are now `whole`, and so many bytes `of_next` are here.
+    Bytes {
+        whole: &'a [Piece],
+        next: u32,
+        of_next: u64,
+    },
+    /// These pieces are now whole, and no more will come.
+    Ended(&'a [Piece]),
+}
+
+pub(crate) struct Fetch {
+    /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
+    pub stage: Option<u8>,
+    pub first: u32,
+    inputs: Vec<Input>,
+    pub plan: Plan<u32>,
+    transfers: BTreeMap<u32, TransferId>,
+    wake_at: Option<Duration>,
+    /// What its pieces take of the disk.
+    claimed_bytes: u64,
+    /// It has all its inputs, or has given up.
+    pub is_over: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Input {
+    root: Option<Root>,
+    /// The piece that is here. One that was kept from an earlier attempt may turn out not to be wanted.
+    here: Option<Name>,
+}
+
+impl Fetch {
+    pub fn roots(&self) -> impl Iterator<Item = Root> {
+        self.inputs.iter().filter_map(|input| input.root)
+    }
+
+    /// For a duty that runs the kernel: each producer, and what is wrong with its piece.
+    pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
+        (self.first..).zip(self.inputs.iter().filter_map(|input| input.here))
+    }
+
+    pub fn sources(&self) -> u32 {
+        self.inputs.len() as u32
+    }
+
+    /// What the attempt reads of one source, if that has this root.
+    fn piece(&self, input: u32, root: Root, of: &Assignment, data: &JobData) -> Piece {
+        let (model, pipeline) = (&data.model, &of.pipeline);
+        let bytes = match (self.stage, of.duty) {
+            (None, _) => model.input_bytes / u64::from(model.parts),
+            (_, Duty::SpotCheck) => {
+                let pieces = spot_check_pieces(pipeline.pieces(of.task));
+                model.piece_bytes(pipeline, of.task, 0) * u64::from(pieces)
+            }
+            (_, Duty::Keep) => model.extra_bytes(of.task),
+            (_, duty) if !duty.runs_kernel() => model.output_bytes(of.task),
+            (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
+        };
+        Piece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
+    }
+}
+
+fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
+    if of.duty.runs_kernel() {
+        return data.flaw(root, of.pipeline.reads(of.task).piece);
+    }
+    u64::from_le_bytes(*root.0.0.first_chunk().expect("a hash is longer"))
+}
+
+/// Starting and ending attempts.
+impl Sim {
+    pub(crate) fn begin(&mut self, who: NodeIndex, assignment: Assignment) {
+        let Assignment { job, task, attempt, duty, ref pipeline, .. } = assignment;
+        let (stage, read) = match duty {
+            Duty::Publish => (None, 0..0),
+            Duty::Prefetch => (None, assignment.sources[0].index..assignment.sources[0].index + 1),
+            _ if duty.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
+            _ => (Some(task.stage), task.index..task.index + 1),
+        };
+        let node = &mut self.nodes[who];
+        let kept = duty.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
+        let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
+        let (pieces, claimed_bytes) = kept.unwrap_or_else(|| (vec![None; read.len()], 0));
+        let fetch = Fetch {
+            stage,
+            first: read.start,
+            inputs: pieces.into_iter().map(|here| Input { root: None, here }).collect(),
+            plan: Plan::new(read.len() as u32, node.seed),
+            transfers: BTreeMap::new(),
+            wake_at: None,
+            claimed_bytes,
+            is_over: false,
+        };
+        let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now, fetch.sources()));
+        node.attempts
+            .insert(attempt, Attempt { assignment, issued: self.now, fetch, reporter, report: None });
+        self.learn(who, attempt, &sources);
+    }
+
+    /// Stops an attempt. A task with many inputs is often run again with one of them changed, and others may ask for
+    /// parts of the job's input, so those are kept.
+    pub(crate) fn end(&mut self, who: NodeIndex, id: AttemptId) {
+        self.close_transfers(who, id);
+        let node = &mut self.nodes[who];
+        let Some(Attempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
+        node.disk.release(fetch.claimed_bytes);
+        if assignment.duty.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
+            let pieces = fetch.inputs.iter().map(|input| input.here).collect();
+            node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
+        }
+    }
+
+    /// Breaks all of an attempt's requests.
+    pub(crate) fn close_transfers(&mut self, who: NodeIndex, id: AttemptId) {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        let transfers = std::mem::take(&mut fetch.transfers);
+        transfers.keys().for_each(|&holder| fetch.plan.failed(self.now, holder));
+        transfers.into_values().for_each(|transfer| _ = self.close_transfer(transfer));
+    }
+}
+
+/// Learning what to fetch, and from whom.
+impl Sim {
+    pub(crate) fn on_sources(&mut self, who: NodeIndex, job: JobId, stage: Option<u8>, sources: &[Source]) {
+        let reads_it = |attempt: &&Attempt| (attempt.assignment.job, attempt.fetch.stage) == (job, stage);
+        let readers: Vec<_> =
+            self.nodes[who].attempts.values().filter(reads_it).map(|at| at.assignment.attempt).collect();
+        readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
+    }
+
+    fn learn(&mut self, who: NodeIndex, id: AttemptId, sources: &[Source]) {
+        let fetch = &self.nodes[who].attempts[&id].fetch;
+        if !fetch.is_over {
+            let read = fetch.first..fetch.first + fetch.sources();
+            sources.iter().filter(|it| read.contains(&it.index)).for_each(|it| self.learn_of(who, id, it));
+            self.advance(who, id);
+        }
+    }
+
+    fn learn_of(&mut self, who: NodeIndex, id: AttemptId, source: &Source) {
+        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let (at, data) = (source.index - fetch.first, &self.jobs[&assignment.job]);
+        let (input, piece) = (fetch.inputs[at as usize], fetch.piece(at, source.root, assignment, data));
+        let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
+        let is_at_hand =
+            input.here == Some(piece.name) || piece.bytes == 0 || self.has_output(who, who, id, &piece);
+        let holders =
+            if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source, piece.bytes) };
+
+        let Attempt { fetch, reporter, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        fetch.inputs[at as usize] = Input { root: Some(source.root), here: is_at_hand.then_some(piece.name) };
+        reporter.note(at, is_at_hand);
+        if is_at_hand {
+            return fetch.plan.have(self.now, at);
+        }
+        if is_replaced {
+            fetch.plan.forget(self.now, at);
+        }
+        fetch.plan.list(self.now, at, piece.bytes, holders);
+    }
+
+    /// A source's holders, ranked as the real runner does. Workers come before notaries, unless the scheduler lists a
+    /// notary first or the piece is smaller than a dial. The notaries that store an input part are the last resort.
+    fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source, bytes: u64) -> Vec<Holder<u32>> {
+        let holder = |at: NodeIndex, rank| Holder {
+            id: at as u32,
+            rank,
+            is_notary: self.nodes[at].is_notary,
+            is_proxy: false,
+        };
+        let listed = source.holders.iter().map(|peer| index_of(peer.id)).filter(|&at| at != who);
+        let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
+        let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);
+        let rank = |(place, at): (u8, NodeIndex)| match self.nodes[at].is_notary {
+            true if prefers_notaries => holder(at, 1),
+            true => holder(at, 32),
+            false if stage.is_none() => holder(at, 2 + place),
+            false => holder(at, 2),
+        };
+        let mut holders: Vec<_> = (0..).zip(listed).map(rank).collect();
+        if stage.is_none() {
+            let (front, back) =
+                self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
+            holders.extend(back.iter().chain(front).zip(32..=u8::MAX).map(|(&at, rank)| holder(at, rank)));
+        }
+        holders
+    }
+
+    /// Whether `holder` can serve the piece that an attempt of `reader` asks for.
+    pub(crate) fn holds(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
+        let Attempt { assignment: Assignment { job, task, .. }, fetch, .. } =
+            &self.nodes[reader].attempts[&id];
+        if fetch.stage.is_some() {
+            return self.has_output(holder, reader, id, piece);
+        }
+        let (node, at) = (&self.nodes[holder], piece.input as usize);
+        let is_using_it = |of: &Attempt| {
+            (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
+                && of.assignment.duty.runs_kernel()
+                && of.fetch.inputs[at].here.is_some()
+        };
+        self.has_output(holder, reader, id, piece)
+            || node.disk.kept_inputs((*job, *task)).is_some_and(|pieces| pieces[at].is_some())
+            || node.attempts.values().any(is_using_it)
+    }
+
+    /// Whether the piece is in one of the holder's outputs, was prefetched by it or, for a notary, is in the store.
+    fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
+        let Attempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
+        let Some(stage) = fetch.stage else {
+            let node = &self.nodes[holder];
+            return node.is_notary || node.disk.has_prefetched((assignment.job, fetch.first + piece.input));
+        };
+        let held =
+            self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
+        held.is_some_and(|root| name_in(root, assignment, &self.jobs[&assignment.job]) == piece.name)
+    }
+}
+
+/// Carrying out the plan.
+impl Sim {
+    pub(crate) fn on_reply(&mut self, who: NodeIndex, id: AttemptId, holder: NodeIndex, reply: Reply) {
+        let (node, holder, now) = (&mut self.nodes[who], holder as u32, self.now);
+        let Attempt { fetch, reporter, .. } = node.attempts.get_mut(&id).expect("it is running");
+        if let Reply::Bytes { whole, .. } | Reply::Ended(whole) = reply {
+            reporter.note_bytes();
+            for piece in whole.iter().filter(|piece| fetch.plan.arrived(now, holder, piece.input)) {
+                if !node.disk.claim(piece.bytes, node.machine.disk_bytes) {
+                    return self.give_up(who, id, FailureKind::DiskFull);
+                }
+                fetch.claimed_bytes += piece.bytes;
+                fetch.inputs[piece.input as usize].here = Some(piece.name);
+                reporter.note(piece.input, true);
+            }
+        }
+        match reply {
+            Reply::Queued => fetch.plan.queued(now, holder),
+            Reply::Bytes { next, of_next, .. } => fetch.plan.receiving(now, holder, next, of_next),
+            // The plan has closed the request by now, unless something is missing from it.
+            Reply::Ended(_) => fetch.plan.failed(now, holder),
+        }
+        self.advance(who, id);
+    }
+
+    pub(crate) fn on_wake(&mut self, who: NodeIndex, id: AttemptId) {
+        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        if fetch.wake_at.take_if(|due| *due <= self.now).is_some() {
+            self.advance(who, id);
+        }
+    }
+
+    /// Does all that the plan wants done, and starts the work itself once every input is here.
+    pub(crate) fn advance(&mut self, who: NodeIndex, id: AttemptId) {
+        let node = &self.nodes[who];
+        if node.attempts.get(&id).is_none_or(|attempt| attempt.fetch.is_over) {
+            return;
+        }
+        let limit = node.machine.down_bytes_per_s() as u64;
+        let downlink = Downlink { bytes_per_second: Some(limit), transfers: node.downlink.delivering };
+        let now = self.now;
+        while let Some(action) = self.fetch_of(who, id).plan.poll(now, downlink) {
+            match action {
+                Action::Request { holder, pieces } => self.request(who, id, holder, pieces),
+                Action::Close(holder) | Action::TimedOut(holder) => {
+                    let transfer = self.fetch_of(who, id).transfers.remove(&holder);
+                    transfer.and_then(|transfer| self.close_transfer(transfer));
+                }
+            }
+        }
+        self.plan_report(who, id);
+        let fetch = self.fetch_of(who, id);
+        if fetch.plan.is_complete() {
+            fetch.is_over = true;
+            self.compute(who, id);
+        } else if let Some(due) =
+            fetch.plan.next_wake().filter(|&due| fetch.wake_at.is_none_or(|at| due < at))
+        {
+            fetch.wake_at = Some(due);
+            self.at(due, Due::Wake { who, attempt: id });
+        }
+    }
+
+    fn request(&mut self, who: NodeIndex, id: AttemptId, holder: u32, inputs: Vec<u32>) {
+        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let piece = |at: u32| {
+            let root = fetch.inputs[at as usize].root.expect("it was listed");
+            fetch.piece(at, root, assignment, &self.jobs[&assignment.job])
+        };
+        let pieces = inputs.into_iter().map(piece).collect();
+        let transfer = self.open_transfer(who, id, holder as NodeIndex, pieces);
+        self.fetch_of(who, id).transfers.insert(holder, transfer);
+    }
+
+    fn fetch_of(&mut self, who: NodeIndex, id: AttemptId) -> &mut Fetch {
+        &mut self.nodes[who].attempts.get_mut(&id).expect("it is running").fetch
+    }
+}
