@@ -20,10 +20,10 @@ mod metrics;
 mod migration;
 mod node;
 mod notary;
-mod office;
+mod service;
 mod tables;
 mod tallies;
-mod vault;
+mod tally_keys;
 
 pub use config::{Config, TallySecret};
 pub use node::Node;

@@ -13,7 +13,7 @@ use anyhow::{Context, bail};
 use assay_api::server::Server;
 use assay_net::{Asker, Endpoint, KNOCK};
 use assay_program::Catalog;
-use assay_runner::{Limits, Role, Runner, Setup};
+use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};
 use assay_store::Store;
 use tokio::task::JoinSet;
 
@@ -108,9 +108,14 @@ impl Node {
 }
 
 async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
-    let role = Role::Notary { roster: config.roster.clone(), office: notary.clone() };
-    let mut setup =
-        Setup::new(config.key.clone(), endpoint.clone(), config.dir.clone(), notary.catalog.clone(), role);
+    let role = RunnerRole::Notary { roster: config.roster.clone(), notary_service: notary.clone() };
+    let mut setup = RunnerSetup::new(
+        config.key.clone(),
+        endpoint.clone(),
+        config.dir.clone(),
+        notary.catalog.clone(),
+        role,
+    );
     setup.limits = Limits::notary(config.cores());
     (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
     Runner::start(setup).await

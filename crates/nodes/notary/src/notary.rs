@@ -14,7 +14,7 @@ use assay_protocol::Saved;
 use assay_store::Store;
 use tokio::sync::{Semaphore, broadcast};
 
-use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, vault::Vault};
+use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, tally_keys::TallyKeys};
 
 /// How many saved parts may wait to be announced. Any beyond that are not prefetched.
 const UNANNOUNCED_MAX: usize = 1024;
@@ -69,13 +69,13 @@ impl Notary {
     }
 
     /// Fails if the job is newer than this notary's settings. Another notary then does the work.
-    pub fn vault(&self, job: JobId, round: u8) -> Result<Vault, Error> {
+    pub fn tally_keys(&self, job: JobId, round: u8) -> Result<TallyKeys, Error> {
         let secret = self.tally_secrets.get(usize::from(job.tally_generation())).ok_or_else(|| {
             Error::Local(
                 "this notary has old settings, without the job's tally secret: install its folder".into(),
             )
         })?;
-        Ok(Vault::new(secret, job, round))
+        Ok(TallyKeys::new(secret, job, round))
     }
 
     /// Runs `work` on a thread of its own once a core is free. The core stays taken even if the caller leaves.

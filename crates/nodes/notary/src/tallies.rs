@@ -18,7 +18,7 @@ use crate::{
     error::Error,
     job::Job,
     notary::Notary,
-    vault::{Subject, Vault},
+    tally_keys::{Subject, TallyKeys},
 };
 
 const LOADS_AT_ONCE: usize = 16;
@@ -50,18 +50,18 @@ fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
 }
 
 impl Notary {
-    pub async fn expected(&self, job: &Job, vault: &Vault, task: TaskId) -> Result<Tally, Error> {
+    pub async fn expected(&self, job: &Job, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
         if job.pipeline.is_sealed_against_input(task.stage) {
-            let load = async { Ok(self.implied_by_parts(job, vault, &job.parts).await?.into()) };
-            let sums = self.caches.tallies.get(job.id, (vault.round, Implier::WholeInput), load).await?;
+            let load = async { Ok(self.implied_by_parts(job, keys, &job.parts).await?.into()) };
+            let sums = self.caches.tallies.get(job.id, (keys.round, Implier::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
-            return Ok(self.implied_by_parts(job, vault, job.parts_of(task)).await?[0]);
+            return Ok(self.implied_by_parts(job, keys, job.parts_of(task)).await?[0]);
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))
-            .map(|producer| self.implied_by_task(vault, producer))
+            .map(|producer| self.implied_by_task(keys, producer))
             .buffer_unordered(LOADS_AT_ONCE)
             .try_fold(Tally::default(), |sum, implied| future::ok(sum + implied[piece]))
             .await
@@ -71,12 +71,12 @@ impl Notary {
     pub async fn implied_by_parts(
         &self,
         job: &Job,
-        vault: &Vault,
+        keys: &TallyKeys,
         parts: &[PieceRef],
     ) -> Result<Vec<Tally>, Error> {
         let zeros = vec![Tally::default(); width(&job.pipeline) as usize];
         stream::iter(0..parts.len())
-            .map(|at| self.implied_by_part(job, vault, parts[at]))
+            .map(|at| self.implied_by_part(job, keys, parts[at]))
             .buffer_unordered(LOADS_AT_ONCE)
             .try_fold(zeros, |mut sums, implied| {
                 sums.iter_mut().zip(implied).for_each(|(sum, tally)| *sum = *sum + tally);
@@ -86,14 +86,19 @@ impl Notary {
     }
 
     /// Made at intake, but made again from the part in a new round, or if they are lost.
-    async fn implied_by_part(&self, job: &Job, vault: &Vault, part: PieceRef) -> Result<Vec<Tally>, Error> {
+    async fn implied_by_part(
+        &self,
+        job: &Job,
+        keys: &TallyKeys,
+        part: PieceRef,
+    ) -> Result<Vec<Tally>, Error> {
         let nests = seal_of(&*self.program(job.id, &job.pipeline).await?)?.tallies_nest();
         let tallied_for = if nests { &job.draft } else { &job.pipeline };
         let subject = subject_of(tallied_for, part);
-        let stored = self.store.find(Kind::Tally.key(job.id, vault.name(subject))).await;
-        let tallies = match stored.and_then(|stored| vault.decrypt(subject, &stored)) {
+        let stored = self.store.find(Kind::Tally.key(job.id, keys.name(subject))).await;
+        let tallies = match stored.and_then(|stored| keys.decrypt(subject, &stored)) {
             Some(tallies) => tallies,
-            None => self.tally_part(tallied_for, vault, self.open_input(job.id, part).await?).await?,
+            None => self.tally_part(tallied_for, keys, self.open_input(job.id, part).await?).await?,
         };
         // The ledger has seen to it that the one width divides the other.
         let each = tallies.len() / width(&job.pipeline) as usize;
@@ -114,7 +119,7 @@ impl Notary {
             Cover::NotaryRun | Cover::FullAudit(_) => false,
         };
         if is_tallied {
-            self.tally_part(draft, &self.vault(job, 0)?, part.clone()).await?;
+            self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?;
         }
         Ok(())
     }
@@ -123,31 +128,31 @@ impl Notary {
     async fn tally_part(
         &self,
         pipeline: &Arc<Pipeline>,
-        vault: &Vault,
+        keys: &TallyKeys,
         part: Piece,
     ) -> Result<Vec<Tally>, Error> {
         let ((program, _guard), key) =
-            (cancellable(self.program(vault.job, pipeline).await?), vault.tally_key());
+            (cancellable(self.program(keys.job, pipeline).await?), keys.tally_key());
         let subject = subject_of(pipeline, part.name());
         let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
         self.metrics.parts_tallied.inc();
-        self.save_tallies(vault, subject, &tallies, width(pipeline) as usize).await?;
+        self.save_tallies(keys, subject, &tallies, width(pipeline) as usize).await?;
         Ok(tallies)
     }
 
-    async fn implied_by_task(&self, vault: &Vault, task: TaskId) -> Result<Arc<[Tally]>, Error> {
+    async fn implied_by_task(&self, keys: &TallyKeys, task: TaskId) -> Result<Arc<[Tally]>, Error> {
         let load = async {
-            let key = Kind::Tally.key(vault.job, vault.name(Subject::Implied(task)));
+            let key = Kind::Tally.key(keys.job, keys.name(Subject::Implied(task)));
             let stored = self.store.load(key).await.map_err(|why| match why {
                 assay_store::Error::Missing(_) => Error::Attempt(FailureKind::InputsLost.because(format!(
                     "no tallies of task {task:?} are stored: do all notaries have the same tally_secret?"
                 ))),
                 other => other.into(),
             })?;
-            let tallies = vault.decrypt(Subject::Implied(task), &stored);
+            let tallies = keys.decrypt(Subject::Implied(task), &stored);
             Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
         };
-        self.caches.tallies.get(vault.job, (vault.round, Implier::Task(task)), load).await
+        self.caches.tallies.get(keys.job, (keys.round, Implier::Task(task)), load).await
     }
 
     /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
@@ -155,16 +160,16 @@ impl Notary {
     pub async fn save_implied(
         &self,
         job: &Job,
-        vault: &Vault,
+        keys: &TallyKeys,
         task: TaskId,
         implied: &[Tally],
     ) -> Result<(), Error> {
-        self.save_tallies(vault, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
+        self.save_tallies(keys, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
     }
 
     async fn save_tallies(
         &self,
-        vault: &Vault,
+        keys: &TallyKeys,
         subject: Subject,
         tallies: &[Tally],
         due: usize,
@@ -175,6 +180,6 @@ impl Notary {
                 tallies.len()
             )));
         }
-        Ok(self.store.save_tally(vault.job, vault.name(subject), &vault.encrypt(subject, tallies)).await?)
+        Ok(self.store.save_tally(keys.job, keys.name(subject), &keys.encrypt(subject, tallies)).await?)
     }
 }

@@ -14,35 +14,35 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Outcome, Output,
+    HeldOutput, KernelOutcome,
     fetch::{Fetcher, Sources},
-    gate::Turn,
     kernel::Run,
     node::Node,
-    peer::Errand,
-    shelf::{Rack, Stash},
+    output_store::{InputCache, JobOutputs},
+    peer::PeerClient,
+    semaphore::Urgency,
 };
 
 pub struct Attempt {
     node: Arc<Node>,
     assignment: Arc<Assignment>,
     ticket: Signed<Ticket>,
-    turn: Turn,
+    urgency: Urgency,
     sources: Sources,
-    rack: Arc<Rack>,
-    stash: Arc<Stash>,
+    job_outputs: Arc<JobOutputs>,
+    input_cache: Arc<InputCache>,
 }
 
 /// A task's inputs, in their producers' order.
 #[derive(Clone)]
-pub struct Inputs {
+pub struct TaskInputs {
     pub pieces: Arc<[Piece]>,
     /// Pins the roots that the pieces really came from, which may be newer than the assignment's.
     pub manifest: Hash,
 }
 
 /// A task's committed output, or those of its pieces that were asked for.
-pub struct Fetched {
+pub struct FetchedOutput {
     pub root: Root,
     pub table: Arc<PieceTable>,
     /// Where each of `pieces` is in the table.
@@ -63,17 +63,19 @@ impl Attempt {
             && (ticket.body.fetched_stage().is_none()
                 || assignment.pipeline.producers(assignment.task).count() > 1);
         Self {
-            turn: Turn::of(assignment.duty, Instant::now()),
+            urgency: Urgency::of(assignment.duty, Instant::now()),
             sources: Sources::new(&assignment, news),
-            rack: node.shelf.rack(assignment.job),
-            stash: node.shelf.stash(is_worth_keeping.then_some((assignment.job, assignment.task))),
+            job_outputs: node.output_store.job_outputs(assignment.job),
+            input_cache: node
+                .output_store
+                .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
             assignment: Arc::new(assignment),
             ticket,
             node,
         }
     }
 
-    pub(crate) async fn see_through(mut self) {
+    pub(crate) async fn run_to_end(mut self) {
         let attempt = self.assignment.attempt;
         let outcome = AssertUnwindSafe(self.perform()).catch_unwind().await;
         let report = match outcome.unwrap_or_else(|_| Err(io::Error::other("the attempt panicked"))) {
@@ -81,49 +83,50 @@ impl Attempt {
             Err(error) => {
                 let Assignment { job, task, duty, .. } = *self.assignment;
                 tracing::warn!(%job, ?task, ?duty, %error, "gave up an attempt");
-                self.look_for_rot().await;
+                self.drop_corrupt_inputs().await;
                 Report::GaveUp { attempt, error: error.into() }
             }
         };
         #[cfg(feature = "lab")]
-        let report = match &self.node.mischief {
-            Some(mischief) => match mischief.report(report) {
+        let report = match &self.node.fault_hooks {
+            Some(fault_hooks) => match fault_hooks.report(report) {
                 Some(report) => report,
                 None => return,
             },
             None => report,
         };
-        self.node.agenda.finish(attempt, report);
+        self.node.attempt_table.finish(attempt, report);
     }
 
     async fn perform(&mut self) -> io::Result<Report> {
         let (node, attempt) = (self.node.clone(), self.assignment.attempt);
         #[cfg(feature = "lab")]
-        if let Some(mischief) = &node.mischief
-            && let Some(outcome) = mischief.perform(self).await
+        if let Some(fault_hooks) = &node.fault_hooks
+            && let Some(outcome) = fault_hooks.perform(self).await
         {
             return outcome;
         }
         match self.assignment.duty {
             Duty::Produce | Duty::Audit | Duty::Restore => self.run_and_answer().await,
             Duty::Copy => {
-                let Fetched { root, pieces, .. } = self.output().await?;
-                self.shelve(pieces).await?;
+                let FetchedOutput { root, pieces, .. } = self.output().await?;
+                self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
             Duty::Prefetch => Err(io::Error::other("a prefetch is not a task's duty")),
             Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => {
-                let office = node.office().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
-                Ok(Report::Finding { attempt, finding: office.perform(self).await? })
+                let notary_service =
+                    node.notary_service().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
+                Ok(Report::Finding { attempt, finding: notary_service.perform(self).await? })
             }
         }
     }
 
     /// A piece that has rotted here would fail the next attempt too, so it is found and thrown out.
-    async fn look_for_rot(&self) {
-        let (node, stash) = (self.node.clone(), self.stash.clone());
+    async fn drop_corrupt_inputs(&self) {
+        let (node, input_cache) = (self.node.clone(), self.input_cache.clone());
         let _ = tokio::task::spawn_blocking(move || {
-            stash.drop_unreadable(|output, error| node.note_unreadable(output, error));
+            input_cache.drop_unreadable(|output, error| node.note_unreadable(output, error));
         })
         .await;
     }
@@ -152,38 +155,41 @@ impl Attempt {
     }
 
     /// Fetches what the task reads, waiting for as long as some of it has no holder. For duties that run a kernel.
-    pub async fn inputs(&mut self) -> io::Result<Inputs> {
-        let Self { node, assignment, ticket, sources, stash, .. } = self;
-        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
+    pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
+        let Self { node, assignment, ticket, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, ticket }, input_cache };
         Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await
     }
 
     /// Fetches what the task wrote. For the other duties.
-    pub async fn output(&mut self) -> io::Result<Fetched> {
+    pub async fn output(&mut self) -> io::Result<FetchedOutput> {
         self.some_of_output(|table| (0..table.0.len() as u32).collect()).await
     }
 
     /// Fetches the pieces of it that are chosen from its table.
-    pub async fn some_of_output(&mut self, choose: impl Fn(&PieceTable) -> Vec<u32>) -> io::Result<Fetched> {
-        let Self { node, assignment, ticket, sources, stash, .. } = self;
-        let fetcher = Fetcher { errand: Errand { node, ticket }, stash };
+    pub async fn some_of_output(
+        &mut self,
+        choose: impl Fn(&PieceTable) -> Vec<u32>,
+    ) -> io::Result<FetchedOutput> {
+        let Self { node, assignment, ticket, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, ticket }, input_cache };
         Box::pin(fetcher.output(assignment.task, choose, sources)).await
     }
 
-    /// Runs the kernel and shelves its output, unless this runner has already run it on these very pieces.
-    pub async fn run(&self, inputs: &Inputs) -> io::Result<Outcome> {
+    /// Runs the kernel and stores its output, unless this runner has already run it on these very pieces.
+    pub async fn run(&self, inputs: &TaskInputs) -> io::Result<KernelOutcome> {
         let stopped = CancellationToken::new();
         let _stop_when_dropped = stopped.clone().drop_guard();
         let run = Run {
             program: self.program().await?,
             node: self.node.clone(),
-            rack: self.rack.clone(),
+            job_outputs: self.job_outputs.clone(),
             assignment: self.assignment.clone(),
             inputs: inputs.pieces.clone(),
             stopped,
         };
         match run.remembered() {
-            Some(output) => Ok(Outcome::Output(output)),
+            Some(output) => Ok(KernelOutcome::Output(output)),
             None => self.compute(move |room| run.execute(room)).await?,
         }
     }
@@ -194,10 +200,12 @@ impl Attempt {
         work: impl FnOnce(&Room) -> R + Send + 'static,
     ) -> io::Result<R> {
         // A worker keeps to one order for all jobs, since being overtaken could make it look late.
-        let job = self.node.office().map(|_| self.assignment.job);
-        let core = self.node.cores.enter_for(job, self.turn).await;
+        let job = self.node.notary_service().map(|_| self.assignment.job);
+        let core = self.node.cores.enter_for(job, self.urgency).await;
         let node = self.node.clone();
-        let scratch = Scratch::limited(self.node.shelf.scratch(), move |bytes| node.shelf.lease_disk(bytes));
+        let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
+            node.output_store.lease_disk(bytes)
+        });
         let room = Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
         // The thread holds the core, since it works on even if the attempt is ended.
         let thread = tokio::task::spawn_blocking(move || {
@@ -211,17 +219,19 @@ impl Attempt {
     ///
     /// After a seal, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
     /// what a notary takes in. The result's files are in the store.
-    pub async fn shelve(&self, pieces: Vec<Piece>) -> io::Result<Arc<Output>> {
-        let (node, rack, task) = (self.node.clone(), self.rack.clone(), self.assignment.task);
+    pub async fn store_output(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
+        let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
         let is_sealed = self.assignment.duty == Duty::Seal;
         let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
-        tokio::task::spawn_blocking(move || node.shelf.put_without_last(omitted, &rack, task, None, pieces))
-            .await?
+        tokio::task::spawn_blocking(move || {
+            node.output_store.put_without_last(omitted, &job_outputs, task, None, pieces)
+        })
+        .await?
     }
 
     /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.
-    pub async fn answer(&self, manifest: Hash, outcome: &Outcome) -> io::Result<Answer> {
-        let Outcome::Output(output) = outcome else {
+    pub async fn answer(&self, manifest: Hash, outcome: &KernelOutcome) -> io::Result<Answer> {
+        let KernelOutcome::Output(output) = outcome else {
             return Ok(self.sign(manifest, Root::REJECTED, Table::Omitted));
         };
         let table = if output.table().0.len() <= INLINE_PIECES_MAX as usize {
@@ -235,7 +245,7 @@ impl Attempt {
     }
 
     pub async fn deposit(&self, table: &PieceTable) -> io::Result<Signed<Deposit>> {
-        Box::pin(self.fetcher().errand.deposit(table, self.assignment.replaces)).await
+        Box::pin(self.fetcher().client.deposit(table, self.assignment.replaces)).await
     }
 
     fn sign(&self, manifest: Hash, root: Root, table: Table) -> Answer {
@@ -246,7 +256,10 @@ impl Attempt {
     }
 
     fn fetcher(&self) -> Fetcher<'_> {
-        Fetcher { errand: Errand { node: &self.node, ticket: &self.ticket }, stash: &self.stash }
+        Fetcher {
+            client: PeerClient { node: &self.node, ticket: &self.ticket },
+            input_cache: &self.input_cache,
+        }
     }
 }
 
@@ -259,7 +272,7 @@ impl Attempt {
 
     /// Says anything at all, at once.
     pub fn report(&self, report: Report) {
-        self.node.agenda.send(report);
+        self.node.attempt_table.send(report);
     }
 
     /// Waits to hear of every source, and fetches none. Gives the manifest that an honest run would sign.

@@ -8,21 +8,21 @@ use assay_protocol::Assignment;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Output,
+    HeldOutput,
     node::Node,
-    shelf::{Draft, Rack, check},
+    output_store::{JobOutputs, OutputWriter, check},
 };
 
 /// What every honest run on the same inputs comes to.
-pub enum Outcome {
-    Output(Arc<Output>),
+pub enum KernelOutcome {
+    Output(Arc<HeldOutput>),
     /// The reason is for people, and is not signed.
     Rejected(String),
 }
 
 pub struct Run {
     pub node: Arc<Node>,
-    pub rack: Arc<Rack>,
+    pub job_outputs: Arc<JobOutputs>,
     pub assignment: Arc<Assignment>,
     pub program: Arc<dyn Program>,
     pub inputs: Arc<[Piece]>,
@@ -32,8 +32,10 @@ pub struct Run {
 impl Run {
     /// The output of an earlier run of our own. One that was merely copied here never counts, or an auditor
     /// could end up vouching for bytes that it did not compute.
-    pub fn remembered(&self) -> Option<Arc<Output>> {
-        self.rack.get(self.assignment.task).filter(|output| output.made_from() == Some(self.identity()))
+    pub fn remembered(&self) -> Option<Arc<HeldOutput>> {
+        self.job_outputs
+            .get(self.assignment.task)
+            .filter(|output| output.made_from() == Some(self.identity()))
     }
 
     fn identity(&self) -> Hash {
@@ -41,38 +43,39 @@ impl Run {
         Hash::of_value("assay run", &(self.assignment.pipeline.program.digest(), names))
     }
 
-    pub fn execute(self, room: &Room) -> io::Result<Outcome> {
+    pub fn execute(self, room: &Room) -> io::Result<KernelOutcome> {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
-        let mut draft = Draft::new(&self.node.shelf, pipeline.pieces(task), bytes_max, &self.stopped);
-        let ran = self.program.run(task, &self.inputs, &mut draft, room);
+        let mut writer =
+            OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
+        let ran = self.program.run(task, &self.inputs, &mut writer, room);
         // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
-        match draft.fault().map_or(ran, Err) {
-            // By now the shelf may hold a newer output of the task, which this one must not displace.
+        match writer.fault().map_or(ran, Err) {
+            // By now the output store may hold a newer output of the task, which this one must not displace.
             Ok(()) if self.stopped.is_cancelled() => Err(io::Error::other("the attempt was ended")),
             Ok(()) => {
-                let output = draft.shelve(&self.rack, task, self.identity())?;
+                let output = writer.finish(&self.job_outputs, task, self.identity())?;
                 #[cfg(feature = "lab")]
                 let output = self.let_alter(output)?;
-                Ok(Outcome::Output(output))
+                Ok(KernelOutcome::Output(output))
             }
             Err(Fault::Local(error)) => Err(error),
             Err(Fault::Rejected(why)) => {
                 // A kernel that mistook a rotten file for malformed input would get this worker convicted.
                 self.inputs.iter().try_for_each(check)?;
-                Ok(Outcome::Rejected(why))
+                Ok(KernelOutcome::Rejected(why))
             }
         }
     }
 
     #[cfg(feature = "lab")]
-    fn let_alter(&self, honest: Arc<Output>) -> io::Result<Arc<Output>> {
-        let Some(mischief) = &self.node.mischief else { return Ok(honest) };
+    fn let_alter(&self, honest: Arc<HeldOutput>) -> io::Result<Arc<HeldOutput>> {
+        let Some(fault_hooks) = &self.node.fault_hooks else { return Ok(honest) };
         let mut pieces = honest.pieces()?;
-        mischief.alter(&self.assignment, &self.inputs, &mut pieces);
+        fault_hooks.alter(&self.assignment, &self.inputs, &mut pieces);
         if pieces.iter().map(Piece::name).eq(honest.table().0.iter().copied()) {
             return Ok(honest);
         }
-        self.node.shelf.put(&self.rack, self.assignment.task, Some(self.identity()), pieces)
+        self.node.output_store.put(&self.job_outputs, self.assignment.task, Some(self.identity()), pieces)
     }
 }

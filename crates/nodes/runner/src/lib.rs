@@ -1,43 +1,43 @@
 //! The data plane: what workers and notaries have in common.
 //!
 //! A [`Runner`] keeps a session with some coordinator, which gives it attempts. An [`Attempt`] fetches its
-//! inputs from their holders, runs a kernel, puts the output on the shelf and signs its root. Meanwhile the
-//! runner serves its shelf to the bearers of tickets. A notary is a runner with an [`Office`].
+//! inputs from their holders, runs a kernel, puts the output in the output store and signs its root. Meanwhile the
+//! runner serves its output store to the bearers of tickets. A notary is a runner with an [`NotaryService`].
 //!
 //! A runner decides nothing and trusts only coordinators and notaries. It has no threads or globals of its own,
 //! so thousands can share one process.
 
-mod agenda;
 mod attempt;
-mod contact;
+mod attempt_table;
+#[cfg(feature = "lab")]
+mod fault_hooks;
 mod fetch;
-mod gate;
 mod kernel;
 mod links;
-#[cfg(feature = "lab")]
-mod mischief;
 mod node;
-mod office;
+mod notary_service;
+mod output_store;
 mod peer;
 mod prefetch;
 mod programs;
 mod progress;
 mod roster;
 mod runner;
+mod semaphore;
 mod session;
+mod session_state;
 mod setup;
-mod shelf;
 #[cfg(test)]
 mod tests;
 
-pub use agenda::Activity;
 pub use async_trait::async_trait;
-pub use attempt::{Attempt, Fetched, Inputs};
-pub use contact::Refusal;
-pub use kernel::Outcome;
+pub use attempt::{Attempt, FetchedOutput, TaskInputs};
+pub use attempt_table::RunningAttempt;
 #[cfg(feature = "lab")]
-pub use mischief::{Direction, Mischief, Serving};
-pub use office::{Input, Office};
-pub use runner::{Runner, Status, release};
-pub use setup::{Limits, Role, Setup};
-pub use shelf::Output;
+pub use fault_hooks::{FaultHooks, ServingBehaviour, TransferDirection};
+pub use kernel::KernelOutcome;
+pub use notary_service::{NotaryService, UploadKind};
+pub use output_store::HeldOutput;
+pub use runner::{Runner, RunnerStatus, release};
+pub use session_state::JoinError;
+pub use setup::{Limits, RunnerRole, RunnerSetup};

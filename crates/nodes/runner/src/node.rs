@@ -11,33 +11,33 @@ use assay_protocol::{Build, Report, Roster};
 use tokio::sync::watch;
 
 use crate::{
-    Limits, Office, Output, Role,
-    agenda::Agenda,
-    contact::Contact,
-    gate::Gate,
+    HeldOutput, Limits, NotaryService, RunnerRole,
+    attempt_table::AttemptTable,
     links::{Link, Peers},
+    output_store::OutputStore,
     programs::Programs,
     roster::SavedRoster,
-    shelf::Shelf,
+    semaphore::PrioritySemaphore,
+    session_state::SessionState,
 };
 
 pub(crate) struct Node {
     pub key: SecretKey,
-    pub role: Role,
+    pub role: RunnerRole,
     pub build: Build,
     pub limits: RwLock<Limits>,
     pub roster: RwLock<Arc<Roster>>,
     pub saved_roster: Option<SavedRoster>,
-    pub contact: watch::Sender<Contact>,
-    pub agenda: Agenda,
-    pub shelf: Shelf,
+    pub session_state: watch::Sender<SessionState>,
+    pub attempt_table: AttemptTable,
+    pub output_store: OutputStore,
     pub peers: Peers,
     pub programs: Programs,
-    pub cores: Gate,
+    pub cores: PrioritySemaphore,
     /// The origin of the times that plans and reports go by.
     pub started: Instant,
     #[cfg(feature = "lab")]
-    pub mischief: Option<Arc<dyn crate::Mischief>>,
+    pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
 }
 
 impl Node {
@@ -57,31 +57,31 @@ impl Node {
     }
 
     pub fn beat(&self) -> Duration {
-        self.contact.borrow().beat
+        self.session_state.borrow().beat
     }
 
-    pub fn office(&self) -> Option<&dyn Office> {
+    pub fn notary_service(&self) -> Option<&dyn NotaryService> {
         match &self.role {
-            Role::Worker(_) => None,
-            Role::Notary { office, .. } => Some(&**office),
+            RunnerRole::Worker(_) => None,
+            RunnerRole::Notary { notary_service, .. } => Some(&**notary_service),
         }
     }
 
     /// Gives up an output whose file turned out to be damaged. Other errors, such as a shortage of
     /// descriptors, say nothing about the file.
-    pub fn note_unreadable(&self, output: &Arc<Output>, error: &io::Error) {
+    pub fn note_unreadable(&self, output: &Arc<HeldOutput>, error: &io::Error) {
         let is_damage = matches!(
             error.kind(),
             io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
         );
-        if is_damage && self.shelf.discard(output) {
+        if is_damage && self.output_store.discard(output) {
             tracing::warn!(job = %output.job(), task = ?output.task(), %error, "an output is damaged on disk");
-            self.agenda.send(Report::Dropped { job: output.job(), task: output.task() });
+            self.attempt_table.send(Report::Dropped { job: output.job(), task: output.task() });
         }
     }
 
     fn is_metered(&self, peer: NodeId) -> bool {
-        self.office().is_none() || !self.roster().is_notary(peer)
+        self.notary_service().is_none() || !self.roster().is_notary(peer)
     }
 
     pub fn link_with(&self, peer: NodeId) -> &Link {

@@ -5,12 +5,17 @@ use std::sync::Arc;
 use assay_commitment::Signed;
 use assay_protocol::{Prefetch, PrefetchItem, Report, Ticket};
 
-use crate::{Input, fetch::Fetcher, node::Node, peer::Errand, shelf::Stash};
+use crate::{UploadKind, fetch::Fetcher, node::Node, output_store::InputCache, peer::PeerClient};
 
-/// Fetches into `stash`, and reports how that ended. The shelf keeps the stash until the prefetch is ended.
-pub(crate) async fn run(node: Arc<Node>, prefetch: Prefetch, ticket: Signed<Ticket>, stash: Arc<Stash>) {
+/// Fetches into `input_cache`, and reports how that ended. The output store keeps the input cache until the prefetch is ended.
+pub(crate) async fn run(
+    node: Arc<Node>,
+    prefetch: Prefetch,
+    ticket: Signed<Ticket>,
+    input_cache: Arc<InputCache>,
+) {
     let Prefetch { job, attempt, item, names, holders } = prefetch;
-    let fetcher = Fetcher { errand: Errand { node: &node, ticket: &ticket }, stash: &stash };
+    let fetcher = Fetcher { client: PeerClient { node: &node, ticket: &ticket }, input_cache: &input_cache };
     let inputs = names.into_iter().map(|name| (name, holders.clone())).collect();
     let report = match Box::pin(fetcher.uploaded(item.into(), inputs)).await {
         Ok(_) => Report::Prefetched(attempt),
@@ -19,10 +24,10 @@ pub(crate) async fn run(node: Arc<Node>, prefetch: Prefetch, ticket: Signed<Tick
             Report::GaveUp { attempt, error: error.into() }
         }
     };
-    node.agenda.finish(attempt, report);
+    node.attempt_table.finish(attempt, report);
 }
 
-impl From<PrefetchItem> for Input {
+impl From<PrefetchItem> for UploadKind {
     fn from(item: PrefetchItem) -> Self {
         match item {
             PrefetchItem::Part(_) => Self::Part,

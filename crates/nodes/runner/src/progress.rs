@@ -59,11 +59,13 @@ impl Tracker {
 pub async fn report(node: Arc<Node>) {
     loop {
         let (now, beat) = (node.started.elapsed(), node.beat());
-        match node.agenda.progress_due(beat) {
-            None => node.agenda.progressed().await,
-            Some(due) if due > now => drop(tokio::time::timeout(due - now, node.agenda.progressed()).await),
+        match node.attempt_table.progress_due(beat) {
+            None => node.attempt_table.progressed().await,
+            Some(due) if due > now => {
+                drop(tokio::time::timeout(due - now, node.attempt_table.progressed()).await)
+            }
             Some(_) => {
-                let bytes = node.agenda.send_progress(now, beat);
+                let bytes = node.attempt_table.send_progress(now, beat);
                 let intervals = 1.0 + bytes as f64 / BYTES_PER_INTERVAL as f64;
                 tokio::time::sleep(REPORT_INTERVAL_MIN.mul_f64(intervals)).await;
             }

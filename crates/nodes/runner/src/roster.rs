@@ -14,7 +14,7 @@ use assay_commitment::{Hash, Signed};
 use assay_net::{Endpoint, Pool, Relay};
 use assay_protocol::{Peer, Roster, alpn};
 
-use crate::Role;
+use crate::RunnerRole;
 
 const FILE: &str = "roster";
 const ROSTER_BYTES_MAX: usize = 1 << 20;
@@ -29,7 +29,7 @@ pub(crate) struct SavedRoster {
 
 impl SavedRoster {
     /// `None` for a notary, which has its roster from the operator.
-    pub fn of(role: &Role, dir: &Path) -> Option<Self> {
+    pub fn of(role: &RunnerRole, dir: &Path) -> Option<Self> {
         Some(Self { path: dir.join(FILE), invitation: Hash::of(&role.invitation()?.0) })
     }
 

@@ -12,11 +12,12 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Activity, Limits, Refusal, Setup, agenda::Agenda, contact::Contact, gate::Gate, links::Peers, node::Node,
-    peer, programs::Programs, progress, roster::SavedRoster, session, shelf::Shelf,
+    JoinError, Limits, RunnerSetup, RunningAttempt, attempt_table::AttemptTable, links::Peers, node::Node,
+    output_store::OutputStore, peer, programs::Programs, progress, roster::SavedRoster,
+    semaphore::PrioritySemaphore, session, session_state::SessionState,
 };
 
-/// Dropping it is a crash: attempts stop, peers are told nothing, and the shelf stays on disk.
+/// Dropping it is a crash: attempts stop, peers are told nothing, and the output store stays on disk.
 pub struct Runner {
     node: Arc<Node>,
     _tasks: [AbortOnDropHandle<()>; 4],
@@ -24,7 +25,7 @@ pub struct Runner {
 
 /// What a runner is doing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Status {
+pub struct RunnerStatus {
     /// Why it has no session with a coordinator, if it has none.
     pub offline: Option<String>,
     /// Set while the grid cannot work with this release. `offline` then says the same in words.
@@ -33,7 +34,7 @@ pub struct Status {
     pub grid_release: Option<String>,
     /// The programs that this coordinator has and this runner lacks. It gets no tasks of jobs that use them.
     pub missing_programs: Vec<ProgramVersion>,
-    pub attempts: Vec<Activity>,
+    pub attempts: Vec<RunningAttempt>,
     /// Attempts finished since it started, whether or not they have been proven.
     pub finished: u64,
     pub outputs: u64,
@@ -49,13 +50,13 @@ pub fn release() -> String {
 }
 
 impl Runner {
-    /// Returns once the shelf is read. The session is made, and remade, in the background.
-    pub async fn start(setup: Setup) -> io::Result<Self> {
+    /// Returns once the output store is read. The session is made, and remade, in the background.
+    pub async fn start(setup: RunnerSetup) -> io::Result<Self> {
         let saved_roster = SavedRoster::of(&setup.role, &setup.dir);
         let roster =
             saved_roster.as_ref().and_then(SavedRoster::load).unwrap_or_else(|| setup.role.first_roster());
         let (dir, limits) = (setup.dir, setup.limits.clone());
-        let shelf = tokio::task::spawn_blocking(move || Shelf::open(&dir, &limits)).await??;
+        let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
         let limits = setup.limits;
         let listener = setup.endpoint.listen(peer::ALPN, limits.connections);
         let (pool, dialled) = assay_net::Pool::two_way(setup.endpoint.clone(), peer::ALPN);
@@ -66,16 +67,16 @@ impl Runner {
             saved_roster,
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
-            contact: watch::Sender::new(Contact::default()),
-            agenda: Agenda::new(limits.cores, started),
-            shelf,
+            session_state: watch::Sender::new(SessionState::default()),
+            attempt_table: AttemptTable::new(limits.cores, started),
+            output_store,
             peers: Peers::new(pool, setup.up, setup.down),
             programs: Programs::new(setup.catalog),
-            cores: Gate::new(limits.cores as usize),
+            cores: PrioritySemaphore::new(limits.cores as usize),
             started,
             limits: RwLock::new(limits),
             #[cfg(feature = "lab")]
-            mischief: setup.mischief,
+            fault_hooks: setup.fault_hooks,
         });
         let uplink_owner = node.clone();
         let tasks = [
@@ -97,26 +98,26 @@ impl Runner {
     }
 
     /// Waits for a session.
-    pub async fn joined(&self) -> Result<(), Refusal> {
-        self.wait_for(|contact| {
-            contact.refusal.clone().map(Err).or(contact.offline.is_none().then_some(Ok(())))
+    pub async fn joined(&self) -> Result<(), JoinError> {
+        self.wait_for(|session_state| {
+            session_state.refusal.clone().map(Err).or(session_state.offline.is_none().then_some(Ok(())))
         })
         .await
     }
 
     /// Waits until the grid turns the runner away for good. Nothing else stops it.
-    pub async fn stopped(&self) -> Refusal {
-        self.wait_for(|contact| contact.refusal.clone()).await
+    pub async fn stopped(&self) -> JoinError {
+        self.wait_for(|session_state| session_state.refusal.clone()).await
     }
 
-    /// While paused it runs no kernel, and gives up those that were under way. It still serves its shelf.
+    /// While paused it runs no kernel, and gives up those that were under way. It still serves its output store.
     pub fn set_paused(&self, paused: bool) {
-        self.node.agenda.set_cores(if paused { 0 } else { self.node.limits().cores });
+        self.node.attempt_table.set_cores(if paused { 0 } else { self.node.limits().cores });
     }
 
     /// Asks for no more work, and finishes what is under way. The next [`set_paused`](Self::set_paused) ends this.
     pub fn drain(&self) {
-        self.node.agenda.drain();
+        self.node.attempt_table.drain();
     }
 
     /// Changes the limits on cores, memory and disk. Running kernels and held outputs are left alone, so a lower
@@ -125,10 +126,10 @@ impl Runner {
         let before = self.node.limits();
         let limits = Limits { cores, memory_bytes, disk_bytes, ..before };
         self.node.cores.resize(cores as usize);
-        self.node.shelf.set_limits(&limits);
+        self.node.output_store.set_limits(&limits);
         *self.node.limits.write().unwrap() = limits;
         if disk_bytes != before.disk_bytes {
-            self.node.agenda.send(Report::DiskLimit(disk_bytes));
+            self.node.attempt_table.send(Report::DiskLimit(disk_bytes));
         }
     }
 
@@ -140,26 +141,29 @@ impl Runner {
 
     /// Asks to go, and waits until nothing depends on this runner. That may be never, so set a deadline.
     pub async fn leave(&self) {
-        self.node.agenda.leave();
-        self.wait_for(|contact| (contact.released || contact.refusal.is_some()).then_some(())).await;
+        self.node.attempt_table.leave();
+        self.wait_for(|session_state| {
+            (session_state.released || session_state.refusal.is_some()).then_some(())
+        })
+        .await;
     }
 
     /// For a notary: tells the leader that a part of an upload can be prefetched.
     pub fn announce(&self, saved: Saved) {
-        self.node.agenda.send(Report::Saved(saved));
+        self.node.attempt_table.send(Report::Saved(saved));
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> RunnerStatus {
         let node = &self.node;
-        let (attempts, finished) = node.agenda.activity();
+        let (attempts, finished) = node.attempt_table.activity();
         let (sent_bytes, received_bytes) = node.peers.traffic();
-        let (outputs, disk_bytes) = node.shelf.usage();
-        let contact = node.contact.borrow();
-        let grid_programs = contact.coordinator.iter().flat_map(|build| &build.programs);
-        Status {
-            offline: contact.offline.clone(),
-            incompatible: contact.incompatible.clone(),
-            grid_release: contact.coordinator.as_ref().map(|build| build.release.clone()),
+        let (outputs, disk_bytes) = node.output_store.usage();
+        let session_state = node.session_state.borrow();
+        let grid_programs = session_state.coordinator.iter().flat_map(|build| &build.programs);
+        RunnerStatus {
+            offline: session_state.offline.clone(),
+            incompatible: session_state.incompatible.clone(),
+            grid_release: session_state.coordinator.as_ref().map(|build| build.release.clone()),
             missing_programs: grid_programs.filter(|it| !node.build.programs.contains(it)).cloned().collect(),
             attempts,
             finished,
@@ -170,19 +174,19 @@ impl Runner {
         }
     }
 
-    async fn wait_for<T>(&self, found: impl Fn(&Contact) -> Option<T>) -> T {
-        let mut contact = self.node.contact.subscribe();
+    async fn wait_for<T>(&self, found: impl Fn(&SessionState) -> Option<T>) -> T {
+        let mut session_state = self.node.session_state.subscribe();
         loop {
-            if let Some(found) = found(&contact.borrow_and_update()) {
+            if let Some(found) = found(&session_state.borrow_and_update()) {
                 return found;
             }
-            contact.changed().await.expect("the node holds the sender");
+            session_state.changed().await.expect("the node holds the sender");
         }
     }
 }
 
 impl Drop for Runner {
     fn drop(&mut self) {
-        self.node.agenda.close();
+        self.node.attempt_table.close();
     }
 }

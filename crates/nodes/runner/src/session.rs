@@ -1,6 +1,6 @@
 //! The session with a coordinator.
 //!
-//! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the shelf is served,
+//! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the output store is served,
 //! and the next coordinator learns all of it from one inventory.
 
 use std::{
@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Attempt, Refusal, node::Node, prefetch, roster};
+use crate::{Attempt, JoinError, node::Node, prefetch, roster};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -37,7 +37,7 @@ const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
 #[derive(Debug, thiserror::Error)]
 enum Break {
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] JoinError),
     #[error(transparent)]
     Incompatible(#[from] Incompatible),
     #[error(transparent)]
@@ -53,18 +53,18 @@ pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
         };
         tracing::info!(coordinator = coordinator.name, "joined the grid");
         let Err(why) = converse(&node, &endpoint, streams).await;
-        node.agenda.disconnect();
+        node.attempt_table.disconnect();
         if let Break::Refused(refusal) = why {
             break refusal;
         }
         tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
-        node.contact.send_modify(|contact| contact.offline = Some(why.to_string()));
+        node.session_state.send_modify(|session_state| session_state.offline = Some(why.to_string()));
         lost = Some(coordinator.peer.id);
         // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
         sleep(jitter(node.beat())).await;
     };
-    node.agenda.close();
-    node.contact.send_modify(|contact| contact.refusal = Some(refusal));
+    node.attempt_table.close();
+    node.session_state.send_modify(|session_state| session_state.refusal = Some(refusal));
 }
 
 fn jitter(most: Duration) -> Duration {
@@ -74,7 +74,11 @@ fn jitter(most: Duration) -> Duration {
 type Streams = (SendStream, BufReader<RecvStream>);
 
 /// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
-async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<(Member, Streams), Refusal> {
+async fn find(
+    node: &Node,
+    endpoint: &Endpoint,
+    lost: Option<NodeId>,
+) -> Result<(Member, Streams), JoinError> {
     // When a coordinator of a large fleet dies, the others are slow for a while. Hanging up on them makes it worse.
     let first_dial = if lost.is_some() { FIRST_DIAL.max(node.beat() * 2) } else { FIRST_DIAL };
     let mut round = 0;
@@ -92,11 +96,11 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
                 Err(Break::Lost(why)) => {
                     tracing::debug!(coordinator = coordinator.name, %why, "no session");
                     let why = format!("coordinator {}: {why}", coordinator.name);
-                    node.contact.send_modify(|contact| contact.offline = Some(why));
+                    node.session_state.send_modify(|session_state| session_state.offline = Some(why));
                 }
             }
         }
-        if node.office().is_none()
+        if node.notary_service().is_none()
             && let Some(newer) = Box::pin(roster::newer_from_relay(endpoint, &node.roster())).await
         {
             tracing::info!("the relay names other coordinators");
@@ -116,11 +120,12 @@ async fn find(node: &Node, endpoint: &Endpoint, lost: Option<NodeId>) -> Result<
 }
 
 fn note_incompatible(node: &Node, why: Incompatible) {
-    if node.contact.borrow().incompatible.as_ref() != Some(&why) {
+    if node.session_state.borrow().incompatible.as_ref() != Some(&why) {
         tracing::warn!("{why}. Waiting, and trying again from time to time");
     }
-    node.contact
-        .send_modify(|contact| (contact.offline, contact.incompatible) = (Some(why.to_string()), Some(why)));
+    node.session_state.send_modify(|session_state| {
+        (session_state.offline, session_state.incompatible) = (Some(why.to_string()), Some(why))
+    });
 }
 
 async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
@@ -140,7 +145,7 @@ async fn join(
     write_frame(&mut send, &ToCoordinator::Join(join)).await?;
     loop {
         match within(WELCOME_TIMEOUT, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await? {
-            ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+            ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
             ToRunner::Incompatible(why) => return Err(why.into()),
             ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| (send, receive)),
             _ => {}
@@ -151,13 +156,14 @@ async fn join(
 fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome) -> Result<(), Break> {
     let (expected, found) = (node.roster().first_key(), roster.first_key());
     if !roster.descends_from(expected) {
-        return Err(Refusal::WrongGrid { expected, found }.into());
+        return Err(JoinError::WrongGrid { expected, found }.into());
     }
     tracing::debug!(protocol, release = build.release, "welcomed");
     node.set_roster(*roster);
-    node.contact.send_modify(|contact| {
-        (contact.offline, contact.beat, contact.clock) = (None, beat, Some((time, Instant::now())));
-        (contact.incompatible, contact.coordinator) = (None, Some(build));
+    node.session_state.send_modify(|session_state| {
+        (session_state.offline, session_state.beat, session_state.clock) =
+            (None, beat, Some((time, Instant::now())));
+        (session_state.incompatible, session_state.coordinator) = (None, Some(build));
     });
     Ok(())
 }
@@ -170,7 +176,7 @@ async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Re
         loop {
             let silence_max = node.beat() * Welcome::BEATS_MISSED_MAX;
             let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
-            obey(node, endpoint, &outbox, message)?;
+            handle_message(node, endpoint, &outbox, message)?;
         }
     };
     tokio::select! {
@@ -180,50 +186,50 @@ async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Re
     }
 }
 
-fn obey(
+fn handle_message(
     node: &Arc<Node>,
     endpoint: &Endpoint,
     outbox: &mpsc::UnboundedSender<ToCoordinator>,
     message: ToRunner,
 ) -> Result<(), Break> {
     match message {
-        ToRunner::Refused(why) => return Err(Refusal::TurnedAway(why).into()),
+        ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => accept(node, welcome)?,
-        ToRunner::Beat(beat) => node.contact.send_modify(|contact| contact.beat = beat),
+        ToRunner::Beat(beat) => node.session_state.send_modify(|session_state| session_state.beat = beat),
         ToRunner::TakeInventory => {
             node.programs.clear();
-            node.agenda.take_inventory(endpoint.peer(), &node.shelf, outbox.clone());
+            node.attempt_table.take_inventory(endpoint.peer(), &node.output_store, outbox.clone());
         }
         ToRunner::Assign { assignment, ticket } => {
             let run =
-                |assignment, ticket, news| Attempt::new(node.clone(), assignment, ticket, news).see_through();
-            node.agenda.assign(*assignment, *ticket, run);
+                |assignment, ticket, news| Attempt::new(node.clone(), assignment, ticket, news).run_to_end();
+            node.attempt_table.assign(*assignment, *ticket, run);
         }
-        ToRunner::Sources { job, stage, sources } => node.agenda.tell(job, stage, &sources),
-        ToRunner::Renewed(ticket) => node.agenda.renew(*ticket),
-        ToRunner::Prefetch { prefetch, ticket } => node.agenda.prefetch(*ticket.clone(), || {
-            let stash = node.shelf.begin_prefetch(&prefetch);
-            prefetch::run(node.clone(), *prefetch, *ticket, stash)
+        ToRunner::Sources { job, stage, sources } => node.attempt_table.tell(job, stage, &sources),
+        ToRunner::Renewed(ticket) => node.attempt_table.renew(*ticket),
+        ToRunner::Prefetch { prefetch, ticket } => node.attempt_table.prefetch(*ticket.clone(), || {
+            let input_cache = node.output_store.begin_prefetch(&prefetch);
+            prefetch::run(node.clone(), *prefetch, *ticket, input_cache)
         }),
         ToRunner::End(attempt) => {
-            node.agenda.end(attempt);
-            node.shelf.end_prefetch(attempt);
+            node.attempt_table.end(attempt);
+            node.output_store.end_prefetch(attempt);
         }
         ToRunner::Forget(job) => {
-            node.agenda.forget(job);
+            node.attempt_table.forget(job);
             node.programs.forget(job);
-            node.shelf.forget(job);
-            node.office().inspect(|office| office.forget(job));
+            node.output_store.forget(job);
+            node.notary_service().inspect(|notary_service| notary_service.forget(job));
         }
         ToRunner::Discard { job, task } => {
-            if let Some(output) = node.shelf.get(job, task) {
-                node.shelf.discard(&output);
+            if let Some(output) = node.output_store.get(job, task) {
+                node.output_store.discard(&output);
                 // Deleting a large file blocks.
                 tokio::task::spawn_blocking(move || drop(output));
             }
         }
-        ToRunner::Released => node.contact.send_modify(|contact| contact.released = true),
+        ToRunner::Released => node.session_state.send_modify(|session_state| session_state.released = true),
     }
     Ok(())
 }

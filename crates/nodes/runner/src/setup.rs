@@ -7,36 +7,36 @@ use assay_net::{Endpoint, Limiter};
 use assay_program::Catalog;
 use assay_protocol::{Invitation, Member, Peer, Roster};
 
-use crate::Office;
+use crate::NotaryService;
 
-pub struct Setup {
+pub struct RunnerSetup {
     /// The endpoint's own key.
     pub key: SecretKey,
     pub endpoint: Endpoint,
     /// The runner owns `shelf` and `scratch` in here. It empties `scratch` when it starts.
     pub dir: PathBuf,
     pub catalog: Arc<dyn Catalog>,
-    pub role: Role,
+    pub role: RunnerRole,
     pub limits: Limits,
     /// All of a worker's bytes to and from peers pass these. A notary's do unless the peer is a notary too.
     pub up: Limiter,
     pub down: Limiter,
     #[cfg(feature = "lab")]
-    pub mischief: Option<Arc<dyn crate::Mischief>>,
+    pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
 }
 
-impl Setup {
+impl RunnerSetup {
     /// With the role's default limits, and no cap on the link.
     pub fn new(
         key: SecretKey,
         endpoint: Endpoint,
         dir: PathBuf,
         catalog: Arc<dyn Catalog>,
-        role: Role,
+        role: RunnerRole,
     ) -> Self {
         let limits = match role {
-            Role::Worker(_) => Limits::worker(),
-            Role::Notary { .. } => {
+            RunnerRole::Worker(_) => Limits::worker(),
+            RunnerRole::Notary { .. } => {
                 Limits::notary(std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
             }
         };
@@ -50,17 +50,17 @@ impl Setup {
             up: Limiter::default(),
             down: Limiter::default(),
             #[cfg(feature = "lab")]
-            mischief: None,
+            fault_hooks: None,
         }
     }
 }
 
-pub enum Role {
+pub enum RunnerRole {
     Worker(Invitation),
-    Notary { roster: Roster, office: Arc<dyn Office> },
+    Notary { roster: Roster, notary_service: Arc<dyn NotaryService> },
 }
 
-impl Role {
+impl RunnerRole {
     /// As much of the roster as is known before the first welcome.
     pub(crate) fn first_roster(&self) -> Roster {
         match self {

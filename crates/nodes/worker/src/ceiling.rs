@@ -3,7 +3,7 @@
 //! Tasks keep to their budgets by spilling, and this is for when one does not. A thread watches the resident size,
 //! which takes in everything: stacks, buffers, what the allocator wastes. A running thread cannot be stopped and its
 //! memory taken back, so at the ceiling the program starts afresh. To the grid that is an ordinary restart: nothing
-//! was signed, the shelf is offered again, and the tasks that were under way go to other machines.
+//! was signed, the output store is offered again, and the tasks that were under way go to other machines.
 
 use std::{
     env, io,

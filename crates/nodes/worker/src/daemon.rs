@@ -18,7 +18,7 @@ use std::{
 use anyhow::Context;
 use assay_program::Catalog;
 use assay_protocol::Invitation;
-use assay_runner::Status;
+use assay_runner::RunnerStatus;
 use jiff::{ZonedDateTime, civil::Date};
 use tokio::{
     sync::{Notify, watch},
@@ -312,14 +312,14 @@ impl Daemon {
         reasons.into_iter().find_map(|(applies, state)| applies.then_some(state))
     }
 
-    fn has_drained(&self, status: &Status, since: Instant) -> bool {
+    fn has_drained(&self, status: &RunnerStatus, since: Instant) -> bool {
         status.attempts.is_empty()
             || since.elapsed() >= self.options.patience
             || self.home.has(Note::PauseNow)
     }
 
     /// Catches up with the settings, the sensors and the worker's traffic.
-    fn observe(&mut self, worker: &Worker) -> anyhow::Result<(Status, Allowance)> {
+    fn observe(&mut self, worker: &Worker) -> anyhow::Result<(RunnerStatus, Allowance)> {
         self.follow_settings(Some(worker));
         self.sensors.sample(&self.settings);
         let status = worker.status();
@@ -362,11 +362,11 @@ impl Daemon {
         }
     }
 
-    fn publish(&mut self, state: State, status: Option<Status>) {
+    fn publish(&mut self, state: State, status: Option<RunnerStatus>) {
         self.send(Report::new(state, self.settings, self.usage.month(&self.settings, today()), status));
     }
 
-    fn publish_for(&mut self, worker: &Worker, state: State, status: Status) {
+    fn publish_for(&mut self, worker: &Worker, state: State, status: RunnerStatus) {
         let month = self.usage.month(&self.settings, today());
         let jobs = report::jobs_at_work(&status, &*self.catalog);
         self.send(Report {

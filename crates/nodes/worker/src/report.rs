@@ -6,7 +6,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_program::Catalog;
 use assay_protocol::{Credit, Duty};
-use assay_runner::{Activity, Status};
+use assay_runner::{RunnerStatus, RunningAttempt};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ pub struct Report {
     #[serde(default)]
     pub update: Option<String>,
     #[serde(flatten)]
-    pub status: Status,
+    pub status: RunnerStatus,
 }
 
 /// A job that the worker has tasks of, in words for a volunteer.
@@ -62,7 +62,7 @@ pub enum State {
     DataLow,
     DataCapReached,
     NeedsInvitation,
-    /// The grid has turned it away, or it could not start. [`Status::offline`] says why.
+    /// The grid has turned it away, or it could not start. [`RunnerStatus::offline`] says why.
     Blocked,
     Leaving,
     Stopped,
@@ -72,7 +72,7 @@ pub enum State {
 
 impl Report {
     /// A report without credit. A worker that is not connected has no `status`.
-    pub fn new(state: State, settings: Settings, month: Month, status: Option<Status>) -> Self {
+    pub fn new(state: State, settings: Settings, month: Month, status: Option<RunnerStatus>) -> Self {
         let status = status.unwrap_or_else(|| offline("it is not connected"));
         let summary = summarize(state, &settings, &month, &status);
         Self {
@@ -92,11 +92,11 @@ impl Report {
 }
 
 /// The status of a worker that is not connected, for this reason.
-pub fn offline(why: &str) -> Status {
-    Status { offline: Some(why.to_owned()), ..Status::default() }
+pub fn offline(why: &str) -> RunnerStatus {
+    RunnerStatus { offline: Some(why.to_owned()), ..RunnerStatus::default() }
 }
 
-fn summarize(state: State, settings: &Settings, month: &Month, status: &Status) -> String {
+fn summarize(state: State, settings: &Settings, month: &Month, status: &RunnerStatus) -> String {
     let why_offline = status.offline.as_deref();
     let reason = match (state, why_offline) {
         (State::Starting, _) => "Starting".into(),
@@ -197,16 +197,16 @@ impl Report {
 }
 
 /// What the worker has done since it connected.
-pub fn totals(status: &Status) -> String {
+pub fn totals(status: &RunnerStatus) -> String {
     let (sent, received) = (size(status.sent_bytes), size(status.received_bytes));
     format!("{} done, {sent} sent, {received} received", count(status.finished, "task"))
 }
 
 /// The attempts under way, job by job. Like ones share a line.
-pub fn jobs_at_work(status: &Status, catalog: &dyn Catalog) -> Vec<JobAtWork> {
+pub fn jobs_at_work(status: &RunnerStatus, catalog: &dyn Catalog) -> Vec<JobAtWork> {
     let mut attempts: Vec<_> = status.attempts.iter().collect();
     attempts.sort_by_key(|it| (it.job, it.task.stage, it.duty));
-    let job = |attempts: &[&Activity]| JobAtWork {
+    let job = |attempts: &[&RunningAttempt]| JobAtWork {
         id: attempts[0].job,
         name: None,
         purpose: catalog.purpose(&attempts[0].program).map(str::to_owned),
@@ -218,7 +218,7 @@ pub fn jobs_at_work(status: &Status, catalog: &dyn Catalog) -> Vec<JobAtWork> {
     attempts.chunk_by(|a, b| a.job == b.job).map(job).collect()
 }
 
-fn describe(alike: &[&Activity]) -> String {
+fn describe(alike: &[&RunningAttempt]) -> String {
     let verb = match alike[0].duty {
         Duty::Audit => "Double-checking",
         Duty::Restore => "Redoing",

@@ -13,7 +13,7 @@ use assay_commitment::{NodeId, SecretKey};
 use assay_net::{Asker, Endpoint, Wire};
 use assay_program::Catalog;
 use assay_protocol::Invitation;
-use assay_runner::{Limits, Role, Runner, Setup, Status};
+use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup, RunnerStatus};
 
 use crate::{KnownAnswer, Rate, SelfTestError, home::Home, settings::Settings};
 
@@ -34,7 +34,7 @@ pub struct Config {
     /// It joins only if it gets all of these right.
     pub known_answers: Vec<KnownAnswer>,
     #[cfg(feature = "lab")]
-    pub mischief: Option<Arc<dyn assay_runner::Mischief>>,
+    pub fault_hooks: Option<Arc<dyn assay_runner::FaultHooks>>,
 }
 
 impl Config {
@@ -51,7 +51,7 @@ impl Config {
             relay_only: false,
             known_answers: Vec::new(),
             #[cfg(feature = "lab")]
-            mischief: None,
+            fault_hooks: None,
         }
     }
 
@@ -98,13 +98,14 @@ impl Worker {
         }
         let endpoint = Endpoint::bind(&network, &key).await?;
 
-        let role = Role::Worker(config.invitation);
-        let mut setup = Setup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
+        let role = RunnerRole::Worker(config.invitation);
+        let mut setup = RunnerSetup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
         setup.limits = config.limits;
         let wire = endpoint.wire();
         (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
         #[cfg(feature = "lab")]
-        (setup.mischief = config.mischief.inspect(|mischief| mischief.started(&wire.up, &wire.down)));
+        (setup.fault_hooks =
+            config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&wire.up, &wire.down)));
         Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, wire })
     }
 
@@ -117,9 +118,9 @@ impl Worker {
     }
 
     /// The runner's status, but with all of the traffic, as the limits count it.
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> RunnerStatus {
         let (sent_bytes, received_bytes) = (self.wire.sent_bytes(), self.wire.received_bytes());
-        Status { sent_bytes, received_bytes, ..self.runner.status() }
+        RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
     /// For putting questions to the coordinators.

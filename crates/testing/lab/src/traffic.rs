@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use assay_commitment::NodeId;
 use assay_protocol::Ticket;
-use assay_runner::Direction;
+use assay_runner::TransferDirection;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,16 +101,16 @@ impl Meter {
         Ok(meter)
     }
 
-    pub fn count(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+    pub fn count(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
         let mut moved = self.moved.lock().unwrap();
         let stage = moved.stages.entry(ticket.task.stage).or_default();
-        stage.pieces_fetched += u64::from(direction == Direction::Fetched);
+        stage.pieces_fetched += u64::from(direction == TransferDirection::Fetched);
         match (direction, self.notaries.contains(&peer)) {
-            (Direction::Fetched, true) => stage.from_notaries += bytes,
-            (Direction::Fetched, false) => stage.between_workers += bytes,
-            (Direction::Served, true) => stage.to_notaries += bytes,
+            (TransferDirection::Fetched, true) => stage.from_notaries += bytes,
+            (TransferDirection::Fetched, false) => stage.between_workers += bytes,
+            (TransferDirection::Served, true) => stage.to_notaries += bytes,
             // The other worker counts these.
-            (Direction::Served, false) => {}
+            (TransferDirection::Served, false) => {}
         }
     }
 

@@ -16,7 +16,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_net::Limiter;
 use assay_program::Catalog;
 use assay_protocol::{Assignment, Duty, Report, Ticket};
-use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
+use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker, cli::Run};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -80,7 +80,7 @@ pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
         conduct.wants_to_leave().await;
         sleep(PARTING).await;
     };
-    let with_hooks = |plain| Config { mischief: config.mischief.clone(), ..plain };
+    let with_hooks = |plain| Config { fault_hooks: config.fault_hooks.clone(), ..plain };
     tokio::select! {
         (ended, sybils) = async { tokio::join!(args.run.serve(with_hooks, catalog.clone()), sybils) } => sybils.and(ended),
         () = leaves => Ok(()),
@@ -112,7 +112,7 @@ impl Args {
             glutton: self.glutton.clone(),
             congestion_note: Some(congestion_note(&config.dir)),
         };
-        Ok((Config { mischief: Some(Arc::new(hooks)), ..config }, conduct))
+        Ok((Config { fault_hooks: Some(Arc::new(hooks)), ..config }, conduct))
     }
 
     /// Leaves the grid whenever it has had work and is idle, and joins again at once with the same key and disk.
@@ -123,7 +123,7 @@ impl Args {
         catalog: &Arc<dyn Catalog>,
     ) -> Result<()> {
         loop {
-            let config = Config { mischief: first.mischief.clone(), ..self.run.config()? };
+            let config = Config { fault_hooks: first.fault_hooks.clone(), ..self.run.config()? };
             let worker = Worker::start(config, catalog.clone()).await?;
             let rested = async {
                 while !(worker.status().attempts.is_empty() && conduct.has_rested(REST_BEFORE_RECONNECTING)) {
@@ -158,7 +158,7 @@ impl Args {
 }
 
 #[async_trait]
-impl Mischief for Hooks {
+impl FaultHooks for Hooks {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let is_held = || self.audit_hold.as_ref().is_some_and(|file| file.exists());
         while attempt.assignment().duty == Duty::Audit && is_held() {
@@ -171,8 +171,8 @@ impl Mischief for Hooks {
         self.conduct.as_ref()?.perform(attempt).await
     }
 
-    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
-        self.conduct.as_ref().map_or(Serving::Honest, |conduct| conduct.serve(job, task, piece))
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> ServingBehaviour {
+        self.conduct.as_ref().map_or(ServingBehaviour::Honest, |conduct| conduct.serve(job, task, piece))
     }
 
     fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
@@ -192,7 +192,7 @@ impl Mischief for Hooks {
         });
     }
 
-    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
         self.meter.iter().for_each(|meter| meter.count(ticket, peer, direction, bytes));
     }
 

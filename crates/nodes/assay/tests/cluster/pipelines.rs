@@ -20,15 +20,15 @@ impl Words {
         Self::with("")
     }
 
-    /// With `mischief` at the start of the `merge` kernel, which is given little fuel and room.
-    fn with(mischief: &str) -> Self {
+    /// With `fault` at the start of the `merge` kernel, which is given little fuel and room.
+    fn with(fault: &str) -> Self {
         let words = Self(tempfile::tempdir().unwrap());
         let copy = |name: &str, after: &str, more: &str| {
             let original = fs::read_to_string(Path::new(EXAMPLE).join(name)).unwrap();
             assert!(original.contains(after));
             fs::write(words.path(name), original.replace(after, &format!("{after}{more}"))).unwrap();
         };
-        copy("words.c", "KERNEL(merge) {", mischief);
+        copy("words.c", "KERNEL(merge) {", fault);
         copy("words.toml", "name = \"merge\"", "\nfuel = 500_000_000\noutput_mib = 4");
         Command::new(BUILD).arg(words.path("words.c")).succeed().unwrap();
         fs::write(words.path("text"), include_str!("../../../../../Cargo.lock").repeat(4)).unwrap();
@@ -131,13 +131,13 @@ fn the_price_is_told_first_and_the_receipt_states_the_terms() {
 #[test]
 fn a_module_that_traps_loops_or_floods_fails_its_job_and_convicts_nobody() {
     let cluster = cluster("--workers 6");
-    for (mischief, reason) in [
+    for (fault, reason) in [
         ("if (task == 2) __builtin_trap();", "trapped"),
         ("for (volatile int ever = 1; ever;) {}", "fuel"),
         ("for (;;) assay_write(0, table, 65536);", "wrote over 4194304 bytes"),
         ("__builtin_wasm_memory_grow(0, 60000);", "memory"),
     ] {
-        let words = Words::with(mischief);
+        let words = Words::with(fault);
         let failure = cluster.wait(cluster.submit(words.args("")).unwrap()).unwrap().failure.unwrap();
         assert!(failure.contains("stage \"merge\"") && failure.contains(reason), "{failure}");
     }

@@ -192,12 +192,12 @@ fn a_seal_that_accepts_a_lie_fails_its_job_once_an_audit_finds_the_lie() {
 fn a_hostile_seal_fails_only_its_own_job_convicts_nobody_and_tells_nothing() {
     let cluster = cluster("--workers 3");
     let tell = "char told[] = \"SECRES\"; ++*(volatile char *)&told[5]; assay_log(told, 6);";
-    for (function, mischief) in [
+    for (function, fault) in [
         (RANK_TALLY, "assay_reject(told, 6);"),
         (RANK_TALLY, "for (volatile int ever = 1; ever;) {}"),
         ("IMPLIES(sum_by_key) {", "assay_item(0, told, 6, 1);"),
     ] {
-        let words = Words::with(&[(function, &format!("{function} {tell} {mischief}"))]);
+        let words = Words::with(&[(function, &format!("{function} {tell} {fault}"))]);
         assert!(words.flaw().unwrap().contains("SECRET"), "its author is told");
         let status = words.run(&cluster);
         let failure = status.failure.unwrap();

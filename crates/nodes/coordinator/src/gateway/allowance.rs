@@ -16,7 +16,7 @@ use tokio::time::Instant;
 /// A message costs at most 0.1 ms, so 500 flooding workers cost the grid at most 2.5 cores. An honest runner's progress
 /// reports take at most 20 of these, and usually one in two beats.
 const MESSAGES_PER_SECOND: f64 = 50.0;
-/// What a quiet worker saves up: enough to report a shelf full of evictions.
+/// What a quiet worker saves up: enough to report an output store full of evictions.
 const SAVINGS_MAX: f64 = 2000.0;
 /// An answer, with a progress report and an eviction to spare.
 const MESSAGES_PER_ASSIGNMENT: f64 = 3.0;

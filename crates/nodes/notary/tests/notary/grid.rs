@@ -21,7 +21,7 @@ use assay_protocol::{
     Access, Answer, Assignment, AttemptId, Duty, Finding, JobState, Member, Pass, Peer, Report, Roster,
     Saved, Source, Table, ToRunner,
 };
-use assay_runner::{Role, Runner, Setup};
+use assay_runner::{Runner, RunnerRole, RunnerSetup};
 use assay_store::Kind;
 use reqwest::{Method, RequestBuilder};
 use tempfile::TempDir;
@@ -149,9 +149,10 @@ impl Grid {
         let key = new_key();
         let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
         let (peer, dir) = (endpoint.peer(), self.dir.path().join(key.id().to_string()));
-        let role = Role::Worker(self.configs[0].roster.invitation(Hash([0; 32])));
-        self.workers
-            .push(Runner::start(Setup::new(key, endpoint, dir, Arc::new(Toy(lie)), role)).await.unwrap());
+        let role = RunnerRole::Worker(self.configs[0].roster.invitation(Hash([0; 32])));
+        self.workers.push(
+            Runner::start(RunnerSetup::new(key, endpoint, dir, Arc::new(Toy(lie)), role)).await.unwrap(),
+        );
         peer
     }
 

@@ -82,7 +82,7 @@ enum Event {
 
 impl<'a> Download<'a> {
     pub fn new(fetcher: Fetcher<'a>, slots: usize, reporting: Reporting) -> Self {
-        let own = fetcher.errand.node.key.id();
+        let own = fetcher.client.node.key.id();
         let seed = u64::from_le_bytes(*own.as_bytes().first_chunk().expect("an id is 32 bytes"));
         let (event_sender, events) = mpsc::unbounded_channel();
         Self {
@@ -139,7 +139,7 @@ impl<'a> Download<'a> {
 
     /// Does what the plan asks for, and waits for something to happen. Cancel-safe.
     pub async fn advance(&mut self) -> io::Result<()> {
-        let node = self.fetcher.errand.node;
+        let node = self.fetcher.client.node;
         let downlink = &node.peers.metered.down;
         let held_until = loop {
             let (now, load) = (self.now(), downlink.load());
@@ -179,31 +179,31 @@ impl<'a> Download<'a> {
     }
 
     fn now(&self) -> Duration {
-        self.fetcher.errand.node.started.elapsed()
+        self.fetcher.client.node.started.elapsed()
     }
 
     fn at_hand(&self, Want { place, name }: Want) -> Option<Piece> {
-        let Fetcher { errand, stash } = self.fetcher;
+        let Fetcher { client, input_cache } = self.fetcher;
         if name.bytes == 0 && name == PieceRef::of(&[]) {
             return Some(Piece::from_bytes(Vec::new()));
         }
-        stash.get(name).or_else(|| {
-            let (shelf, job) = (&errand.node.shelf, errand.ticket.body.job);
+        input_cache.get(name).or_else(|| {
+            let (output_store, job) = (&client.node.output_store, client.ticket.body.job);
             let (task, index) = match place {
                 Place::Output { task, piece } => (task, piece),
                 Place::Input(kind) => {
-                    return stash.borrow_prefetched(shelf.prefetched(job, kind, name)?, name);
+                    return input_cache.borrow_prefetched(output_store.prefetched(job, kind, name)?, name);
                 }
             };
-            let output = shelf.get(job, task)?;
+            let output = output_store.get(job, task)?;
             let piece = output.ready(index).filter(|piece| piece.name() == name)?.clone();
-            stash.borrow_from(output, piece.clone());
+            input_cache.borrow_from(output, piece.clone());
             Some(piece)
         })
     }
 
     fn rank(&self, want: Want, holders: &[Peer]) -> Vec<Holder<NodeId>> {
-        let node = self.fetcher.errand.node;
+        let node = self.fetcher.client.node;
         let roster = node.roster();
         let prefers_notaries =
             want.name.bytes < DIAL_BYTES || holders.first().is_some_and(|first| roster.is_notary(first.id));
@@ -240,10 +240,10 @@ impl<'a> Download<'a> {
         let want = |&slot: &u32| self.wants[slot as usize].expect("the plan asks only for what was listed");
         let wants: Vec<_> = slots.iter().map(want).collect();
         let slots = slots.into_iter().zip(wants.iter().map(|want| want.name)).collect();
-        let (Fetcher { errand, stash }, peer) = (self.fetcher, self.peers[&holder].clone());
-        if holder != errand.node.key.id() {
+        let (Fetcher { client, input_cache }, peer) = (self.fetcher, self.peers[&holder].clone());
+        if holder != client.node.key.id() {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
-            let link = errand.node.link_with(holder);
+            let link = client.node.link_with(holder);
             link.down.charge_request(self.now(), bytes);
             self.unpaid = link.up.is_deep_in_debt().then_some(holder);
         }
@@ -251,7 +251,9 @@ impl<'a> Download<'a> {
         self.next_request_id += 1;
         let (pull, handle) = abortable(async move {
             let send = |event| drop(events.send((holder, id, event)));
-            send(Event::Ended(errand.pull(&peer, &wants, stash, |event| send(Event::Pull(event))).await));
+            send(Event::Ended(
+                client.pull(&peer, &wants, input_cache, |event| send(Event::Pull(event))).await,
+            ));
         });
         self.pulls.push(pull.map(drop).boxed());
         let sent = self.now();
@@ -294,7 +296,7 @@ impl<'a> Download<'a> {
                 let (slot, name) = request.slots[at];
                 request.arriving = None;
                 let is_wanted = self.wants[slot as usize].is_some_and(|want| want.name == name);
-                if is_wanted && let Some(piece) = self.fetcher.stash.get(name) {
+                if is_wanted && let Some(piece) = self.fetcher.input_cache.get(name) {
                     self.plan.arrived(now, holder, slot);
                     self.fill(slot, piece);
                 }
@@ -324,7 +326,7 @@ impl<'a> Download<'a> {
     }
 
     fn doubt(&self, holder: NodeId) {
-        let node = self.fetcher.errand.node;
+        let node = self.fetcher.client.node;
         if node.roster().is_notary(holder) {
             node.peers.doubt(holder);
         }
@@ -342,6 +344,6 @@ impl<'a> Download<'a> {
             }
         };
         let update = |missing: &mut Missing| missing.set_bytes(source, missing_bytes, bytes);
-        self.fetcher.errand.node.agenda.note_progress(self.fetcher.errand.ticket.body.attempt, update);
+        self.fetcher.client.node.attempt_table.note_progress(self.fetcher.client.ticket.body.attempt, update);
     }
 }

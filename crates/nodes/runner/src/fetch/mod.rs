@@ -18,12 +18,12 @@ pub use self::sources::Sources;
 use self::{
     download::{Download, Reporting},
     names::Names,
-    sources::Lead,
+    sources::SourceRef,
 };
 use crate::{
-    Fetched, Input, Inputs,
-    peer::{Errand, Place, Want},
-    shelf::Stash,
+    FetchedOutput, TaskInputs, UploadKind,
+    output_store::InputCache,
+    peer::{PeerClient, Place, Want},
 };
 
 /// How many input parts a notary reads from the store at once, for a run of its own.
@@ -31,27 +31,27 @@ const STORE_READS_MAX: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Fetcher<'a> {
-    pub errand: Errand<'a>,
-    pub stash: &'a Stash,
+    pub client: PeerClient<'a>,
+    pub input_cache: &'a InputCache,
 }
 
 impl Fetcher<'_> {
-    pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<Inputs> {
-        let pieces = match self.errand.ticket.body.fetched_stage() {
+    pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<TaskInputs> {
+        let pieces = match self.client.ticket.body.fetched_stage() {
             Some(stage) => self.produced(stage, reads.piece, sources).await?,
             None => {
-                let part = |source: &Option<Lead>| {
+                let part = |source: &Option<SourceRef>| {
                     let source = source.as_ref()?;
                     Some((*source.table.as_ref()?.0.first()?, source.holders.clone()))
                 };
                 let parts: Option<Vec<_>> = sources.known().iter().map(part).collect();
                 let parts =
                     parts.ok_or_else(|| io::Error::other("the assignment does not name every part"))?;
-                self.uploaded(Input::Part, parts).await?
+                self.uploaded(UploadKind::Part, parts).await?
             }
         };
         // No news is taken in between the last piece and this, so the manifest pins exactly what was fetched.
-        Ok(Inputs { pieces: pieces.into(), manifest: sources.manifest().await })
+        Ok(TaskInputs { pieces: pieces.into(), manifest: sources.manifest().await })
     }
 
     /// Each large attachment is asked of another of the `holders` first, so that their uplinks add up.
@@ -60,24 +60,24 @@ impl Fetcher<'_> {
             let count = if is_shared_attachment(&name) { holders.len() } else { 0 };
             (name, holders.iter().cycle().skip(at).take(count).cloned().collect())
         };
-        self.uploaded(Input::Attachment, names.iter().enumerate().map(with_holders).collect()).await
+        self.uploaded(UploadKind::Attachment, names.iter().enumerate().map(with_holders).collect()).await
     }
 
     /// The same piece of every source.
     async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
         let places = sources.known().len();
         let mut download = Download::new(self, places, Reporting::BySlot);
-        let mut names = Names::new(self.errand, stage, piece, places);
+        let mut names = Names::new(self.client, stage, piece, places);
         let mut changed: Vec<_> = (0..places).collect();
         loop {
             for place in changed.drain(..).chain(sources.catch_up()) {
-                let Some(lead) = &sources.known()[place] else { continue };
-                let task = TaskId::new(stage, lead.index);
-                match names.look_up(place, lead)? {
+                let Some(source) = &sources.known()[place] else { continue };
+                let task = TaskId::new(stage, source.index);
+                match names.look_up(place, source)? {
                     Some(name) => download.want(
                         place,
                         Want { place: Place::Output { task, piece }, name },
-                        &lead.holders,
+                        &source.holders,
                     ),
                     None => download.forget(place),
                 }
@@ -99,27 +99,27 @@ impl Fetcher<'_> {
         task: TaskId,
         choose: impl Fn(&PieceTable) -> Vec<u32>,
         sources: &mut Sources,
-    ) -> io::Result<Fetched> {
+    ) -> io::Result<FetchedOutput> {
         loop {
             sources.manifest().await;
-            let lead = sources.known()[0].clone().expect("the source was waited for");
-            let table = self.table(task, &lead).await?;
+            let source = sources.known()[0].clone().expect("the source was waited for");
+            let table = self.table(task, &source).await?;
             let places = choose(&table);
             let want =
                 |&piece: &u32| Want { place: Place::Output { task, piece }, name: table.0[piece as usize] };
             let wants: Vec<_> = places.iter().map(want).collect();
-            if let Some(pieces) = self.under_root(lead.root, &wants, sources).await? {
-                return Ok(Fetched { root: lead.root, table, places, pieces });
+            if let Some(pieces) = self.under_root(source.root, &wants, sources).await? {
+                return Ok(FetchedOutput { root: source.root, table, places, pieces });
             }
         }
     }
 
     async fn table(self, task: TaskId, source: &Source) -> io::Result<Arc<PieceTable>> {
-        let own = self.errand.node.shelf.get(self.errand.ticket.body.job, task);
+        let own = self.client.node.output_store.get(self.client.ticket.body.job, task);
         match (&source.table, own.filter(|output| output.root() == source.root)) {
             (Some(table), _) => Ok(Arc::new(table.clone())),
             (None, Some(output)) => Ok(output.table().clone()),
-            (None, None) => self.errand.table(source.root).await,
+            (None, None) => self.client.table(source.root).await,
         }
     }
 
@@ -132,14 +132,14 @@ impl Fetcher<'_> {
     ) -> io::Result<Option<Vec<Piece>>> {
         let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
         let mut download = Download::new(self, wants.len(), Reporting::Together { bytes });
-        self.errand
+        self.client
             .node
-            .agenda
-            .note_progress(self.errand.ticket.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
+            .attempt_table
+            .note_progress(self.client.ticket.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
         sources.catch_up();
-        while let Some(lead) = sources.known()[0].clone().filter(|lead| lead.root == root) {
+        while let Some(source) = sources.known()[0].clone().filter(|source| source.root == root) {
             for (place, &want) in wants.iter().enumerate() {
-                download.want(place, want, &lead.holders);
+                download.want(place, want, &source.holders);
             }
             loop {
                 if download.is_complete() {
@@ -155,10 +155,14 @@ impl Fetcher<'_> {
     }
 
     /// What the client uploaded, each with the volunteers that probably have it. Any notary is the last resort.
-    pub async fn uploaded(self, kind: Input, inputs: Vec<(PieceRef, Vec<Peer>)>) -> io::Result<Vec<Piece>> {
-        let (node, job) = (self.errand.node, self.errand.ticket.body.job);
-        if let Some(office) = node.office() {
-            let reads = stream::iter(inputs).map(|(name, _)| office.input(job, kind, name));
+    pub async fn uploaded(
+        self,
+        kind: UploadKind,
+        inputs: Vec<(PieceRef, Vec<Peer>)>,
+    ) -> io::Result<Vec<Piece>> {
+        let (node, job) = (self.client.node, self.client.ticket.body.job);
+        if let Some(notary_service) = node.notary_service() {
+            let reads = stream::iter(inputs).map(|(name, _)| notary_service.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
         let mut download = Download::new(self, inputs.len(), Reporting::Silent);

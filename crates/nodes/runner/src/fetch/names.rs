@@ -1,6 +1,6 @@
 //! From a source's root to the name of the one piece that a task reads of it.
 //!
-//! The name comes from the ledger's own copy of the table, from our shelf, or from a notary. It never comes from
+//! The name comes from the ledger's own copy of the table, from our output store, or from a notary. It never comes from
 //! the holder, who could otherwise show each consumer a different table.
 
 use std::{
@@ -13,7 +13,7 @@ use assay_dataflow::TaskId;
 use assay_protocol::Source;
 use futures::{FutureExt, future::BoxFuture};
 
-use crate::peer::{BATCH_MAX, Errand};
+use crate::peer::{BATCH_MAX, PeerClient};
 
 /// While mappers are still finishing one by one, a reducer asks about them at most this often. For 2,000
 /// reducers that is 8,000 queries a second, shared among the notaries.
@@ -22,7 +22,7 @@ const QUERY_GAP: Duration = Duration::from_millis(250);
 type Column = (Vec<(usize, Root)>, io::Result<Vec<PieceRef>>);
 
 pub struct Names<'a> {
-    errand: Errand<'a>,
+    client: PeerClient<'a>,
     stage: u8,
     piece: u32,
     /// For each place, the root last heard of, and the name once it is known.
@@ -34,9 +34,9 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    pub fn new(errand: Errand<'a>, stage: u8, piece: u32, places: usize) -> Self {
+    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, places: usize) -> Self {
         let (unasked, query, last_query) = Default::default();
-        Self { errand, stage, piece, rows: vec![None; places], unheard: places, unasked, query, last_query }
+        Self { client, stage, piece, rows: vec![None; places], unheard: places, unasked, query, last_query }
     }
 
     /// `None` if a notary has to be asked. [`learn`](Self::learn) then says when to look again.
@@ -46,8 +46,11 @@ impl<'a> Names<'a> {
             Some(_) => {}
             None => self.unheard -= 1,
         }
-        let own =
-            self.errand.node.shelf.get(self.errand.ticket.body.job, TaskId::new(self.stage, source.index));
+        let own = self
+            .client
+            .node
+            .output_store
+            .get(self.client.ticket.body.job, TaskId::new(self.stage, source.index));
         let own = own.filter(|output| output.root() == source.root);
         let table = source.table.as_ref().or(own.as_ref().map(|output| &**output.table()));
         let name = table
@@ -73,7 +76,7 @@ impl<'a> Names<'a> {
                 }
                 self.last_query = Some(Instant::now());
                 let asked = self.unasked.split_off(self.unasked.len().saturating_sub(BATCH_MAX));
-                let column = self.errand.column(self.piece, asked.iter().map(|&(_, root)| root).collect());
+                let column = self.client.column(self.piece, asked.iter().map(|&(_, root)| root).collect());
                 self.query.insert(column.map(|names| (asked, names)).boxed())
             }
         };

@@ -11,12 +11,12 @@ use tokio::sync::mpsc;
 
 /// One source in a message that all of a runner's attempts share.
 #[derive(Clone)]
-pub struct Lead {
+pub struct SourceRef {
     news: Arc<Vec<Source>>,
     at: usize,
 }
 
-impl Deref for Lead {
+impl Deref for SourceRef {
     type Target = Source;
 
     fn deref(&self) -> &Source {
@@ -26,7 +26,7 @@ impl Deref for Lead {
 
 pub struct Sources {
     indexes: Range<u32>,
-    known: Vec<Option<Lead>>,
+    known: Vec<Option<SourceRef>>,
     news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
 }
 
@@ -41,7 +41,7 @@ impl Sources {
     }
 
     /// In their producers' order.
-    pub fn known(&self) -> &[Option<Lead>] {
+    pub fn known(&self) -> &[Option<SourceRef>] {
         &self.known
     }
 
@@ -74,7 +74,7 @@ impl Sources {
         let ours = news.iter().enumerate().filter(|(_, source)| self.indexes.contains(&source.index));
         let note = |(at, source): (usize, &Source)| {
             let place = (source.index - self.indexes.start) as usize;
-            self.known[place] = Some(Lead { news: news.clone(), at });
+            self.known[place] = Some(SourceRef { news: news.clone(), at });
             place
         };
         ours.map(note).collect()

@@ -2,11 +2,11 @@
 //!
 //! Every connection has a little memory of its own, which is enough to answer an ordinary request two chunks at a
 //! time. So whatever others do, a reader is served. All beyond that is borrowed from one pool, and a loan for a write
-//! goes into QUIC with the bytes ([`outflow`](super::outflow)).
+//! goes into QUIC with the bytes ([`send_buffer`](super::send_buffer)).
 //!
 //! Half of the pool is lent for the asking. After that, a connection may borrow for writes only as much as it has
 //! lately repaid, so those who read go on at full speed, and a slow line builds no long queue. If the pool runs short
-//! even so, [`callers`](super::callers) cuts off those who sit on old loans.
+//! even so, [`connections`](super::connections) cuts off those who sit on old loans.
 
 use std::{
     collections::BTreeMap,

@@ -5,12 +5,12 @@
 //! then its bao encoding. That byte is all that a small piece costs. A holder that cannot begin soon first sends one
 //! byte to say that the request is queued. The queries that only notaries answer come back as one frame.
 
-mod attend;
+mod accept;
 mod budget;
-mod callers;
+mod connections;
 mod notaries;
-mod outflow;
 mod pull;
+mod send_buffer;
 mod serve;
 #[cfg(feature = "lab")]
 mod trickle;
@@ -24,10 +24,10 @@ use assay_protocol::Ticket;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    attend::serve,
+    accept::serve,
     pull::{PullError, PullEvent},
 };
-use crate::{Input, node::Node};
+use crate::{UploadKind, node::Node};
 
 pub const ALPN: &[u8] = b"assay/peer";
 
@@ -67,20 +67,20 @@ pub struct Want {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
     Output { task: TaskId, piece: u32 },
-    Input(Input),
+    Input(UploadKind),
 }
 
 /// A runner acting on one ticket.
 #[derive(Clone, Copy)]
-pub struct Errand<'a> {
+pub struct PeerClient<'a> {
     pub node: &'a Node,
     pub ticket: &'a Signed<Ticket>,
 }
 
-impl Errand<'_> {
+impl PeerClient<'_> {
     /// A whole request: the attempt's latest ticket, and then these frames.
     fn with_ticket(self, frames: &[u8]) -> Vec<u8> {
-        let latest = self.node.agenda.ticket(self.ticket.body.attempt);
+        let latest = self.node.attempt_table.ticket(self.ticket.body.attempt);
         [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat()
     }
 }

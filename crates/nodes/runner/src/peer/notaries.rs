@@ -1,4 +1,4 @@
-//! Questions that any notary can answer. A notary puts them to its own office.
+//! Questions that any notary can answer. A notary puts them to its own notary service.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::{Errand, Query, TABLE_BYTES_MAX};
-use crate::Office;
+use super::{PeerClient, Query, TABLE_BYTES_MAX};
+use crate::NotaryService;
 
 /// The time given to each notary is short at first, to get past a dead one, and doubles every round.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
@@ -21,26 +21,26 @@ const ROUNDS: u32 = 6;
 /// Tables that a notary has not seen yet come from another's disk, so several are read at once.
 const TABLES_AT_ONCE: usize = 16;
 
-impl Errand<'_> {
+impl PeerClient<'_> {
     /// The name of this piece in each of these tables.
     pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
-        match self.node.office() {
-            Some(office) => column(office, self.ticket.body.job, piece, roots).await,
+        match self.node.notary_service() {
+            Some(notary_service) => column(notary_service, self.ticket.body.job, piece, roots).await,
             None => self.ask(&encode_frame(&Query::Column { piece, roots })).await,
         }
     }
 
     pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
-        let table: Arc<PieceTable> = match self.node.office() {
-            Some(office) => office.table(self.ticket.body.job, root).await?,
+        let table: Arc<PieceTable> = match self.node.notary_service() {
+            Some(notary_service) => notary_service.table(self.ticket.body.job, root).await?,
             None => self.ask(&encode_frame(&Query::Table(root))).await?,
         };
         if table.root() == root { Ok(table) } else { Err(io::Error::other("a notary gave the wrong table")) }
     }
 
     pub async fn deposit(self, table: &PieceTable, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
-        match self.node.office() {
-            Some(office) => office.deposit(&self.ticket.body, table.clone(), replaces).await,
+        match self.node.notary_service() {
+            Some(notary_service) => notary_service.deposit(&self.ticket.body, table.clone(), replaces).await,
             None => {
                 self.ask(&[encode_frame(&Query::Deposit { replaces }), encode_frame(table)].concat()).await
             }
@@ -100,13 +100,13 @@ impl Errand<'_> {
 }
 
 pub(super) async fn column(
-    office: &dyn Office,
+    notary_service: &dyn NotaryService,
     job: JobId,
     piece: u32,
     roots: Vec<Root>,
 ) -> io::Result<Vec<PieceRef>> {
     let row = |root| async move {
-        let table = office.table(job, root).await?;
+        let table = notary_service.table(job, root).await?;
         table
             .0
             .get(piece as usize)

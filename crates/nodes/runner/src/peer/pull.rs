@@ -9,8 +9,8 @@ use assay_commitment::Mismatch;
 use assay_net::{Connection, Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
 
-use super::{Errand, PIECE_FOLLOWS, Place, Query, REQUEST_QUEUED, Want};
-use crate::{links::Share, shelf::Stash};
+use super::{PIECE_FOLLOWS, PeerClient, Place, Query, REQUEST_QUEUED, Want};
+use crate::{links::Share, output_store::InputCache};
 
 const READ_BYTES_MAX: usize = 128 << 10;
 
@@ -37,21 +37,21 @@ pub enum PullEvent {
     Queued,
     /// About this many bytes of a piece are here.
     Receiving { at: usize, bytes: u64 },
-    /// A piece is in the stash.
+    /// A piece is in the input cache.
     Arrived { at: usize },
 }
 
-impl Errand<'_> {
-    /// Puts each piece in the stash as it arrives, so those before a failure are not lost.
+impl PeerClient<'_> {
+    /// Puts each piece in the input cache as it arrives, so those before a failure are not lost.
     pub async fn pull(
         self,
         holder: &Peer,
         wants: &[Want],
-        stash: &Stash,
+        input_cache: &InputCache,
         tell: impl Fn(PullEvent) + Sync,
     ) -> Result<(), PullError> {
         if holder.id == self.node.key.id() {
-            return self.take_from_shelf(wants, stash, tell).await;
+            return self.take_from_own_outputs(wants, input_cache, tell).await;
         }
         let link = self.node.link_with(holder.id);
         // Paying first paces our dials too, since each turn at the limiter repays some of their cost.
@@ -70,7 +70,7 @@ impl Errand<'_> {
             buffer[0] = status;
             let share = link.down.share();
             let mut reply = Reply { connection: &connection, stream, share, buffer, start: 0, end: 1 };
-            self.receive(holder, wants, &mut reply, stash, &tell).await
+            self.receive(holder, wants, &mut reply, input_cache, &tell).await
         };
         // A holder that has restarted ignores its old connections.
         pulled.await.inspect_err(|error| {
@@ -85,7 +85,7 @@ impl Errand<'_> {
         holder: &Peer,
         wants: &[Want],
         reply: &mut Reply<'_>,
-        stash: &Stash,
+        input_cache: &InputCache,
         tell: &(impl Fn(PullEvent) + Sync),
     ) -> Result<(), PullError> {
         let mut outcome = Ok(());
@@ -95,7 +95,7 @@ impl Errand<'_> {
                 continue;
             }
             let (mut decoder, backing) =
-                stash.expect(&self.node.shelf, want.name).map_err(PullError::Local)?;
+                input_cache.expect(&self.node.output_store, want.name).map_err(PullError::Local)?;
             let blame =
                 |error| if Mismatch::caused(&error) { PullError::Forged } else { PullError::Local(error) };
             let mut bytes = 0;
@@ -111,29 +111,34 @@ impl Errand<'_> {
                 tell(PullEvent::Receiving { at, bytes: bytes.min(want.name.bytes) });
                 reply.refill().await?;
             };
-            stash.insert(piece, backing);
+            input_cache.insert(piece, backing);
             tell(PullEvent::Arrived { at });
             tracing::trace!(holder = ?holder.id, piece = ?want.place, "fetched");
             #[cfg(feature = "lab")]
-            if let Some(mischief) = &self.node.mischief {
-                mischief.moved(&self.ticket.body, holder.id, crate::Direction::Fetched, want.name.bytes);
+            if let Some(fault_hooks) = &self.node.fault_hooks {
+                fault_hooks.moved(
+                    &self.ticket.body,
+                    holder.id,
+                    crate::TransferDirection::Fetched,
+                    want.name.bytes,
+                );
             }
         }
         outcome
     }
 
-    async fn take_from_shelf(
+    async fn take_from_own_outputs(
         self,
         wants: &[Want],
-        stash: &Stash,
+        input_cache: &InputCache,
         tell: impl Fn(PullEvent),
     ) -> Result<(), PullError> {
         let mut outcome = Ok(());
         for (at, want) in wants.iter().enumerate() {
             let Place::Output { task, piece } = want.place else { return Err(PullError::Missing) };
-            match self.node.shelved(self.ticket.body.job, task, piece, want.name).await {
+            match self.node.held_piece(self.ticket.body.job, task, piece, want.name).await {
                 Some((output, piece)) => {
-                    stash.borrow_from(output, piece);
+                    input_cache.borrow_from(output, piece);
                     tell(PullEvent::Arrived { at });
                 }
                 None => outcome = Err(PullError::Missing),

@@ -15,11 +15,10 @@ use super::{
     BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, REQUEST_QUEUED, TABLE_BYTES_MAX,
     Want,
     budget::{Account, Loan, WRITE_BYTES_MIN},
-    notaries,
-    outflow::{Draft, Outflow},
-    refusal,
+    notaries, refusal,
+    send_buffer::{Draft, SendBuffer},
 };
-use crate::{Input, Office, Output, links::Reply, node::Node};
+use crate::{HeldOutput, NotaryService, UploadKind, links::Reply, node::Node};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -39,12 +38,12 @@ pub(super) struct Request {
 }
 
 /// A piece, with the output that it is part of.
-type Found = (Option<Arc<Output>>, Piece);
+type Found = (Option<Arc<HeldOutput>>, Piece);
 
 impl Request {
     pub async fn answer(
         self,
-        mut send: Outflow,
+        mut send: SendBuffer,
         mut receive: RecvStream,
         deposits: Arc<Semaphore>,
         _room: Loan,
@@ -87,7 +86,7 @@ impl Request {
         Ok((decode(&frame)?, room))
     }
 
-    async fn reply(&self, send: &mut Outflow, answer: io::Result<impl Serialize>) -> Result<(), Error> {
+    async fn reply(&self, send: &mut SendBuffer, answer: io::Result<impl Serialize>) -> Result<(), Error> {
         let answer = answer.map_err(|error| error.to_string());
         let bytes = postcard::serialize_with_flavor(&answer, Size::default())?;
         let _room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
@@ -102,39 +101,39 @@ impl Request {
         self.is_notary
             || match (place, &ticket.grant) {
                 (Place::Output { task, piece }, _) => ticket.allows(task, piece),
-                (Place::Input(Input::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
-                (Place::Input(Input::Attachment), Grant::Prefetch(item)) => {
+                (Place::Input(UploadKind::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
+                (Place::Input(UploadKind::Attachment), Grant::Prefetch(item)) => {
                     *item == PrefetchItem::Attachments
                 }
-                (Place::Input(Input::Part), _) => ticket.fetched_stage().is_none(),
-                (Place::Input(Input::Attachment), _) => ticket.duty.runs_kernel(),
+                (Place::Input(UploadKind::Part), _) => ticket.fetched_stage().is_none(),
+                (Place::Input(UploadKind::Attachment), _) => ticket.duty.runs_kernel(),
             }
     }
 
     /// A worker has what it has prefetched, the attachments of the programs that it runs, and the parts of the tasks that
     /// it has run. Of the last, a ticket is good only for its own task's.
-    fn kept_input(&self, kind: Input, name: PieceRef) -> Option<Piece> {
+    fn kept_input(&self, kind: UploadKind, name: PieceRef) -> Option<Piece> {
         let (node, Ticket { job, task, .. }) = (&self.node, &self.ticket);
         let used = match kind {
-            Input::Part => node.shelf.stashed((*job, *task), name),
-            Input::Attachment => node.programs.attachment(*job, name),
+            UploadKind::Part => node.output_store.cached_input((*job, *task), name),
+            UploadKind::Attachment => node.programs.attachment(*job, name),
         };
-        used.or_else(|| node.shelf.prefetched(*job, kind, name)?.get(name))
+        used.or_else(|| node.output_store.prefetched(*job, kind, name)?.get(name))
     }
 
     pub(super) async fn find(&self, want: Want) -> Option<Found> {
         let Want { place, name } = want;
         let job = self.allows(want).then_some(self.ticket.job)?;
-        let found = match (place, self.node.office()) {
+        let found = match (place, self.node.notary_service()) {
             (Place::Output { task, piece }, _) => self
                 .node
-                .shelved(job, task, piece, name)
+                .held_piece(job, task, piece, name)
                 .await
                 .map(|(output, piece)| (Some(output), piece))?,
-            (Place::Input(kind), Some(office)) => {
+            (Place::Input(kind), Some(notary_service)) => {
                 let found = match self.ticket.grant {
-                    Grant::Prefetch(_) => office.uploaded(job, kind, name).await,
-                    _ => office.input(job, kind, name).await,
+                    Grant::Prefetch(_) => notary_service.uploaded(job, kind, name).await,
+                    _ => notary_service.input(job, kind, name).await,
                 };
                 (
                     None,
@@ -148,7 +147,7 @@ impl Request {
         Some(found)
     }
 
-    async fn send_pieces(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<()> {
+    async fn send_pieces(&self, send: &mut SendBuffer, wants: &[Want]) -> io::Result<()> {
         #[cfg(feature = "lab")]
         if self.trickle(send, wants).await? {
             return Ok(());
@@ -179,11 +178,11 @@ impl Request {
             draft.bytes.push(PIECE_FOLLOWS);
             reply.begin(want.name);
             #[cfg(feature = "lab")]
-            if let (Some(mischief), Place::Output { .. }) = (&self.node.mischief, want.place) {
-                mischief.moved(
+            if let (Some(fault_hooks), Place::Output { .. }) = (&self.node.fault_hooks, want.place) {
+                fault_hooks.moved(
                     &self.ticket,
                     self.connection.remote(),
-                    crate::Direction::Served,
+                    crate::TransferDirection::Served,
                     want.name.bytes,
                 );
             }
@@ -212,7 +211,7 @@ impl Request {
     /// the last of 2,000 readers would take us for dead; the limiter charges for it afterwards.
     async fn wait_in_queue(
         &self,
-        send: &mut Outflow,
+        send: &mut SendBuffer,
         reply: &mut Reply<'_>,
         wants: &[Want],
     ) -> io::Result<(usize, Option<Found>)> {
@@ -232,7 +231,7 @@ impl Request {
         Ok(ready.await)
     }
 
-    async fn write(&self, send: &mut Outflow, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
+    async fn write(&self, send: &mut SendBuffer, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
         let bytes = send.load(draft);
         reply.write(send, &bytes).await?;
         send.settle(&self.account).await;
@@ -241,15 +240,15 @@ impl Request {
 
     /// Room for the next write of these pieces.
     async fn draft(&self, wants: &[Want]) -> Draft {
-        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(Input::Part));
+        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(UploadKind::Part));
         let most = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
         let needed =
             wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
         Draft::new(self.account.reserve_write(needed.min(most as u64) as usize).await)
     }
 
-    fn office(&self) -> io::Result<&dyn Office> {
-        self.node.office().ok_or_else(|| refusal("this is not a notary"))
+    fn notary_service(&self) -> io::Result<&dyn NotaryService> {
+        self.node.notary_service().ok_or_else(|| refusal("this is not a notary"))
     }
 
     async fn column(&self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
@@ -258,40 +257,40 @@ impl Request {
         {
             return Err(refusal("the ticket is not for that column"));
         }
-        notaries::column(self.office()?, self.ticket.job, piece, roots).await
+        notaries::column(self.notary_service()?, self.ticket.job, piece, roots).await
     }
 
     async fn table(&self, root: Root) -> io::Result<Arc<PieceTable>> {
         if self.ticket.grant != Grant::Output {
             return Err(refusal("the ticket is not for a whole output"));
         }
-        self.office()?.table(self.ticket.job, root).await
+        self.notary_service()?.table(self.ticket.job, root).await
     }
 
     async fn deposit(&self, from: &mut RecvStream, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
-        self.office()?;
+        self.notary_service()?;
         if !matches!(self.ticket.duty, Duty::Produce | Duty::Judge) {
             return Err(refusal("the ticket is not a producer's"));
         }
         let (table, _room) = self.read(from, TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
-        self.office()?.deposit(&self.ticket, table, replaces).await
+        self.notary_service()?.deposit(&self.ticket, table, replaces).await
     }
 
     #[cfg(feature = "lab")]
     async fn let_meddle(&self, want: Want, found: Found) -> Option<Found> {
-        use crate::Serving;
+        use crate::ServingBehaviour;
 
-        let Some(mischief) = &self.node.mischief else { return Some(found) };
+        let Some(fault_hooks) = &self.node.fault_hooks else { return Some(found) };
         let serving = match want.place {
-            Place::Output { task, piece } => mischief.serve(self.ticket.job, task, piece),
-            Place::Input(_) => mischief.serve_input(),
+            Place::Output { task, piece } => fault_hooks.serve(self.ticket.job, task, piece),
+            Place::Input(_) => fault_hooks.serve_input(),
         };
         let (output, mut piece) = found;
         match serving {
-            Serving::Honest => {}
-            Serving::Withhold => return None,
-            Serving::Stall => std::future::pending().await,
-            Serving::Corrupt => {
+            ServingBehaviour::Honest => {}
+            ServingBehaviour::Withhold => return None,
+            ServingBehaviour::Stall => std::future::pending().await,
+            ServingBehaviour::Corrupt => {
                 let mut bytes = piece.to_bytes().ok()?.to_vec();
                 *bytes.last_mut()? ^= 1;
                 piece = Piece::from_bytes(bytes);
@@ -309,14 +308,14 @@ impl Node {
     }
 
     /// A piece of one of our outputs, if it has this name.
-    pub(super) async fn shelved(
+    pub(super) async fn held_piece(
         &self,
         job: JobId,
         task: TaskId,
         index: u32,
         name: PieceRef,
-    ) -> Option<(Arc<Output>, Piece)> {
-        let output = self.shelf.get(job, task).filter(|output| output.has(index, name))?;
+    ) -> Option<(Arc<HeldOutput>, Piece)> {
+        let output = self.output_store.get(job, task).filter(|output| output.has(index, name))?;
         let piece = match output.ready(index) {
             Some(piece) => piece.clone(),
             None => {

@@ -5,18 +5,18 @@ use std::{io, time::Duration};
 use assay_commitment::Encoder;
 use tokio::{io::AsyncWriteExt, time::interval};
 
-use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, outflow::Outflow, serve::Request};
+use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, send_buffer::SendBuffer, serve::Request};
 
 /// Often enough that no reader can call it silent.
 const WRITES_PER_SECOND: u32 = 4;
 
 impl Request {
-    /// Answers at the rate that the runner's mischief wants for these pieces. Returns `false` if it wants none.
-    pub(super) async fn trickle(&self, send: &mut Outflow, wants: &[Want]) -> io::Result<bool> {
+    /// Answers at the rate that the runner's fault hooks wants for these pieces. Returns `false` if it wants none.
+    pub(super) async fn trickle(&self, send: &mut SendBuffer, wants: &[Want]) -> io::Result<bool> {
         let (node, job) = (self.node.clone(), self.ticket.job);
-        let rate = || match (&node.mischief, wants.first()?.place) {
-            (Some(mischief), Place::Output { task, .. }) => mischief.bytes_per_second(job, task),
-            (Some(mischief), Place::Input(_)) => mischief.input_bytes_per_second(),
+        let rate = || match (&node.fault_hooks, wants.first()?.place) {
+            (Some(fault_hooks), Place::Output { task, .. }) => fault_hooks.bytes_per_second(job, task),
+            (Some(fault_hooks), Place::Input(_)) => fault_hooks.input_bytes_per_second(),
             (None, _) => None,
         };
         let Some(bytes_per_second) = rate() else { return Ok(false) };
@@ -35,7 +35,7 @@ impl Request {
         }
         let mut ticks = interval(Duration::from_secs(1) / WRITES_PER_SECOND);
         for bytes in reply.chunks(bytes_per_second.div_ceil(WRITES_PER_SECOND) as usize) {
-            // Asking again tells the mischief that it still has a reader.
+            // Asking again tells the fault hooks that it still has a reader.
             rate();
             ticks.tick().await;
             node.link_with(self.connection.remote()).up.limiter.take(bytes.len()).await;

@@ -8,7 +8,7 @@ use super::{
     *,
 };
 use crate::{
-    Refusal,
+    JoinError,
     peer::{ALPN, REQUEST_QUEUED},
 };
 
@@ -57,11 +57,11 @@ async fn a_silent_holder_is_got_around() {
     let mut mapper = grid.worker().await;
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
     let silent = bind(&new_key()).await;
-    let mut callers = silent.listen(ALPN, 8);
+    let mut connections = silent.listen(ALPN, 8);
     source.holders = vec![silent.peer()];
     let attempt = grid.assign(&notary, MAPPER, Duty::Keep, std::slice::from_ref(&source));
 
-    let _held_open = callers.accept().await;
+    let _held_open = connections.accept().await;
     source.holders.push(mapper.peer());
     notary.tell_sources(std::slice::from_ref(&source));
     assert_eq!(
@@ -77,18 +77,18 @@ async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address(
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
     let old_address = bind(&mapper.key).await;
-    let mut callers = old_address.listen(ALPN, 8);
+    let mut connections = old_address.listen(ALPN, 8);
     source.holders = vec![old_address.peer()];
     let attempt = grid.assign(&reader, MAPPER, Duty::Copy, std::slice::from_ref(&source));
 
-    let connection = timeout(HANG, callers.accept()).await.unwrap().unwrap();
+    let connection = timeout(HANG, connections.accept()).await.unwrap().unwrap();
     let (mut reply, request) = connection.accept().await.unwrap();
     reply.write_all(&[REQUEST_QUEUED]).await.unwrap();
     source.holders = vec![mapper.peer()];
     reader.tell_sources(std::slice::from_ref(&source));
     let _ = timeout(HANG, reply.stopped()).await.expect("the old request was left open");
     // Only now, or the broken connection would have ended the request.
-    drop((reply, request, connection, callers, old_address));
+    drop((reply, request, connection, connections, old_address));
     assert_eq!(reader.report().await, Report::Copied { attempt, root: source.root });
 }
 
@@ -155,7 +155,7 @@ async fn a_coordinator_of_another_grid_is_refused() {
     let (mut grid, _notary) = Grid::start().await;
     let worker = grid.worker().await;
     let roster = assay_protocol::Roster { grid_key: new_key().id(), ..grid.roster.clone() };
-    let expected = Refusal::WrongGrid { expected: grid.key.id(), found: roster.grid_key };
+    let expected = JoinError::WrongGrid { expected: grid.key.id(), found: roster.grid_key };
     worker.tell(ToRunner::Welcome(assay_protocol::Welcome {
         protocol: assay_protocol::PROTOCOLS.newest,
         build: assay_protocol::Build::current([]),

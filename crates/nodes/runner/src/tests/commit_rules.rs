@@ -18,7 +18,7 @@ use super::{
     *,
 };
 use crate::{
-    Input, Role, Runner, Setup,
+    Runner, RunnerRole, RunnerSetup, UploadKind,
     peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, Place, Query, Want},
 };
 
@@ -52,7 +52,7 @@ async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
 
     let Table::Deposited(slip) = mapper.answer().await.table else { panic!("the table was not deposited") };
     assert_eq!(slip.verify(notary.key.id()).unwrap().root, table.root());
-    assert_eq!(*grid.drawer.tables.lock().unwrap()[&table.root()], table);
+    assert_eq!(*grid.notary_service.tables.lock().unwrap()[&table.root()], table);
 }
 
 /// A holder that sends well-formed pieces of the right size, with other bytes in them.
@@ -178,9 +178,9 @@ async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
 async fn a_holder_that_has_just_started_judges_no_ticket_until_it_has_heard_the_time() {
     let (mut grid, _notary) = Grid::start().await;
     let (key, me, dir) = (new_key(), new_key(), tempfile::TempDir::new().unwrap());
-    let (endpoint, role) = (bind(&key).await, Role::Worker(grid.roster.invitation(Hash([0; 32]))));
+    let (endpoint, role) = (bind(&key).await, RunnerRole::Worker(grid.roster.invitation(Hash([0; 32]))));
     let (holder, toy) = (endpoint.peer(), Arc::new(toy::Toy::default()));
-    let _runner = Runner::start(Setup::new(key, endpoint, dir.path().into(), toy, role)).await.unwrap();
+    let _runner = Runner::start(RunnerSetup::new(key, endpoint, dir.path().into(), toy, role)).await.unwrap();
 
     let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
     let expired = grid.key.sign(Ticket { expires: TIME - 1, ..genuine.body.clone() });
@@ -234,7 +234,8 @@ async fn a_notary_answers_only_what_the_ticket_allows() {
     let is_granted =
         |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();
 
-    let input = Query::Pieces(vec![Want { place: Place::Input(Input::Part), name: PieceRef::of(&part(0)) }]);
+    let input =
+        Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name: PieceRef::of(&part(0)) }]);
     assert!(ask(MAPPER, Duty::Audit, &input).await.len() > PART_BYTES);
     assert_eq!(ask(REDUCER, Duty::Produce, &input).await, [PIECE_MISSING]);
 

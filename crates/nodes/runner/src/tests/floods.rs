@@ -21,7 +21,7 @@ use super::{
     *,
 };
 use crate::{
-    Limits, Role, Runner, Setup,
+    Limits, Runner, RunnerRole, RunnerSetup,
     peer::{ALPN, BATCH_MAX, Place, Query, Want},
 };
 
@@ -153,8 +153,8 @@ impl Apart {
 async fn be_holder(papers: &str) {
     let (key, dir, invitation): Papers = postcard::from_bytes(&std::fs::read(papers).unwrap()).unwrap();
     let (key, toy) = (SecretKey::from_bytes(key), Arc::new(toy::Toy::default()));
-    let setup = Setup::new(key.clone(), bind(&key).await, dir, toy, Role::Worker(invitation));
-    let _runner = Runner::start(Setup { limits: limits(), ..setup }).await.unwrap();
+    let setup = RunnerSetup::new(key.clone(), bind(&key).await, dir, toy, RunnerRole::Worker(invitation));
+    let _runner = Runner::start(RunnerSetup { limits: limits(), ..setup }).await.unwrap();
     for _ in std::io::stdin().lines() {
         eprintln!("{}", memory_stats::memory_stats().unwrap().physical_mem);
     }

@@ -21,8 +21,8 @@ use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::toy::{self, Drawer, Toy};
-use crate::{Limits, Role, Runner, Setup};
+use super::toy::{self, MemoryNotary, Toy};
+use crate::{Limits, Runner, RunnerRole, RunnerSetup};
 
 pub const JOB: JobId = JobId(7);
 /// The grid's clock, which is decades from that of the machine.
@@ -34,7 +34,7 @@ pub const HANG: Duration = Duration::from_secs(120);
 pub struct Grid {
     pub key: SecretKey,
     pub roster: Roster,
-    pub drawer: Arc<Drawer>,
+    pub notary_service: Arc<MemoryNotary>,
     coordinators: [(Endpoint, Listener); 2],
     attempts: AtomicU64,
     /// The upload limit of the next runner.
@@ -96,13 +96,14 @@ impl Grid {
             coordinators: coordinators.iter().map(|(endpoint, _)| member(endpoint)).collect(),
             notaries: vec![member(&notary)],
         };
-        let drawer = Arc::new(Drawer {
+        let notary_service = Arc::new(MemoryNotary {
             key: notary_key.clone(),
             parts: Default::default(),
             tables: Default::default(),
         });
-        let role = Role::Notary { roster: roster.clone(), office: drawer.clone() };
-        let mut grid = Self { key, roster, drawer, coordinators, attempts: AtomicU64::new(0), upload: None };
+        let role = RunnerRole::Notary { roster: roster.clone(), notary_service: notary_service.clone() };
+        let mut grid =
+            Self { key, roster, notary_service, coordinators, attempts: AtomicU64::new(0), upload: None };
         let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary(4)).await;
         (grid, notary)
     }
@@ -127,7 +128,7 @@ impl Grid {
     }
 
     async fn worker_from(&mut self, key: SecretKey, dir: TempDir, limits: Limits) -> Node {
-        let (endpoint, role) = (bind(&key).await, Role::Worker(self.roster.invitation(Hash([0; 32]))));
+        let (endpoint, role) = (bind(&key).await, RunnerRole::Worker(self.roster.invitation(Hash([0; 32]))));
         self.launch(key, endpoint, dir, role, limits).await
     }
 
@@ -136,13 +137,14 @@ impl Grid {
         key: SecretKey,
         endpoint: Endpoint,
         dir: TempDir,
-        role: Role,
+        role: RunnerRole,
         limits: Limits,
     ) -> Node {
         let toy = Toy::default();
-        let setup = Setup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
-        let runner =
-            Runner::start(Setup { limits, up: Limiter::new(self.upload.take()), ..setup }).await.unwrap();
+        let setup = RunnerSetup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
+        let runner = Runner::start(RunnerSetup { limits, up: Limiter::new(self.upload.take()), ..setup })
+            .await
+            .unwrap();
         let (coordinator, session, inventory) = self.admit().await;
         Node { runner, key, inventory, coordinator, dir, toy, session }
     }
@@ -208,7 +210,7 @@ impl Grid {
     pub fn upload(&self, index: u32, part: &[u8]) -> Source {
         let part = Piece::from_bytes(part.to_vec());
         let table = PieceTable(vec![part.name()]);
-        self.drawer.parts.lock().unwrap().insert(part.name(), part);
+        self.notary_service.parts.lock().unwrap().insert(part.name(), part);
         Source { index, root: table.root(), table: Some(table), holders: Vec::new() }
     }
 

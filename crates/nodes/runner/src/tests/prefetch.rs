@@ -9,7 +9,7 @@ use super::{
     *,
 };
 use crate::{
-    Input, Limits,
+    Limits, UploadKind,
     peer::{PIECE_MISSING, Place, Query, Want},
 };
 
@@ -28,7 +28,7 @@ async fn prefetch(grid: &Grid, worker: &mut Node) -> Source {
     let (source, (prefetch, ticket)) = (grid.upload(0, &part(0)), order(grid, &worker.key, 0));
     worker.tell(ToRunner::Prefetch { prefetch: prefetch.into(), ticket: ticket.into() });
     assert_eq!(worker.report().await, Report::Prefetched(PREFETCH));
-    grid.drawer.parts.lock().unwrap().clear();
+    grid.notary_service.parts.lock().unwrap().clear();
     Source { holders: vec![worker.peer()], ..source }
 }
 
@@ -58,9 +58,9 @@ async fn a_prefetch_ticket_is_good_for_its_own_part_only_and_a_reducers_for_none
         query(&me, &from.peer(), &ticket, &wants).await.unwrap() != [PIECE_MISSING]
     };
     for from in [&notary, &holder] {
-        assert!(is_served(from, order(&grid, &me, 0).1, Input::Part).await);
-        assert!(!is_served(from, order(&grid, &me, 1).1, Input::Part).await);
-        for kind in [Input::Part, Input::Attachment] {
+        assert!(is_served(from, order(&grid, &me, 0).1, UploadKind::Part).await);
+        assert!(!is_served(from, order(&grid, &me, 1).1, UploadKind::Part).await);
+        for kind in [UploadKind::Part, UploadKind::Attachment] {
             assert!(!is_served(from, grid.ticket(&me, REDUCER, Duty::Produce), kind).await);
         }
     }

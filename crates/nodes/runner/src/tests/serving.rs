@@ -10,7 +10,7 @@ use super::{
     *,
 };
 use crate::{
-    Input,
+    UploadKind,
     peer::{PIECE_MISSING, Place, Query, Want},
 };
 
@@ -73,14 +73,14 @@ async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_no
     let root = grid.map(&mut mapper, 0, &part(0)).await.root;
     for (volunteer, notary_has_it) in [(&stranger, true), (&mapper, false)] {
         let source = Source { holders: vec![volunteer.peer()], ..grid.upload(0, &part(0)) };
-        grid.drawer.parts.lock().unwrap().retain(|_, _| notary_has_it);
+        grid.notary_service.parts.lock().unwrap().retain(|_, _| notary_has_it);
         let mut auditor = grid.worker().await;
         grid.assign(&auditor, MAPPER, Duty::Audit, &[source]);
         assert_eq!(auditor.answer().await.commitment.body.root, root);
     }
 
     let (me, name) = (new_key(), PieceRef::of(&part(0)));
-    let wants = Query::Pieces(vec![Want { place: Place::Input(Input::Part), name }]);
+    let wants = Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name }]);
     for (task, duty) in [(TaskId::new(0, 1), Duty::Produce), (MAPPER, Duty::Copy)] {
         let reply = query(&me, &mapper.peer(), &grid.ticket(&me, task, duty), &wants).await;
         assert_eq!(reply.unwrap(), [PIECE_MISSING]);

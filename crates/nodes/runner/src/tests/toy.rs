@@ -1,4 +1,4 @@
-//! A two-stage program that deals its input out like cards, and a notary's office that keeps all in memory.
+//! A two-stage program that deals its input out like cards, and a notary's notary service that keeps all in memory.
 
 use std::{
     collections::HashMap,
@@ -14,7 +14,7 @@ use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stag
 use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 use assay_protocol::{Deposit, Finding, Ticket};
 
-use crate::{Attempt, Input, Office, async_trait};
+use crate::{Attempt, NotaryService, UploadKind, async_trait};
 
 pub const MAPPERS: u32 = 3;
 pub const REDUCERS: u32 = 8;
@@ -102,24 +102,24 @@ fn dawdle() {
     DAWDLING.fetch_sub(1, Relaxed);
 }
 
-pub struct Drawer {
+pub struct MemoryNotary {
     pub key: SecretKey,
     pub parts: Mutex<HashMap<PieceRef, Piece>>,
     pub tables: Mutex<HashMap<Root, Arc<PieceTable>>>,
 }
 
 #[async_trait]
-impl Office for Drawer {
+impl NotaryService for MemoryNotary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
         Ok(Finding::Kept { root: attempt.output().await?.root })
     }
 
-    async fn input(&self, _: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
-        let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == Input::Part).cloned();
+    async fn input(&self, _: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
+        let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == UploadKind::Part).cloned();
         part.ok_or(io::ErrorKind::NotFound.into())
     }
 
-    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
         self.input(job, kind, name).await
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use assay_net::Limiter;
 use assay_protocol::Incompatible;
-use assay_runner::Status;
+use assay_runner::RunnerStatus;
 use futures::FutureExt;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -53,7 +53,7 @@ impl Updater {
     }
 
     /// Takes the next step, without waiting. Withdrawing the permission stops a download that is under way.
-    pub fn follow(&mut self, status: &Status, settings: &Settings) {
+    pub fn follow(&mut self, status: &RunnerStatus, settings: &Settings) {
         let is_too_old = matches!(status.incompatible, Some(Incompatible::TooOld { .. }));
         // Being told that it is too old also shows that this program works, and can fetch its own successor.
         if !self.has_confirmed && (status.offline.is_none() || is_too_old) {

@@ -14,7 +14,7 @@ use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::{JobId, STAGES_MAX, TaskId};
 use assay_program::Catalog;
 use assay_protocol::{Assignment, Report, Ticket};
-use assay_runner::{Attempt, Direction, Mischief, Serving, async_trait};
+use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker};
 use nix::libc;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -133,7 +133,7 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
                     glutton: None,
                     congestion_note: None,
                 };
-                config.mischief = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
+                config.fault_hooks = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
                 config.key = Some(key);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
@@ -170,7 +170,7 @@ struct Tenant {
 }
 
 #[async_trait]
-impl Mischief for Tenant {
+impl FaultHooks for Tenant {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let Assignment { task, duty, .. } = *attempt.assignment();
         let _turn = self.turns[usize::from(task.stage)].acquire().await;
@@ -180,11 +180,11 @@ impl Mischief for Tenant {
         }
     }
 
-    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> ServingBehaviour {
         self.hooks.serve(job, task, piece)
     }
 
-    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: Direction, bytes: u64) {
+    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
         self.hooks.moved(ticket, peer, direction, bytes);
     }
 

@@ -17,7 +17,9 @@ use std::{
 use assay_commitment::{Hash, NodeId, Piece, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_protocol::{Answer, Assignment, Duty, INLINE_PIECES_MAX, Missing, Progress, Report, Table};
-use assay_runner::{Attempt, Inputs, Mischief, Outcome, Output, Serving, async_trait};
+use assay_runner::{
+    Attempt, FaultHooks, HeldOutput, KernelOutcome, ServingBehaviour, TaskInputs, async_trait,
+};
 use tokio::{sync::Notify, time::sleep};
 
 use super::{Cabal, Kind, Liar, Lie, cabal::Subject, forgery::Forgery};
@@ -54,7 +56,7 @@ const DENIALS: u32 = 10;
 const DENIAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 
 #[async_trait]
-impl Mischief for Conduct {
+impl FaultHooks for Conduct {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let assignment = attempt.assignment().clone();
         self.pipelines.lock().unwrap().insert(assignment.job, assignment.pipeline.clone());
@@ -81,12 +83,12 @@ impl Mischief for Conduct {
         Some(answer.map(|answer| Report::Answer(Box::new(answer))))
     }
 
-    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> Serving {
+    fn serve(&self, job: JobId, task: TaskId, piece: u32) -> ServingBehaviour {
         let serving = self.serving();
-        let is_told = serving != Serving::Honest
+        let is_told = serving != ServingBehaviour::Honest
             && self.aims_at(job, task)
             && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
-        if is_told { serving } else { Serving::Honest }
+        if is_told { serving } else { ServingBehaviour::Honest }
     }
 
     fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
@@ -96,8 +98,8 @@ impl Mischief for Conduct {
     }
 
     /// The input belongs to no stage, so a liar that aims at one stage serves it honestly.
-    fn serve_input(&self) -> Serving {
-        if self.liar.stage.is_none() { self.serving() } else { Serving::Honest }
+    fn serve_input(&self) -> ServingBehaviour {
+        if self.liar.stage.is_none() { self.serving() } else { ServingBehaviour::Honest }
     }
 
     fn input_bytes_per_second(&self) -> Option<u32> {
@@ -121,12 +123,12 @@ impl Conduct {
         self.last_busy.lock().unwrap().take_if(|busy| busy.elapsed() >= rest).is_some()
     }
 
-    fn serving(&self) -> Serving {
+    fn serving(&self) -> ServingBehaviour {
         match self.liar.kind {
-            Kind::Corrupt => Serving::Corrupt,
-            Kind::Withhold => Serving::Withhold,
-            Kind::Stall => Serving::Stall,
-            _ => Serving::Honest,
+            Kind::Corrupt => ServingBehaviour::Corrupt,
+            Kind::Withhold => ServingBehaviour::Withhold,
+            Kind::Stall => ServingBehaviour::Stall,
+            _ => ServingBehaviour::Honest,
         }
     }
 
@@ -153,7 +155,7 @@ impl Conduct {
         let inputs = attempt.inputs().await?;
         let outcome = attempt.run(&inputs).await?;
         self.runs.fetch_add(1, Relaxed);
-        if let Outcome::Output(truth) = &outcome
+        if let KernelOutcome::Output(truth) = &outcome
             && let Some(lie) = self.lie(attempt, &inputs, truth).await?
         {
             return Ok(lie);
@@ -165,8 +167,8 @@ impl Conduct {
     async fn lie(
         &self,
         attempt: &Attempt,
-        inputs: &Inputs,
-        truth: &Arc<Output>,
+        inputs: &TaskInputs,
+        truth: &Arc<HeldOutput>,
     ) -> io::Result<Option<Answer>> {
         let Assignment { job, task, duty, .. } = *attempt.assignment();
         let subject = Subject::new(job, task, &inputs.pieces);
@@ -225,7 +227,7 @@ impl Conduct {
         }
     }
 
-    async fn invent(&self, attempt: &Attempt, truth: &Arc<Output>) -> io::Result<Option<Forgery>> {
+    async fn invent(&self, attempt: &Attempt, truth: &Arc<HeldOutput>) -> io::Result<Option<Forgery>> {
         let Assignment { task, pipeline, .. } = attempt.assignment().clone();
         let (kind, seed, truth) = (self.liar.kind, self.seed ^ u64::from(task.index), truth.clone());
         attempt.compute(move |_| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed))).await?
@@ -234,16 +236,17 @@ impl Conduct {
     async fn tell(
         &self,
         attempt: &Attempt,
-        inputs: &Inputs,
-        truth: &Output,
+        inputs: &TaskInputs,
+        truth: &HeldOutput,
         forgery: Forgery,
     ) -> io::Result<Answer> {
         let Assignment { job, task, duty, .. } = *attempt.assignment();
         let false_pieces = forgery.false_pieces(truth.table());
         let answer = match forgery {
             Forgery::Pieces(pieces) => {
-                let output = attempt.shelve(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
-                attempt.answer(inputs.manifest, &Outcome::Output(output)).await?
+                let output =
+                    attempt.store_output(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
+                attempt.answer(inputs.manifest, &KernelOutcome::Output(output)).await?
             }
             Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, Table::Omitted),
             Forgery::Table(table) => {

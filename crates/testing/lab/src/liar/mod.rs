@@ -1,4 +1,4 @@
-//! Liars: the honest worker, with mischief in its hooks. All those of one lab collude, through its folder.
+//! Liars: the honest worker, with faults in its hooks. All those of one lab collude, through its folder.
 
 mod cabal;
 mod conduct;

@@ -1,5 +1,5 @@
-//! Outputs on disk. A file is a run of records: a length, a checksum, a [`Label`], then the pieces end to end,
-//! or as the label's [`Layout`] says.
+//! Outputs on disk. A file is a run of records: a length, a checksum, a [`RecordHeader`], then the pieces end to end,
+//! or as the header's [`SharedLayout`] says.
 //!
 //! Nothing is synced. A torn record is skipped at the next start, and damaged pieces fail when they are read.
 
@@ -18,34 +18,34 @@ use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use super::budget::Lease;
+use super::budget::Allocation;
 
 const PREFIX_BYTES: usize = size_of::<u32>() + size_of::<Hash>();
 /// The longest piece table is 2.7 MB.
-const LABEL_BYTES_MAX: usize = 4 << 20;
+const HEADER_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Label {
+pub struct RecordHeader {
     pub job: JobId,
     pub task: TaskId,
     /// The run of our own that made it. An unchecked flip in the table would have us sign a false root, which
-    /// is why labels have a checksum.
+    /// is why headers have a checksum.
     pub made_from: Option<Hash>,
     pub table: Arc<PieceTable>,
     /// How many of the table's last pieces were left out.
     pub omitted: usize,
     /// Present if the pieces have bytes in common, which are stored once.
-    pub layout: Option<Layout>,
+    pub layout: Option<SharedLayout>,
 }
 
-/// For each piece, the ranges that it is made of, counted from the end of the label.
-pub type Layout = Vec<Arc<[Range<u64>]>>;
+/// For each piece, the ranges that it is made of, counted from the end of the header.
+pub type SharedLayout = Vec<Arc<[Range<u64>]>>;
 
-/// The most ranges in a layout. At up to 16 bytes each, they fit in a label beside the longest piece table.
+/// The most ranges in a layout. At up to 16 bytes each, they fit in a header beside the longest piece table.
 pub const LAYOUT_RANGES_MAX: usize = 65_536;
 
-impl Label {
-    /// The names of the pieces that follow the label.
+impl RecordHeader {
+    /// The names of the pieces that follow the header.
     pub fn held(&self) -> &[PieceRef] {
         &self.table.0[..self.table.0.len().saturating_sub(self.omitted)]
     }
@@ -65,13 +65,13 @@ impl Label {
         [&(body.len() as u32).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
     }
 
-    /// The label, and how many bytes it took.
+    /// The header, and how many bytes it took.
     fn decode(from: &mut impl Read) -> Option<(Self, u64)> {
         let mut prefix = [0; PREFIX_BYTES];
         from.read_exact(&mut prefix).ok()?;
         let (length, checksum) = prefix.split_first_chunk()?;
         let length =
-            Some(u32::from_le_bytes(*length) as usize).filter(|&length| length <= LABEL_BYTES_MAX)?;
+            Some(u32::from_le_bytes(*length) as usize).filter(|&length| length <= HEADER_BYTES_MAX)?;
         let mut body = vec![0; length];
         from.read_exact(&mut body).ok().filter(|()| Hash::of(&body).0 == checksum)?;
         Some((postcard::from_bytes(&body).ok()?, (PREFIX_BYTES + length) as u64))
@@ -79,36 +79,36 @@ impl Label {
 }
 
 /// The whole records at the start of a file, each with the offset of its first piece.
-pub fn scan(path: &Path) -> io::Result<Vec<(Label, u64)>> {
+pub fn scan(path: &Path) -> io::Result<Vec<(RecordHeader, u64)>> {
     let file = File::open(path)?;
     let (length, mut file) = (file.metadata()?.len(), BufReader::new(file));
     let (mut records, mut offset) = (Vec::new(), 0);
-    while let Some((label, label_bytes)) = Label::decode(&mut file) {
-        let (start, bytes) = (offset + label_bytes, label.held_bytes());
+    while let Some((header, header_bytes)) = RecordHeader::decode(&mut file) {
+        let (start, bytes) = (offset + header_bytes, header.held_bytes());
         offset = start.saturating_add(bytes);
         if offset > length {
             break;
         }
         file.seek_relative(bytes as i64)?;
-        records.push((label, start));
+        records.push((header, start));
     }
     Ok(records)
 }
 
 /// A file of records. It outlives the process unless it is condemned, and then goes with its last reader.
-pub struct ShelfFile {
+pub struct RecordFile {
     path: PathBuf,
-    pub lease: Mutex<Lease>,
-    condemned: AtomicBool,
+    pub lease: Mutex<Allocation>,
+    is_deleted_on_drop: AtomicBool,
 }
 
-impl ShelfFile {
-    pub fn new(path: PathBuf, lease: Lease) -> Arc<Self> {
-        Arc::new(Self { path, lease: Mutex::new(lease), condemned: AtomicBool::new(false) })
+impl RecordFile {
+    pub fn new(path: PathBuf, lease: Allocation) -> Arc<Self> {
+        Arc::new(Self { path, lease: Mutex::new(lease), is_deleted_on_drop: AtomicBool::new(false) })
     }
 
-    pub fn condemn(&self) {
-        self.condemned.store(true, Relaxed);
+    pub fn delete_on_drop(&self) {
+        self.is_deleted_on_drop.store(true, Relaxed);
     }
 
     /// A log holds many small outputs, and stays until their job is over. Any other file holds one output.
@@ -117,15 +117,15 @@ impl ShelfFile {
     }
 }
 
-impl AsRef<Path> for ShelfFile {
+impl AsRef<Path> for RecordFile {
     fn as_ref(&self) -> &Path {
         &self.path
     }
 }
 
-impl Drop for ShelfFile {
+impl Drop for RecordFile {
     fn drop(&mut self) {
-        if *self.condemned.get_mut() {
+        if *self.is_deleted_on_drop.get_mut() {
             let _ = fs::remove_file(&self.path);
         }
     }
@@ -141,15 +141,15 @@ mod tests {
         #[test]
         fn damage_loses_records_and_never_changes_one(at: usize, flip in 1..=255u8, cut: bool) {
             let table = Arc::new(PieceTable(vec![PieceRef::of(b"one"), PieceRef::of(b"two")]));
-            let label = Label { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0, layout: None };
-            let mut bytes = [&label.encode()[..], b"onetwo"].concat().repeat(3);
+            let header = RecordHeader { job: JobId(1), task: TaskId::new(2, 3), made_from: Some(Hash([4; 32])), table, omitted: 0, layout: None };
+            let mut bytes = [&header.encode()[..], b"onetwo"].concat().repeat(3);
             let (at, record_bytes) = (at % bytes.len(), bytes.len() / 3);
             if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
             let file = tempfile::NamedTempFile::new()?;
             fs::write(&file, bytes)?;
 
             let records = scan(file.path())?;
-            prop_assert!(records.iter().all(|(found, _)| *found == label));
+            prop_assert!(records.iter().all(|(found, _)| *found == header));
             prop_assert!(records.len() >= at / record_bytes);
             prop_assert!(!cut || records.len() == at / record_bytes);
         }
@@ -158,6 +158,6 @@ mod tests {
     #[test]
     fn outputs_on_disk_keep_their_released_format() {
         use assay_schema::{Schema, VersionedBy};
-        Schema::default().with::<Label>("label").check("worker-disk", VersionedBy::Protocol);
+        Schema::default().with::<RecordHeader>("label").check("worker-disk", VersionedBy::Protocol);
     }
 }

@@ -9,7 +9,7 @@ use assay_commitment::{Piece, PieceTable};
 use assay_dataflow::{Cover, Extra};
 use assay_program::{Fault, Tally};
 use assay_protocol::{Assignment, Finding};
-use assay_runner::{Attempt, Fetched};
+use assay_runner::{Attempt, FetchedOutput};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -17,7 +17,7 @@ use crate::{
     error::Error,
     notary::Notary,
     tallies::{cancellable, seal_of},
-    vault::Vault,
+    tally_keys::TallyKeys,
 };
 
 const SAVES_AT_ONCE: usize = 16;
@@ -33,24 +33,24 @@ enum Basis {
 impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, is_judged, .. } = *attempt.assignment();
-        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
+        let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
         let program = attempt.program().await?;
         let seal = seal_of(&*program)?;
         let (basis, bytes_max) = if seal.reads_inputs(task.stage) {
             (Basis::Inputs(self.proven_inputs(&job, task).await?), u64::MAX)
         } else {
-            let expected = self.expected(&job, &vault, task).await?;
+            let expected = self.expected(&job, &keys, task).await?;
             (Basis::Tally(expected), seal.output_bytes_max(task, expected))
         };
         let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_judged;
         let wanted =
             |table: &PieceTable| (0..if is_oversized(table) { 0 } else { table.0.len() as u32 }).collect();
-        let Fetched { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;
+        let FetchedOutput { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;
         if is_oversized(&table) {
             tracing::warn!(job = %job.id, ?task, %root, bytes = table.bytes(), bytes_max, "an output is too long");
             return Ok(Finding::Oversized { root });
         }
-        let Some(implied) = examine(attempt, &vault, basis, pieces.clone()).await? else {
+        let Some(implied) = examine(attempt, &keys, basis, pieces.clone()).await? else {
             tracing::warn!(job = %job.id, ?task, %root, "a seal is broken");
             self.metrics.seals_broken.inc();
             return Ok(Finding::Sealed { root, tally_round, holds: false });
@@ -58,7 +58,7 @@ impl Notary {
         let next = job.pipeline.consumer_stage(task.stage);
         match next.filter(|&next| job.pipeline.stage(next).cover == Cover::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
-                let saving = self.save_implied(&job, &vault, task, &implied);
+                let saving = self.save_implied(&job, &keys, task, &implied);
                 tokio::try_join!(saving, self.hold(attempt, pieces, false))?;
             }
             sealed => self.hold(attempt, pieces, sealed.is_some()).await?,
@@ -68,13 +68,13 @@ impl Notary {
     }
 
     pub(super) async fn keep(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
-        let Fetched { root, pieces, .. } = attempt.output().await?;
+        let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
         self.hold(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
         Ok(Finding::Kept { root })
     }
 
-    /// Saves an output's result files, and shelves it for the next stage to read. If that stage's seal reads its
+    /// Saves an output's result files, and holds it for the next stage to read. If that stage's seal reads its
     /// inputs, they are saved too, until the job ends.
     async fn hold(&self, attempt: &Attempt, pieces: Vec<Piece>, is_read_by_seal: bool) -> Result<(), Error> {
         let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
@@ -89,14 +89,14 @@ impl Notary {
             Ok::<_, Error>(())
         };
         let saving = stream::iter(places).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>();
-        tokio::try_join!(saving, async { Ok(attempt.shelve(pieces.clone()).await?) }).map(drop)
+        tokio::try_join!(saving, async { Ok(attempt.store_output(pieces.clone()).await?) }).map(drop)
     }
 }
 
 /// What the output implies for its consumers, or `None` if its seal is broken.
 async fn examine(
     attempt: &Attempt,
-    vault: &Vault,
+    keys: &TallyKeys,
     basis: Basis,
     pieces: Vec<Piece>,
 ) -> Result<Option<Vec<Tally>>, Error> {
@@ -104,7 +104,7 @@ async fn examine(
     if pieces.len() != pipeline.pieces(task) as usize {
         return Ok(None);
     }
-    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), keys.tally_key());
     let examining = attempt.compute(move |room| {
         let seal = seal_of(&*program)?;
         let examine = || match &basis {

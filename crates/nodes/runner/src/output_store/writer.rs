@@ -20,13 +20,13 @@ use assay_program::{Fault, Sink};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Output, Rack, Shelf, WRITE_BYTES,
-    budget::Lease,
-    record::{LAYOUT_RANGES_MAX, Label},
+    HeldOutput, JobOutputs, OutputStore, WRITE_BYTES,
+    budget::Allocation,
+    record::{LAYOUT_RANGES_MAX, RecordHeader},
 };
 
-pub struct Draft<'a> {
-    shelf: &'a Shelf,
+pub struct OutputWriter<'a> {
+    output_store: &'a OutputStore,
     stopped: &'a CancellationToken,
     buffers: Vec<Vec<u8>>,
     bytes: u64,
@@ -44,7 +44,7 @@ pub struct Draft<'a> {
 struct Spill {
     file: BufWriter<File>,
     bytes: u64,
-    lease: Lease,
+    lease: Allocation,
     pieces: Vec<Spilled>,
     /// The latest write that was repeated, and where in the file it is.
     repeated: (Vec<u8>, Range<u64>),
@@ -81,11 +81,16 @@ const REPEAT_BYTES: RangeInclusive<usize> = (16 << 10)..=(1 << 20);
 /// How often a kernel learns that its attempt was ended.
 const STOP_CHECK_BYTES: u64 = 256 << 10;
 
-impl<'a> Draft<'a> {
-    pub fn new(shelf: &'a Shelf, pieces: u32, bytes_max: u64, stopped: &'a CancellationToken) -> Self {
+impl<'a> OutputWriter<'a> {
+    pub fn new(
+        output_store: &'a OutputStore,
+        pieces: u32,
+        bytes_max: u64,
+        stopped: &'a CancellationToken,
+    ) -> Self {
         let buffers = vec![Vec::new(); pieces as usize];
         Self {
-            shelf,
+            output_store,
             stopped,
             buffers,
             bytes: 0,
@@ -103,11 +108,16 @@ impl<'a> Draft<'a> {
         self.fault.take()
     }
 
-    pub fn shelve(mut self, rack: &Rack, task: TaskId, made_from: Hash) -> io::Result<Arc<Output>> {
-        let shelf = self.shelf;
+    pub fn finish(
+        mut self,
+        job_outputs: &JobOutputs,
+        task: TaskId,
+        made_from: Hash,
+    ) -> io::Result<Arc<HeldOutput>> {
+        let output_store = self.output_store;
         if self.spill.is_none() {
             let pieces = self.buffers.into_iter().map(|buffer| Piece::from_bytes(buffer.into_boxed_slice()));
-            return shelf.put(rack, task, Some(made_from), pieces.collect());
+            return output_store.put(job_outputs, task, Some(made_from), pieces.collect());
         }
         self.empty_buffers()?;
         let Spill { file, pieces, bytes: distinct_bytes, lease: _lease, .. } =
@@ -121,7 +131,14 @@ impl<'a> Draft<'a> {
         let is_kept_as_is = distinct_bytes <= self.bytes / 2
             && pieces.iter().map(|piece| piece.runs.len()).sum::<usize>() <= LAYOUT_RANGES_MAX;
         let layout = is_kept_as_is.then(|| pieces.iter().map(|piece| piece.runs[..].into()).collect());
-        let label = Label { job: rack.job, task, made_from: Some(made_from), table, omitted: 0, layout };
+        let header = RecordHeader {
+            job: job_outputs.job,
+            task,
+            made_from: Some(made_from),
+            table,
+            omitted: 0,
+            layout,
+        };
 
         let (mut from, mut window) = (file.into_inner()?, vec![0; WRITE_BYTES]);
         let put_in_order = |to: &mut dyn Write| {
@@ -137,8 +154,8 @@ impl<'a> Draft<'a> {
             }
             Ok(())
         };
-        let (file, offset) = shelf.write(rack, &label, put_in_order)?;
-        Ok(rack.insert(Output::new(label, file, offset, Vec::new(), None)))
+        let (file, offset) = output_store.write(job_outputs, &header, put_in_order)?;
+        Ok(job_outputs.insert(HeldOutput::new(header, file, offset, Vec::new(), None)))
     }
 
     #[cold]
@@ -149,10 +166,11 @@ impl<'a> Draft<'a> {
         if self.stopped.is_cancelled() {
             return Err(io::Error::other("the attempt was ended").into());
         }
-        if self.buffered_bytes > self.shelf.sink_bytes() {
+        if self.buffered_bytes > self.output_store.sink_bytes() {
             self.empty_buffers()?;
         }
-        self.next_stop = self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.shelf.sink_bytes()));
+        self.next_stop =
+            self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.output_store.sink_bytes()));
         Ok(())
     }
 
@@ -164,16 +182,19 @@ impl<'a> Draft<'a> {
         let spill = match &mut self.spill {
             Some(spill) => spill,
             none => none.insert(Spill {
-                file: BufWriter::with_capacity(WRITE_BYTES, tempfile::tempfile_in(self.shelf.scratch())?),
+                file: BufWriter::with_capacity(
+                    WRITE_BYTES,
+                    tempfile::tempfile_in(self.output_store.scratch())?,
+                ),
                 bytes: 0,
-                lease: self.shelf.lease_disk(0)?,
+                lease: self.output_store.lease_disk(0)?,
                 pieces: vec![Spilled::default(); self.buffers.len()],
                 repeated: Default::default(),
             }),
         };
         let buffer = std::mem::take(&mut self.buffers[piece]);
         self.buffered_bytes -= buffer.len() as u64;
-        spill.lease.absorb(self.shelf.lease_disk(buffer.len() as u64)?);
+        spill.lease.absorb(self.output_store.lease_disk(buffer.len() as u64)?);
         spill.append(piece, &buffer).map(|()| spill)
     }
 
@@ -201,7 +222,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-impl Sink for Draft<'_> {
+impl Sink for OutputWriter<'_> {
     fn is_wanted(&self) -> bool {
         !self.stopped.is_cancelled()
     }
@@ -240,33 +261,36 @@ mod tests {
 
     /// Each write is to a piece, of a block that its seed and length decide. Returns the bytes of disk that the output takes,
     /// having read it back from there, also after a restart.
-    fn shelve_and_read_back(writes: &[(u32, u8, usize)]) -> u64 {
+    fn write_and_read_back(writes: &[(u32, u8, usize)]) -> u64 {
         let (dir, limits) =
             (tempfile::tempdir().unwrap(), Limits { memory_bytes: 1 << 20, ..Limits::worker() });
-        let (shelf, stopped) = (Shelf::open(dir.path(), &limits).unwrap(), CancellationToken::new());
-        let (mut draft, mut expected) =
-            (Draft::new(&shelf, PIECES, u64::MAX, &stopped), vec![Vec::new(); PIECES as usize]);
+        let (output_store, stopped) =
+            (OutputStore::open(dir.path(), &limits).unwrap(), CancellationToken::new());
+        let (mut writer, mut expected) =
+            (OutputWriter::new(&output_store, PIECES, u64::MAX, &stopped), vec![Vec::new(); PIECES as usize]);
         for &(piece, seed, length) in writes {
             let mut block = vec![0; length];
             blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut block);
-            draft.write(piece, &block).and(Sink::write(&mut expected, piece, &block)).unwrap();
+            writer.write(piece, &block).and(Sink::write(&mut expected, piece, &block)).unwrap();
         }
-        draft.shelve(&shelf.rack(JOB), TASK, Hash([0; 32])).unwrap();
-        for shelf in [&shelf, &Shelf::open(dir.path(), &limits).unwrap()] {
-            for (piece, expected) in shelf.get(JOB, TASK).unwrap().pieces().unwrap().iter().zip(&expected) {
+        writer.finish(&output_store.job_outputs(JOB), TASK, Hash([0; 32])).unwrap();
+        for output_store in [&output_store, &OutputStore::open(dir.path(), &limits).unwrap()] {
+            for (piece, expected) in
+                output_store.get(JOB, TASK).unwrap().pieces().unwrap().iter().zip(&expected)
+            {
                 let (mut tail, middle) = (Vec::new(), expected.len() / 2);
                 piece.reader_at(middle as u64).read_to_end(&mut tail).unwrap();
                 assert!(piece.name() == PieceRef::of(expected) && tail == expected[middle..]);
             }
         }
-        shelf.usage().1
+        output_store.usage().1
     }
 
     #[test]
     fn a_block_that_is_written_to_every_piece_is_stored_once() {
         let writes: Vec<_> =
             (0..10).flat_map(|seed| (0..PIECES).map(move |piece| (piece, seed, 50_000))).collect();
-        assert!(shelve_and_read_back(&writes) < 600_000);
+        assert!(write_and_read_back(&writes) < 600_000);
     }
 
     proptest! {
@@ -276,7 +300,7 @@ mod tests {
             runs in prop::collection::vec((0..2u8, prop::sample::select(&[1, 20_000, 40_001][..]), prop::collection::vec(0..PIECES, 1..9)), 0..12)
         ) {
             let writes = runs.iter().flat_map(|(seed, length, pieces)| pieces.iter().map(|&piece| (piece, *seed, *length)));
-            shelve_and_read_back(&writes.collect::<Vec<_>>());
+            write_and_read_back(&writes.collect::<Vec<_>>());
         }
     }
 }

@@ -13,12 +13,12 @@ use std::{io, sync::Arc};
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_protocol::{Deposit, Duty, Finding, Ticket};
-use assay_runner::{Attempt, Input, Office, async_trait};
+use assay_runner::{Attempt, NotaryService, UploadKind, async_trait};
 
 use crate::{error::Error, notary::Notary};
 
 #[async_trait]
-impl Office for Notary {
+impl NotaryService for Notary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
         let finding = match attempt.assignment().duty {
             Duty::Judge => self.judge(attempt).await,
@@ -31,11 +31,11 @@ impl Office for Notary {
         Ok(finding?)
     }
 
-    async fn input(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
+    async fn input(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
         let job = self.job(job).await?;
         let is_listed = match kind {
-            Input::Part => job.has_part(name),
-            Input::Attachment => job.pipeline.program.attachments.contains(&name),
+            UploadKind::Part => job.has_part(name),
+            UploadKind::Attachment => job.pipeline.program.attachments.contains(&name),
         };
         // Otherwise a worker could keep every notary searching for names of its own invention.
         if !is_listed {
@@ -44,8 +44,8 @@ impl Office for Notary {
         Ok(self.open_input(job.id, name).await?)
     }
 
-    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece> {
-        if kind == Input::Attachment
+    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
+        if kind == UploadKind::Attachment
             && !self.open_upload(job).await?.draft.program.attachments.contains(&name)
         {
             return Err(

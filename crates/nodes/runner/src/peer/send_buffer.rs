@@ -53,7 +53,7 @@ impl AsRef<[u8]> for Draft {
 }
 
 /// A stream that is written one draft at a time. It must be kept until the reader has all of it.
-pub struct Outflow {
+pub struct SendBuffer {
     pub stream: SendStream,
     draft: Bytes,
     /// Short writes since the last long one, which QUIC has copied: those that have loans, and those yet to get one.
@@ -61,7 +61,7 @@ pub struct Outflow {
     uncovered_bytes: usize,
 }
 
-impl Outflow {
+impl SendBuffer {
     pub fn new(stream: SendStream) -> Self {
         Self { stream, draft: Bytes::new(), copies: Vec::new(), uncovered_bytes: 0 }
     }
@@ -90,7 +90,7 @@ impl Outflow {
     }
 }
 
-impl AsyncWrite for Outflow {
+impl AsyncWrite for SendBuffer {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, slice: &[u8]) -> Poll<io::Result<usize>> {
         let chunks = &mut [self.draft.slice_ref(slice)][..];
         let written = ready!(pin!(self.stream.write_many_chunks(&mut &mut *chunks)).poll(cx))?;
@@ -150,17 +150,17 @@ mod tests {
             streams.0.write_all(&[0]).await.unwrap();
             ((endpoint, streams), accepting.await.unwrap())
         });
-        let (mut outflow, account, mut taken) =
-            (Outflow::new(stream), Budget::new(POOL_BYTES as u64).account(), 0);
+        let (mut send_buffer, account, mut taken) =
+            (SendBuffer::new(stream), Budget::new(POOL_BYTES as u64).account(), 0);
         let pour = async {
             loop {
                 let mut draft = Draft::new(account.reserve_write(WRITE_BYTES_MIN).await);
                 draft.bytes.resize(CHUNK_BYTES, 0);
-                for slice in outflow.load(draft).chunks(write_bytes) {
-                    outflow.write_all(slice).await.unwrap();
+                for slice in send_buffer.load(draft).chunks(write_bytes) {
+                    send_buffer.write_all(slice).await.unwrap();
                     taken += slice.len();
                 }
-                outflow.settle(&account).await;
+                send_buffer.settle(&account).await;
             }
         };
         let _: Result<(), _> = holders.block_on(async { timeout(Duration::from_secs(1), pour).await });

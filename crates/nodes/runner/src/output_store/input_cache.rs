@@ -9,13 +9,13 @@ use std::{
 use assay_commitment::{Decoder, Extent, Piece, PieceRef};
 use tempfile::NamedTempFile;
 
-use super::{Output, Shelf, budget::Lease, check};
+use super::{HeldOutput, OutputStore, budget::Allocation, check};
 
 /// Smaller pieces share one file. They are written only when whole, so a broken transfer leaves nothing there.
 const SHARED_BYTES_MAX: u64 = 128 << 10;
 
 #[derive(Default)]
-pub struct Stash {
+pub struct InputCache {
     pieces: Mutex<HashMap<PieceRef, (Piece, Backing)>>,
     /// The free end of the shared file.
     shared: Mutex<Option<Extent>>,
@@ -24,14 +24,14 @@ pub struct Stash {
 }
 
 pub enum Backing {
-    Leased(#[expect(dead_code, reason = "held only to be dropped with the piece")] Lease),
+    Leased(#[expect(dead_code, reason = "held only to be dropped with the piece")] Allocation),
     /// The piece is part of one of our own outputs.
-    Shelved(Arc<Output>),
-    /// The piece was prefetched into another stash, which must not be evicted while this one needs it.
-    Prefetched(Arc<Stash>),
+    OwnOutput(Arc<HeldOutput>),
+    /// The piece was prefetched into another input cache, which must not be evicted while this one needs it.
+    Prefetched(Arc<InputCache>),
 }
 
-impl Stash {
+impl InputCache {
     pub fn on_disk() -> Self {
         Self { is_on_disk: true, ..Self::default() }
     }
@@ -44,24 +44,25 @@ impl Stash {
         self.pieces.lock().unwrap().entry(piece.name()).or_insert((piece, backing));
     }
 
-    pub fn borrow_from(&self, output: Arc<Output>, piece: Piece) {
-        self.insert(piece, Backing::Shelved(output));
+    pub fn borrow_from(&self, output: Arc<HeldOutput>, piece: Piece) {
+        self.insert(piece, Backing::OwnOutput(output));
     }
 
-    pub fn borrow_prefetched(&self, lender: Arc<Stash>, name: PieceRef) -> Option<Piece> {
+    pub fn borrow_prefetched(&self, lender: Arc<InputCache>, name: PieceRef) -> Option<Piece> {
         lender.get(name).inspect(|piece| self.insert(piece.clone(), Backing::Prefetched(lender)))
     }
 
     /// Makes room for a piece that is about to arrive.
-    pub fn expect(&self, shelf: &Shelf, name: PieceRef) -> io::Result<(Decoder, Backing)> {
+    pub fn expect(&self, output_store: &OutputStore, name: PieceRef) -> io::Result<(Decoder, Backing)> {
         if !self.is_on_disk
-            && let Some(lease) = shelf.lease(&shelf.stash_memory, name.bytes)
+            && let Some(lease) = output_store.lease(&output_store.input_memory, name.bytes)
         {
             return Ok((Decoder::new(name, None), Backing::Leased(lease)));
         }
-        let lease = shelf.lease_disk(name.bytes)?;
-        let new_file =
-            || io::Result::Ok(Extent::start_of(NamedTempFile::new_in(shelf.scratch())?.into_temp_path()));
+        let lease = output_store.lease_disk(name.bytes)?;
+        let new_file = || {
+            io::Result::Ok(Extent::start_of(NamedTempFile::new_in(output_store.scratch())?.into_temp_path()))
+        };
         let at = if name.bytes > SHARED_BYTES_MAX {
             new_file()?
         } else {
@@ -74,14 +75,14 @@ impl Stash {
     }
 
     /// Reads every piece through, and drops those that fail, naming any output that they belong to. Blocks.
-    pub fn drop_unreadable(&self, blame: impl Fn(&Arc<Output>, &io::Error)) {
+    pub fn drop_unreadable(&self, blame: impl Fn(&Arc<HeldOutput>, &io::Error)) {
         *self.shared.lock().unwrap() = None;
         let pieces: Vec<_> = self.pieces.lock().unwrap().values().map(|(piece, _)| piece.clone()).collect();
         for piece in pieces {
             let Err(error) = check(&piece) else { continue };
             let dropped = self.pieces.lock().unwrap().remove(&piece.name());
             match dropped {
-                Some((_, Backing::Shelved(output))) => blame(&output, &error),
+                Some((_, Backing::OwnOutput(output))) => blame(&output, &error),
                 Some((_, Backing::Prefetched(lender))) => {
                     drop(lender.pieces.lock().unwrap().remove(&piece.name()))
                 }

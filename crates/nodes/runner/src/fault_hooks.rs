@@ -12,7 +12,7 @@ use crate::Attempt;
 
 /// Every default is honest.
 #[async_trait]
-pub trait Mischief: Send + Sync {
+pub trait FaultHooks: Send + Sync {
     /// Does the attempt in the runner's place, or returns `None` to let it go on.
     async fn perform(&self, _attempt: &mut Attempt) -> Option<io::Result<Report>> {
         None
@@ -21,8 +21,8 @@ pub trait Mischief: Send + Sync {
     /// Changes the output of an honest run, before it is signed. Called on a thread that may block.
     fn alter(&self, _assignment: &Assignment, _inputs: &[Piece], _output: &mut Vec<Piece>) {}
 
-    fn serve(&self, _job: JobId, _task: TaskId, _piece: u32) -> Serving {
-        Serving::Honest
+    fn serve(&self, _job: JobId, _task: TaskId, _piece: u32) -> ServingBehaviour {
+        ServingBehaviour::Honest
     }
 
     /// The rate at which each reader is sent this task's output, if that is to be slow. Asked again as it is sent.
@@ -31,8 +31,8 @@ pub trait Mischief: Send + Sync {
     }
 
     /// How it serves the parts and attachments that it has.
-    fn serve_input(&self) -> Serving {
-        Serving::Honest
+    fn serve_input(&self) -> ServingBehaviour {
+        ServingBehaviour::Honest
     }
 
     /// The rate at which it sends those to each reader, if that is to be slow.
@@ -49,14 +49,14 @@ pub trait Mischief: Send + Sync {
     }
 
     /// Observes each piece that crosses the network, with the ticket of the attempt that wanted it.
-    fn moved(&self, _ticket: &Ticket, _peer: NodeId, _direction: Direction, _bytes: u64) {}
+    fn moved(&self, _ticket: &Ticket, _peer: NodeId, _direction: TransferDirection, _bytes: u64) {}
 
     /// Observes each connection with another runner, whichever end dialled.
     fn connected(&self, _peer: NodeId, _was_dialled: bool) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Serving {
+pub enum ServingBehaviour {
     Honest,
     /// Sends the piece with one bit changed.
     Corrupt,
@@ -67,7 +67,7 @@ pub enum Serving {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
+pub enum TransferDirection {
     Served,
     Fetched,
 }

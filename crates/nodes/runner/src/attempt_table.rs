@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{progress::Tracker, shelf::Shelf};
+use crate::{output_store::OutputStore, progress::Tracker};
 
-pub struct Agenda {
+pub struct AttemptTable {
     state: Mutex<State>,
     started: Instant,
     progressed: Notify,
@@ -61,7 +61,7 @@ enum Phase {
 
 /// An attempt under way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Activity {
+pub struct RunningAttempt {
     pub job: JobId,
     /// The name of the job's program.
     pub program: String,
@@ -70,7 +70,7 @@ pub struct Activity {
     pub duty: Duty,
 }
 
-impl Agenda {
+impl AttemptTable {
     pub fn new(cores: u32, started: Instant) -> Self {
         let entries = BTreeMap::new();
         let state = State {
@@ -255,13 +255,18 @@ impl Agenda {
         state.send(Report::Leaving);
     }
 
-    /// The shelf is listed under the lock, so that no `Dropped` or answer can fall between it and the reports.
-    pub fn take_inventory(&self, peer: Peer, shelf: &Shelf, outbox: mpsc::UnboundedSender<ToCoordinator>) {
+    /// The output store is listed under the lock, so that no `Dropped` or answer can fall between it and the reports.
+    pub fn take_inventory(
+        &self,
+        peer: Peer,
+        output_store: &OutputStore,
+        outbox: mpsc::UnboundedSender<ToCoordinator>,
+    ) {
         let mut state = self.state.lock().unwrap();
         let running = state.entries.values().map(|entry| entry.ticket.clone()).collect();
-        let disk_bytes = shelf.disk_bytes_max();
+        let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
-        let inventory = Inventory { peer, cores, disk_bytes, running, holding: shelf.holdings() };
+        let inventory = Inventory { peer, cores, disk_bytes, running, holding: output_store.holdings() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {
@@ -288,12 +293,12 @@ impl Agenda {
     }
 
     /// The attempts under way, and how many have finished.
-    pub fn activity(&self) -> (Vec<Activity>, u64) {
+    pub fn activity(&self) -> (Vec<RunningAttempt>, u64) {
         let state = self.state.lock().unwrap();
         let running = state.entries.values().filter_map(|entry| {
             let Phase::Running { program, stage, .. } = &entry.phase else { return None };
             let Ticket { job, task, duty, .. } = entry.ticket.body;
-            Some(Activity { job, program: program.clone(), stage: stage.clone(), task, duty })
+            Some(RunningAttempt { job, program: program.clone(), stage: stage.clone(), task, duty })
         });
         (running.collect(), state.finished)
     }

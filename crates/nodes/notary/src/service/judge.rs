@@ -1,7 +1,7 @@
 //! Running a task to settle what its output is.
 
 use assay_protocol::Finding;
-use assay_runner::{Attempt, Outcome};
+use assay_runner::{Attempt, KernelOutcome};
 
 use crate::{error::Error, notary::Notary};
 
@@ -15,8 +15,8 @@ impl Notary {
         let (outcome, blame) = tokio::try_join!(running, self.diagnose(attempt, &inputs))?;
         let answer = Box::new(attempt.answer(inputs.manifest, &outcome).await?);
         let rejection = match outcome {
-            Outcome::Output(_) => None,
-            Outcome::Rejected(why) => Some(why.chars().take(REJECTION_CHARS_MAX).collect()),
+            KernelOutcome::Output(_) => None,
+            KernelOutcome::Rejected(why) => Some(why.chars().take(REJECTION_CHARS_MAX).collect()),
         };
         self.metrics.tasks_judged.inc();
         Ok(Finding::Ran { answer, blame, rejection })

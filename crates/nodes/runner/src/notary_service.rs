@@ -12,16 +12,16 @@ use crate::Attempt;
 
 /// The notary's own attempts call these directly. A peer's request gets here only with a ticket that allows it.
 #[async_trait]
-pub trait Office: Send + Sync {
+pub trait NotaryService: Send + Sync {
     /// Does a `Judge`, `Seal`, `Keep` or `Publish`. An error gives the attempt up. The future is dropped if the
     /// attempt is ended first.
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
 
     /// One of the job's input parts or attachments, and nothing else that the store holds.
-    async fn input(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
+    async fn input(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
 
     /// A part or attachment of an upload that may not be a job yet. The name of a part is one that the grid has signed.
-    async fn uploaded(&self, job: JobId, kind: Input, name: PieceRef) -> io::Result<Piece>;
+    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
 
     /// A deposited table. One request may ask for thousands, so keep them at hand.
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>>;
@@ -40,7 +40,7 @@ pub trait Office: Send + Sync {
 
 /// What a client uploads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Input {
+pub enum UploadKind {
     Part,
     Attachment,
 }

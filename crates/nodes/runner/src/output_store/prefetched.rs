@@ -6,28 +6,28 @@ use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_protocol::{AttemptId, Prefetch};
 
-use super::{Shelf, Stash};
-use crate::Input;
+use super::{InputCache, OutputStore};
+use crate::UploadKind;
 
 /// The pieces of one prefetch.
 pub(super) struct Prefetched {
     pub job: JobId,
     attempt: AttemptId,
-    kind: Input,
-    stash: Arc<Stash>,
+    kind: UploadKind,
+    input_cache: Arc<InputCache>,
 }
 
-impl Shelf {
+impl OutputStore {
     /// A place for a prefetch's pieces, which is kept until the prefetch or its job ends.
-    pub fn begin_prefetch(&self, prefetch: &Prefetch) -> Arc<Stash> {
-        let (&Prefetch { job, attempt, item, .. }, stash) = (prefetch, Arc::new(Stash::on_disk()));
+    pub fn begin_prefetch(&self, prefetch: &Prefetch) -> Arc<InputCache> {
+        let (&Prefetch { job, attempt, item, .. }, input_cache) = (prefetch, Arc::new(InputCache::on_disk()));
         self.prefetched.lock().unwrap().push(Prefetched {
             job,
             attempt,
             kind: item.into(),
-            stash: stash.clone(),
+            input_cache: input_cache.clone(),
         });
-        stash
+        input_cache
     }
 
     /// Deletes what this attempt prefetched, if it was a prefetch.
@@ -35,17 +35,19 @@ impl Shelf {
         self.drop_prefetches(|prefetched| prefetched.attempt == attempt);
     }
 
-    /// The stash into which this part or attachment was prefetched.
-    pub fn prefetched(&self, job: JobId, kind: Input, name: PieceRef) -> Option<Arc<Stash>> {
+    /// The input cache into which this part or attachment was prefetched.
+    pub fn prefetched(&self, job: JobId, kind: UploadKind, name: PieceRef) -> Option<Arc<InputCache>> {
         let all = self.prefetched.lock().unwrap();
-        let found = all.iter().find(|it| (it.job, it.kind) == (job, kind) && it.stash.get(name).is_some());
-        found.map(|it| it.stash.clone())
+        let found =
+            all.iter().find(|it| (it.job, it.kind) == (job, kind) && it.input_cache.get(name).is_some());
+        found.map(|it| it.input_cache.clone())
     }
 
     /// Deletes the oldest prefetch that no attempt is using. Returns whether there was one.
     pub(super) fn evict_prefetched(&self) -> bool {
         let mut all = self.prefetched.lock().unwrap();
-        let evicted = all.iter().position(|it| Arc::strong_count(&it.stash) == 1).map(|at| all.remove(at));
+        let evicted =
+            all.iter().position(|it| Arc::strong_count(&it.input_cache) == 1).map(|at| all.remove(at));
         drop(all);
         evicted.is_some()
     }

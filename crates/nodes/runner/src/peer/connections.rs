@@ -34,9 +34,9 @@ impl Limits {
     }
 }
 
-pub struct Callers {
+pub struct PeerConnections {
     /// Oldest first.
-    open: Mutex<HashMap<NodeId, Vec<Line>>>,
+    open: Mutex<HashMap<NodeId, Vec<PeerConnection>>>,
     /// Half of the buffers are for answers, and half for what arrives before we want it.
     answers: Budget,
     unasked_bytes_max: usize,
@@ -44,13 +44,13 @@ pub struct Callers {
 }
 
 #[derive(Clone)]
-struct Line {
+struct PeerConnection {
     connection: Connection,
     was_dialled: bool,
     account: Arc<Account>,
 }
 
-impl Callers {
+impl PeerConnections {
     pub fn new(limits: &Limits) -> Self {
         Self {
             open: Mutex::default(),
@@ -61,9 +61,9 @@ impl Callers {
     }
 
     pub fn arrive(&self, TwoWay { connection, was_dialled, .. }: &TwoWay) -> Arc<Account> {
-        let (account, mut callers) = (self.answers.account(), self.open.lock().unwrap());
-        let open = callers.entry(connection.remote()).or_default();
-        open.push(Line {
+        let (account, mut connections) = (self.answers.account(), self.open.lock().unwrap());
+        let open = connections.entry(connection.remote()).or_default();
+        open.push(PeerConnection {
             connection: connection.clone(),
             was_dialled: *was_dialled,
             account: account.clone(),
@@ -75,11 +75,11 @@ impl Callers {
     }
 
     pub fn depart(&self, connection: &Connection) {
-        let (caller, mut callers) = (connection.remote(), self.open.lock().unwrap());
-        let open = callers.entry(caller).or_default();
+        let (caller, mut connections) = (connection.remote(), self.open.lock().unwrap());
+        let open = connections.entry(caller).or_default();
         open.retain(|line| line.connection != *connection);
         if open.is_empty() {
-            callers.remove(&caller);
+            connections.remove(&caller);
         }
     }
 
@@ -91,22 +91,23 @@ impl Callers {
         }
         lines.iter().for_each(|line| line.account.age());
 
-        let overdue = |line: &Line| line.account.overdue_bytes();
+        let overdue = |line: &PeerConnection| line.account.overdue_bytes();
         cut_off(&lines, overdue, self.answers.shortfall(), "you read too slowly, and others need the room");
 
-        let unasked = |line: &Line| line.connection.unasked_bytes();
+        let unasked = |line: &PeerConnection| line.connection.unasked_bytes();
         let excess = lines.iter().map(unasked).sum::<usize>().saturating_sub(self.unasked_bytes_max);
         cut_off(&lines, unasked, excess, "you sent more than was asked for");
 
         // The listener counts only those that it accepts, but a peer can also keep open one that we dialled.
-        let is_idle_dial = |line: &Line| usize::from(line.was_dialled && !line.connection.awaits_reply());
+        let is_idle_dial =
+            |line: &PeerConnection| usize::from(line.was_dialled && !line.connection.awaits_reply());
         let excess = lines.len().saturating_sub(self.connections_max);
         cut_off(&lines, is_idle_dial, excess, "this node has too many connections");
     }
 }
 
 /// Closes the heaviest, until they add up to the excess.
-fn cut_off(lines: &[Line], weigh: impl Fn(&Line) -> usize, mut excess: usize, why: &str) {
+fn cut_off(lines: &[PeerConnection], weigh: impl Fn(&PeerConnection) -> usize, mut excess: usize, why: &str) {
     if excess == 0 {
         return;
     }

@@ -5,11 +5,11 @@
 //! them: when the disk's budget is spent, the attempt that wanted more is given up.
 
 mod budget;
-mod draft;
+mod input_cache;
 mod output;
 mod prefetched;
 mod record;
-mod stash;
+mod writer;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -27,14 +27,14 @@ use assay_dataflow::{JobId, TaskId};
 use assay_protocol::Holding;
 
 use self::{
-    budget::{Budget, Lease},
+    budget::{Allocation, ByteBudget},
     prefetched::Prefetched,
-    record::{Label, ShelfFile},
+    record::{RecordFile, RecordHeader},
 };
 pub use self::{
-    draft::Draft,
-    output::{Output, Rack},
-    stash::Stash,
+    input_cache::InputCache,
+    output::{HeldOutput, JobOutputs},
+    writer::OutputWriter,
 };
 use crate::Limits;
 
@@ -42,57 +42,57 @@ use crate::Limits;
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
 const WRITE_BYTES: usize = 256 << 10;
 /// A runner has far fewer tasks than this whose inputs may yet change.
-const STASHES_MAX: usize = 256;
+const INPUT_CACHES_MAX: usize = 256;
 
 type Reader = (JobId, TaskId);
 
-pub struct Shelf {
+pub struct OutputStore {
     dir: PathBuf,
     scratch: PathBuf,
     files: AtomicU64,
-    racks: Mutex<HashMap<JobId, Arc<Rack>>>,
+    jobs: Mutex<HashMap<JobId, Arc<JobOutputs>>>,
     /// Oldest first.
-    stashes: Mutex<VecDeque<(Reader, Arc<Stash>)>>,
+    input_caches: Mutex<VecDeque<(Reader, Arc<InputCache>)>>,
     prefetched: Mutex<Vec<Prefetched>>,
-    disk: Budget,
-    output_memory: Budget,
-    stash_memory: Budget,
+    disk: ByteBudget,
+    output_memory: ByteBudget,
+    input_memory: ByteBudget,
     sink_bytes: AtomicU64,
 }
 
-impl Shelf {
+impl OutputStore {
     pub fn open(dir: &Path, limits: &Limits) -> io::Result<Self> {
-        let shelf = Self {
+        let output_store = Self {
             dir: dir.join("shelf"),
             scratch: dir.join("scratch"),
             files: AtomicU64::new(0),
-            racks: Mutex::default(),
-            stashes: Mutex::default(),
+            jobs: Mutex::default(),
+            input_caches: Mutex::default(),
             prefetched: Mutex::default(),
-            disk: Budget::new(limits.disk_bytes),
-            output_memory: Budget::new(limits.cache_bytes()),
-            stash_memory: Budget::new(limits.cache_bytes()),
+            disk: ByteBudget::new(limits.disk_bytes),
+            output_memory: ByteBudget::new(limits.cache_bytes()),
+            input_memory: ByteBudget::new(limits.cache_bytes()),
             sink_bytes: limits.sink_bytes().into(),
         };
-        let _ = fs::remove_dir_all(&shelf.scratch);
-        fs::create_dir_all(&shelf.scratch)?;
-        fs::create_dir_all(&shelf.dir)?;
-        let paths = fs::read_dir(&shelf.dir)?.map(|entry| entry.map(|entry| entry.path()));
+        let _ = fs::remove_dir_all(&output_store.scratch);
+        fs::create_dir_all(&output_store.scratch)?;
+        fs::create_dir_all(&output_store.dir)?;
+        let paths = fs::read_dir(&output_store.dir)?.map(|entry| entry.map(|entry| entry.path()));
         let numbered = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse::<u64>().ok()?, path));
         let mut files: Vec<_> =
             paths.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(numbered).collect();
         files.sort();
         for (number, path) in files {
-            shelf.files.store(number.saturating_add(1), Relaxed);
-            shelf.adopt(path);
+            output_store.files.store(number.saturating_add(1), Relaxed);
+            output_store.adopt(path);
         }
-        Ok(shelf)
+        Ok(output_store)
     }
 
     pub fn set_limits(&self, limits: &Limits) {
         self.disk.set_limit(limits.disk_bytes);
         self.output_memory.set_limit(limits.cache_bytes());
-        self.stash_memory.set_limit(limits.cache_bytes());
+        self.input_memory.set_limit(limits.cache_bytes());
         self.sink_bytes.store(limits.sink_bytes(), Relaxed);
     }
 
@@ -103,16 +103,22 @@ impl Shelf {
     fn adopt(&self, path: PathBuf) {
         let records = record::scan(&path).unwrap_or_default();
         let bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
-        let file = ShelfFile::new(path, self.disk.assume(bytes));
+        let file = RecordFile::new(path, self.disk.assume(bytes));
         match records.first() {
-            None => file.condemn(),
-            Some((label, _)) if file.is_log() => {
-                self.rack(label.job).logs.lock().unwrap().all.push(file.clone())
+            None => file.delete_on_drop(),
+            Some((header, _)) if file.is_log() => {
+                self.job_outputs(header.job).logs.lock().unwrap().all.push(file.clone())
             }
             Some(_) => {}
         }
-        for (label, offset) in records {
-            self.rack(label.job).insert(Output::new(label, file.clone(), offset, Vec::new(), None));
+        for (header, offset) in records {
+            self.job_outputs(header.job).insert(HeldOutput::new(
+                header,
+                file.clone(),
+                offset,
+                Vec::new(),
+                None,
+            ));
         }
     }
 
@@ -120,38 +126,44 @@ impl Shelf {
         &self.scratch
     }
 
-    pub fn rack(&self, job: JobId) -> Arc<Rack> {
-        self.racks.lock().unwrap().entry(job).or_insert_with(|| Arc::new(Rack::new(job))).clone()
+    pub fn job_outputs(&self, job: JobId) -> Arc<JobOutputs> {
+        self.jobs.lock().unwrap().entry(job).or_insert_with(|| Arc::new(JobOutputs::new(job))).clone()
     }
 
-    pub fn get(&self, job: JobId, task: TaskId) -> Option<Arc<Output>> {
-        self.racks.lock().unwrap().get(&job)?.get(task)
+    pub fn get(&self, job: JobId, task: TaskId) -> Option<Arc<HeldOutput>> {
+        self.jobs.lock().unwrap().get(&job)?.get(task)
     }
 
     /// Returns whether that was still the task's output.
-    pub fn discard(&self, output: &Arc<Output>) -> bool {
-        self.racks.lock().unwrap().get(&output.job()).is_some_and(|rack| rack.remove(output))
+    pub fn discard(&self, output: &Arc<HeldOutput>) -> bool {
+        self.jobs.lock().unwrap().get(&output.job()).is_some_and(|job_outputs| job_outputs.remove(output))
     }
 
     pub fn forget(&self, job: JobId) {
-        let rack =
-            self.racks.lock().unwrap().remove(&job).inspect(|rack| rack.forgotten.store(true, Relaxed));
-        let mut stashes = self.stashes.lock().unwrap();
-        let (over, rest): (VecDeque<_>, _) = stashes.drain(..).partition(|((of, _), _)| *of == job);
-        *stashes = rest;
+        let job_outputs = self
+            .jobs
+            .lock()
+            .unwrap()
+            .remove(&job)
+            .inspect(|job_outputs| job_outputs.forgotten.store(true, Relaxed));
+        let mut input_caches = self.input_caches.lock().unwrap();
+        let (over, rest): (VecDeque<_>, _) = input_caches.drain(..).partition(|((of, _), _)| *of == job);
+        *input_caches = rest;
         self.drop_prefetches(|prefetched| prefetched.job == job);
         // Deleting gigabytes takes longer than a beat.
-        tokio::task::spawn_blocking(move || drop((rack, over)));
+        tokio::task::spawn_blocking(move || drop((job_outputs, over)));
     }
 
     /// Lists the outputs. A job with none would never be forgotten by name, so it is let go here.
     pub fn holdings(&self) -> Vec<Holding> {
-        let mut racks = self.racks.lock().unwrap();
-        racks.retain(|_, rack| Arc::strong_count(rack) > 1 || !rack.outputs.lock().unwrap().is_empty());
-        self.stashes.lock().unwrap().retain(|((job, _), _)| racks.contains_key(job));
+        let mut jobs = self.jobs.lock().unwrap();
+        jobs.retain(|_, job_outputs| {
+            Arc::strong_count(job_outputs) > 1 || !job_outputs.outputs.lock().unwrap().is_empty()
+        });
+        self.input_caches.lock().unwrap().retain(|((job, _), _)| jobs.contains_key(job));
         let mut holdings = Vec::new();
-        for (&job, rack) in racks.iter() {
-            let outputs = rack.outputs.lock().unwrap();
+        for (&job, job_outputs) in jobs.iter() {
+            let outputs = job_outputs.outputs.lock().unwrap();
             holdings.extend(outputs.iter().map(|(&task, output)| Holding { job, task, root: output.root() }));
         }
         holdings
@@ -159,27 +171,33 @@ impl Shelf {
 
     /// How many outputs there are, and the bytes of disk in use.
     pub fn usage(&self) -> (u64, u64) {
-        let outputs =
-            self.racks.lock().unwrap().values().map(|rack| rack.outputs.lock().unwrap().len()).sum::<usize>();
+        let outputs = self
+            .jobs
+            .lock()
+            .unwrap()
+            .values()
+            .map(|job_outputs| job_outputs.outputs.lock().unwrap().len())
+            .sum::<usize>();
         (outputs as u64, self.disk.used())
     }
 
     /// A place for fetched pieces. With a reader named, it is kept for that task's next attempt.
-    pub fn stash(&self, reader: Option<Reader>) -> Arc<Stash> {
+    pub fn input_cache(&self, reader: Option<Reader>) -> Arc<InputCache> {
         let Some(reader) = reader else { return Arc::default() };
-        let mut stashes = self.stashes.lock().unwrap();
-        let kept = stashes.iter().position(|(of, _)| *of == reader).and_then(|at| stashes.remove(at));
-        let (_, stash) = kept.unwrap_or((reader, Arc::default()));
-        if stashes.len() == STASHES_MAX {
-            stashes.pop_front();
+        let mut input_caches = self.input_caches.lock().unwrap();
+        let kept =
+            input_caches.iter().position(|(of, _)| *of == reader).and_then(|at| input_caches.remove(at));
+        let (_, input_cache) = kept.unwrap_or((reader, Arc::default()));
+        if input_caches.len() == INPUT_CACHES_MAX {
+            input_caches.pop_front();
         }
-        stashes.push_back((reader, stash.clone()));
-        stash
+        input_caches.push_back((reader, input_cache.clone()));
+        input_cache
     }
 
     /// A piece that was fetched for this task, if it is still kept.
-    pub fn stashed(&self, reader: Reader, name: PieceRef) -> Option<Piece> {
-        self.stashes.lock().unwrap().iter().find(|(of, _)| *of == reader)?.1.get(name)
+    pub fn cached_input(&self, reader: Reader, name: PieceRef) -> Option<Piece> {
+        self.input_caches.lock().unwrap().iter().find(|(of, _)| *of == reader)?.1.get(name)
     }
 
     /// The most that it keeps on disk.
@@ -187,22 +205,23 @@ impl Shelf {
         self.disk.limit()
     }
 
-    /// Makes room if need be, at the expense of the oldest stashes that no attempt is using.
-    fn lease(&self, budget: &Budget, bytes: u64) -> Option<Lease> {
+    /// Makes room if need be, at the expense of the oldest input caches that no attempt is using.
+    fn lease(&self, budget: &ByteBudget, bytes: u64) -> Option<Allocation> {
         while bytes <= budget.limit() {
             if let Some(lease) = budget.lease(bytes) {
                 return Some(lease);
             }
-            let mut stashes = self.stashes.lock().unwrap();
-            let idle = stashes.iter().position(|(_, stash)| Arc::strong_count(stash) == 1)?;
-            let evicted = stashes.remove(idle);
-            drop(stashes);
+            let mut input_caches = self.input_caches.lock().unwrap();
+            let idle =
+                input_caches.iter().position(|(_, input_cache)| Arc::strong_count(input_cache) == 1)?;
+            let evicted = input_caches.remove(idle);
+            drop(input_caches);
             drop(evicted);
         }
         None
     }
 
-    pub fn lease_disk(&self, bytes: u64) -> io::Result<Lease> {
+    pub fn lease_disk(&self, bytes: u64) -> io::Result<Allocation> {
         let mut lease = self.lease(&self.disk, bytes);
         while lease.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
             lease = self.lease(&self.disk, bytes);
@@ -216,12 +235,12 @@ impl Shelf {
     /// Holds these pieces as a task's output. Blocks.
     pub fn put(
         &self,
-        rack: &Rack,
+        job_outputs: &JobOutputs,
         task: TaskId,
         made_from: Option<Hash>,
         pieces: Vec<Piece>,
-    ) -> io::Result<Arc<Output>> {
-        self.put_without_last(0, rack, task, made_from, pieces)
+    ) -> io::Result<Arc<HeldOutput>> {
+        self.put_without_last(0, job_outputs, task, made_from, pieces)
     }
 
     /// Like [`put`](Self::put), but of the last `omitted` pieces it keeps only the names. Asking for one of those is
@@ -229,51 +248,51 @@ impl Shelf {
     pub fn put_without_last(
         &self,
         omitted: usize,
-        rack: &Rack,
+        job_outputs: &JobOutputs,
         task: TaskId,
         made_from: Option<Hash>,
         mut pieces: Vec<Piece>,
-    ) -> io::Result<Arc<Output>> {
+    ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let suffices = |held: &Arc<Output>| *held.table() == table && held.omitted() <= omitted;
-        if let Some(held) = rack.get(task).filter(|held| made_from.is_none() && suffices(held)) {
+        let suffices = |held: &Arc<HeldOutput>| *held.table() == table && held.omitted() <= omitted;
+        if let Some(held) = job_outputs.get(task).filter(|held| made_from.is_none() && suffices(held)) {
             return Ok(held);
         }
-        let label = Label { job: rack.job, task, made_from, table, omitted, layout: None };
-        pieces.truncate(label.held().len());
+        let header = RecordHeader { job: job_outputs.job, task, made_from, table, omitted, layout: None };
+        pieces.truncate(header.held().len());
         let (file, offset) =
-            self.write(rack, &label, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
-        let memory = self.output_memory.lease(label.held_bytes());
-        Ok(rack.insert(Output::new(label, file, offset, pieces, memory)))
+            self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
+        let memory = self.output_memory.lease(header.held_bytes());
+        Ok(job_outputs.insert(HeldOutput::new(header, file, offset, pieces, memory)))
     }
 
     /// Writes a record, and returns where its pieces begin.
     fn write(
         &self,
-        rack: &Rack,
-        label: &Label,
+        job_outputs: &JobOutputs,
+        header: &RecordHeader,
         pieces: impl FnOnce(&mut dyn Write) -> io::Result<()>,
-    ) -> io::Result<(Arc<ShelfFile>, u64)> {
-        let mut record = label.encode();
-        let (label_bytes, piece_bytes) = (record.len() as u64, label.held_bytes());
-        let lease = self.lease_disk(label_bytes.saturating_add(piece_bytes))?;
+    ) -> io::Result<(Arc<RecordFile>, u64)> {
+        let mut record = header.encode();
+        let (header_bytes, piece_bytes) = (record.len() as u64, header.held_bytes());
+        let lease = self.lease_disk(header_bytes.saturating_add(piece_bytes))?;
         if piece_bytes <= LOGGED_BYTES_MAX {
             pieces(&mut record)?;
-            let (log, start) = self.append(rack, &record)?;
+            let (log, start) = self.append(job_outputs, &record)?;
             log.lease.lock().unwrap().absorb(lease);
-            return Ok((log, start + label_bytes));
+            return Ok((log, start + header_bytes));
         }
         let file = self.new_file("out", lease);
         let written = File::create(&*file).and_then(|to| {
             let mut to = BufWriter::with_capacity(WRITE_BYTES, to);
             to.write_all(&record).and_then(|()| pieces(&mut to)).and_then(|()| to.flush())
         });
-        written.inspect_err(|_| file.condemn())?;
-        Ok((file, label_bytes))
+        written.inspect_err(|_| file.delete_on_drop())?;
+        Ok((file, header_bytes))
     }
 
-    fn append(&self, rack: &Rack, record: &[u8]) -> io::Result<(Arc<ShelfFile>, u64)> {
-        let mut logs = rack.logs.lock().unwrap();
+    fn append(&self, job_outputs: &JobOutputs, record: &[u8]) -> io::Result<(Arc<RecordFile>, u64)> {
+        let mut logs = job_outputs.logs.lock().unwrap();
         let (log, start) =
             logs.open.clone().unwrap_or_else(|| (self.new_file("log", self.disk.assume(0)), 0));
         if logs.open.is_none() {
@@ -287,8 +306,8 @@ impl Shelf {
         Ok((log, start))
     }
 
-    fn new_file(&self, extension: &str, lease: Lease) -> Arc<ShelfFile> {
-        ShelfFile::new(self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed))), lease)
+    fn new_file(&self, extension: &str, lease: Allocation) -> Arc<RecordFile> {
+        RecordFile::new(self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed))), lease)
     }
 }
 

@@ -6,17 +6,17 @@ use std::sync::{
 };
 
 #[derive(Clone)]
-pub struct Budget {
+pub struct ByteBudget {
     limit: Arc<AtomicU64>,
     used: Arc<AtomicU64>,
 }
 
-pub struct Lease {
+pub struct Allocation {
     bytes: u64,
     used: Arc<AtomicU64>,
 }
 
-impl Budget {
+impl ByteBudget {
     pub fn new(limit: u64) -> Self {
         Self { limit: Arc::new(limit.into()), used: Arc::default() }
     }
@@ -34,27 +34,27 @@ impl Budget {
         self.used.load(Relaxed)
     }
 
-    pub fn lease(&self, bytes: u64) -> Option<Lease> {
+    pub fn lease(&self, bytes: u64) -> Option<Allocation> {
         let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit());
         self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
-        Some(Lease { bytes, used: self.used.clone() })
+        Some(Allocation { bytes, used: self.used.clone() })
     }
 
     /// Counts bytes that are already there, within the limit or not.
-    pub fn assume(&self, bytes: u64) -> Lease {
+    pub fn assume(&self, bytes: u64) -> Allocation {
         self.used.fetch_add(bytes, Relaxed);
-        Lease { bytes, used: self.used.clone() }
+        Allocation { bytes, used: self.used.clone() }
     }
 }
 
-impl Lease {
+impl Allocation {
     /// Takes over another lease of the same budget.
     pub fn absorb(&mut self, mut other: Self) {
         self.bytes += std::mem::take(&mut other.bytes);
     }
 }
 
-impl Drop for Lease {
+impl Drop for Allocation {
     fn drop(&mut self) {
         self.used.fetch_sub(self.bytes, Relaxed);
     }

@@ -1,4 +1,4 @@
-//! One task's output, and the rack of all that is held for its job.
+//! One task's output, and the set of outputs of all that is held for its job.
 
 use std::{
     collections::HashMap,
@@ -13,50 +13,50 @@ use assay_commitment::{Extent, Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 
 use super::{
-    budget::Lease,
-    record::{Label, ShelfFile},
+    budget::Allocation,
+    record::{RecordFile, RecordHeader},
 };
 
-/// An output on the shelf.
-pub struct Output {
-    label: Label,
+/// An output in the output store.
+pub struct HeldOutput {
+    header: RecordHeader,
     root: Root,
-    file: Arc<ShelfFile>,
+    file: Arc<RecordFile>,
     /// Each piece's offset in the file, and the piece itself once it has been checked. Under a layout, all have the offset
     /// that their ranges count from.
     pieces: Vec<(u64, OnceLock<Piece>)>,
     /// Present if the pieces are in memory as well.
-    _memory: Option<Lease>,
+    _memory: Option<Allocation>,
 }
 
-impl Output {
+impl HeldOutput {
     /// `known` are the pieces that were just written, if they are at hand.
     pub(super) fn new(
-        label: Label,
-        file: Arc<ShelfFile>,
+        header: RecordHeader,
+        file: Arc<RecordFile>,
         mut offset: u64,
         known: Vec<Piece>,
-        memory: Option<Lease>,
+        memory: Option<Allocation>,
     ) -> Self {
         let mut known = known.into_iter();
         let locate = |name: &PieceRef| {
             let at = Extent::at(file.clone(), offset);
-            offset += if label.layout.is_some() { 0 } else { name.bytes };
+            offset += if header.layout.is_some() { 0 } else { name.bytes };
             let start = at.offset;
             let stays = |piece: &Piece| memory.is_some() && piece.in_memory().is_some();
             let piece = known.next().map(|piece| if stays(&piece) { piece } else { piece.moved_to(at) });
             (start, piece.map(OnceLock::from).unwrap_or_default())
         };
-        let pieces = label.held().iter().map(locate).collect();
-        Self { root: label.table.root(), label, file, pieces, _memory: memory }
+        let pieces = header.held().iter().map(locate).collect();
+        Self { root: header.table.root(), header, file, pieces, _memory: memory }
     }
 
     pub fn job(&self) -> JobId {
-        self.label.job
+        self.header.job
     }
 
     pub fn task(&self) -> TaskId {
-        self.label.task
+        self.header.task
     }
 
     pub fn root(&self) -> Root {
@@ -64,19 +64,19 @@ impl Output {
     }
 
     pub fn table(&self) -> &Arc<PieceTable> {
-        &self.label.table
+        &self.header.table
     }
 
     pub(crate) fn made_from(&self) -> Option<Hash> {
-        self.label.made_from
+        self.header.made_from
     }
 
     pub(super) fn omitted(&self) -> usize {
-        self.label.omitted
+        self.header.omitted
     }
 
     pub(crate) fn has(&self, index: u32, name: PieceRef) -> bool {
-        self.label.table.0.get(index as usize) == Some(&name)
+        self.header.table.0.get(index as usize) == Some(&name)
     }
 
     /// The piece, if having it takes no reading.
@@ -91,57 +91,57 @@ impl Output {
         if let Some(piece) = checked.get() {
             return Ok(piece.clone());
         }
-        let ranges = self.label.layout.as_ref().and_then(|layout| layout.get(index as usize).cloned());
+        let ranges = self.header.layout.as_ref().and_then(|layout| layout.get(index as usize).cloned());
         let at = Extent { ranges, ..Extent::at(self.file.clone(), *offset) };
-        let piece = Piece::verify_file(self.label.table.0[index as usize], at)?;
+        let piece = Piece::verify_file(self.header.table.0[index as usize], at)?;
         Ok(checked.get_or_init(|| piece).clone())
     }
 
     /// Blocks like [`piece`](Self::piece).
     pub fn pieces(&self) -> io::Result<Vec<Piece>> {
-        (0..self.label.table.0.len() as u32).map(|index| self.piece(index)).collect()
+        (0..self.header.table.0.len() as u32).map(|index| self.piece(index)).collect()
     }
 
     fn retire(&self) {
         if !self.file.is_log() {
-            self.file.condemn();
+            self.file.delete_on_drop();
         }
     }
 }
 
-/// The outputs of one job, one for each task at most. Attempts hold on to it, so whatever a kernel shelves
+/// The outputs of one job, one for each task at most. Attempts hold on to it, so whatever a kernel stores
 /// after its job was forgotten is deleted as well.
-pub struct Rack {
+pub struct JobOutputs {
     pub(super) job: JobId,
-    pub(super) outputs: Mutex<HashMap<TaskId, Arc<Output>>>,
+    pub(super) outputs: Mutex<HashMap<TaskId, Arc<HeldOutput>>>,
     pub(super) logs: Mutex<Logs>,
     pub(super) forgotten: AtomicBool,
 }
 
 #[derive(Default)]
 pub(super) struct Logs {
-    pub all: Vec<Arc<ShelfFile>>,
+    pub all: Vec<Arc<RecordFile>>,
     /// The log being added to, and its length.
-    pub open: Option<(Arc<ShelfFile>, u64)>,
+    pub open: Option<(Arc<RecordFile>, u64)>,
 }
 
-impl Rack {
+impl JobOutputs {
     pub(super) fn new(job: JobId) -> Self {
         Self { job, outputs: Mutex::default(), logs: Mutex::default(), forgotten: AtomicBool::new(false) }
     }
 
-    pub fn get(&self, task: TaskId) -> Option<Arc<Output>> {
+    pub fn get(&self, task: TaskId) -> Option<Arc<HeldOutput>> {
         self.outputs.lock().unwrap().get(&task).cloned()
     }
 
-    pub(super) fn insert(&self, output: Output) -> Arc<Output> {
+    pub(super) fn insert(&self, output: HeldOutput) -> Arc<HeldOutput> {
         let output = Arc::new(output);
         let replaced = self.outputs.lock().unwrap().insert(output.task(), output.clone());
         replaced.inspect(|replaced| replaced.retire());
         output
     }
 
-    pub(super) fn remove(&self, output: &Arc<Output>) -> bool {
+    pub(super) fn remove(&self, output: &Arc<HeldOutput>) -> bool {
         let mut outputs = self.outputs.lock().unwrap();
         let is_current = outputs.get(&output.task()).is_some_and(|current| Arc::ptr_eq(current, output));
         if is_current {
@@ -152,12 +152,12 @@ impl Rack {
     }
 }
 
-impl Drop for Rack {
+impl Drop for JobOutputs {
     fn drop(&mut self) {
         let outputs = self.outputs.get_mut().unwrap();
         if self.forgotten.load(Relaxed) || outputs.is_empty() {
             outputs.values().for_each(|output| output.retire());
-            self.logs.get_mut().unwrap().all.iter().for_each(|log| log.condemn());
+            self.logs.get_mut().unwrap().all.iter().for_each(|log| log.delete_on_drop());
         }
     }
 }

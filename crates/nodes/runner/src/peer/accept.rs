@@ -15,9 +15,9 @@ use tokio::{
 
 use super::{
     budget::{Account, Budget},
-    callers::{Callers, SWEEP_EVERY},
-    outflow::Outflow,
+    connections::{PeerConnections, SWEEP_EVERY},
     refusal,
+    send_buffer::SendBuffer,
     serve::Request,
 };
 use crate::node::Node;
@@ -36,7 +36,7 @@ const REQUEST_BYTES: usize = 3 << 10;
 const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
 
 pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
-    let (callers, mut attending) = (Arc::new(Callers::new(&node.limits())), JoinSet::new());
+    let (connections, mut serving) = (Arc::new(PeerConnections::new(&node.limits())), JoinSet::new());
     let [mut lingers, mut sweeps] = [node.limits().linger, SWEEP_EVERY].map(|period| {
         let mut ticks = interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -49,10 +49,10 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
                 None => return,
             },
             Some(line) = dialled.recv() => line,
-            Some(_) = attending.join_next() => continue,
-            _ = sweeps.tick(), if !attending.is_empty() => {
+            Some(_) = serving.join_next() => continue,
+            _ = sweeps.tick(), if !serving.is_empty() => {
                 let roster = node.roster();
-                callers.sweep(|caller| roster.is_notary(caller));
+                connections.sweep(|caller| roster.is_notary(caller));
                 continue;
             }
             _ = lingers.tick() => {
@@ -61,16 +61,16 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
             }
         };
         #[cfg(feature = "lab")]
-        if let Some(mischief) = &node.mischief {
-            mischief.connected(line.connection.remote(), line.was_dialled);
+        if let Some(fault_hooks) = &node.fault_hooks {
+            fault_hooks.connected(line.connection.remote(), line.was_dialled);
         }
-        attending.spawn(attend(node.clone(), callers.clone(), line));
+        serving.spawn(accept(node.clone(), connections.clone(), line));
     }
 }
 
-async fn attend(node: Arc<Node>, callers: Arc<Callers>, line: TwoWay) {
+async fn accept(node: Arc<Node>, connections: Arc<PeerConnections>, line: TwoWay) {
     let connection = &line.connection;
-    let account = callers.arrive(&line);
+    let account = connections.arrive(&line);
     let ended = tokio::select! {
         ended = take_requests(node, &line, account) => ended,
         () = connection.closed() => Ok(()),
@@ -79,15 +79,17 @@ async fn attend(node: Arc<Node>, callers: Arc<Callers>, line: TwoWay) {
         tracing::debug!(caller = ?connection.remote(), %why, "a connection ended");
         connection.close(&why.to_string());
     }
-    callers.depart(connection);
+    connections.depart(connection);
 }
 
 async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) -> Result<(), Error> {
     let (connection, caller) = (&line.connection, line.connection.remote());
     // The first welcome says who the notaries are, and what time it is.
     if !node.roster().is_notary(caller) {
-        let mut contact = node.contact.subscribe();
-        let welcomed = timeout(STRANGER_STAY, contact.wait_for(|contact| contact.time().is_some())).await;
+        let mut session_state = node.session_state.subscribe();
+        let welcomed =
+            timeout(STRANGER_STAY, session_state.wait_for(|session_state| session_state.time().is_some()))
+                .await;
         welcomed.map(drop).map_err(|_| refusal("this node has not reached a coordinator yet"))?;
     }
     // Notaries are trusted, and their seals must not wait for room that workers have taken.
@@ -120,16 +122,16 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
         if !is_notary && !tickets.check(&ticket, &roster, caller) {
             return Err(refusal("that is not your ticket from this grid").into());
         }
-        if !is_notary && node.contact.borrow().time().is_none_or(|time| ticket.body.expires < time) {
+        if !is_notary && node.session_state.borrow().time().is_none_or(|time| ticket.body.expires < time) {
             return Err(refusal("your ticket has expired").into());
         }
         is_stranger = false;
         // A notary's requests must not wait behind parts that a worker reads slowly, so notaries share nothing.
-        if !is_notary && node.office().is_none() {
+        if !is_notary && node.notary_service().is_none() {
             node.peers.pool.adopt(line);
         }
         let (node, connection, account) = (node.clone(), connection.clone(), account.clone());
-        let (room, send) = (account.reserve(REQUEST_BYTES).await, Outflow::new(send));
+        let (room, send) = (account.reserve(REQUEST_BYTES).await, SendBuffer::new(send));
         let request = Request { node, connection, account, is_notary, ticket: ticket.body };
         let answer = request.answer(send, receive, deposits.clone(), room);
         debug_assert!(size_of_val(&answer) <= REQUEST_BYTES, "a request takes {}", size_of_val(&answer));

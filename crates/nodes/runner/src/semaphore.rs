@@ -22,16 +22,16 @@ const HANDICAP: Duration = Duration::from_secs(10);
 
 /// Less is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Turn(Instant);
+pub struct Urgency(Instant);
 
-impl Turn {
+impl Urgency {
     pub fn of(duty: Duty, assigned: Instant) -> Self {
         Self(if matches!(duty, Duty::Audit | Duty::Copy) { assigned + HANDICAP } else { assigned })
     }
 }
 
 #[derive(Clone)]
-pub struct Gate(Arc<Mutex<Queue>>);
+pub struct PrioritySemaphore(Arc<Mutex<Queue>>);
 
 struct Queue {
     permits: usize,
@@ -45,17 +45,17 @@ struct Queue {
 /// Waiters that pass in order of urgency.
 struct Group {
     job: Option<JobId>,
-    waiters: BTreeMap<(Turn, u64), oneshot::Sender<Permit>>,
+    waiters: BTreeMap<(Urgency, u64), oneshot::Sender<Permit>>,
 }
 
 impl Queue {
-    fn push(&mut self, job: Option<JobId>, turn: Turn, waiter: oneshot::Sender<Permit>) {
+    fn push(&mut self, job: Option<JobId>, urgency: Urgency, waiter: oneshot::Sender<Permit>) {
         let at = self.waiting.iter().position(|group| group.job == job).unwrap_or_else(|| {
             self.waiting.push_back(Group { job, waiters: BTreeMap::new() });
             self.waiting.len() - 1
         });
         self.arrivals += 1;
-        self.waiting[at].waiters.insert((turn, self.arrivals), waiter);
+        self.waiting[at].waiters.insert((urgency, self.arrivals), waiter);
     }
 
     /// Takes the most urgent waiter of the first group, and sends the rest of that group to the back.
@@ -69,9 +69,9 @@ impl Queue {
     }
 }
 
-pub struct Permit(Option<Gate>);
+pub struct Permit(Option<PrioritySemaphore>);
 
-impl Gate {
+impl PrioritySemaphore {
     pub fn new(permits: usize) -> Self {
         Self(Arc::new(Mutex::new(Queue {
             permits: permits.max(1),
@@ -82,17 +82,21 @@ impl Gate {
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
-    pub fn enter(&self, turn: Turn) -> impl Future<Output = Permit> + Unpin + use<> {
-        self.enter_for(None, turn)
+    pub fn enter(&self, urgency: Urgency) -> impl Future<Output = Permit> + Unpin + use<> {
+        self.enter_for(None, urgency)
     }
 
     /// Like [`enter`](Self::enter), but waiters that name different jobs take turns, however urgent they are.
-    pub fn enter_for(&self, job: Option<JobId>, turn: Turn) -> impl Future<Output = Permit> + Unpin + use<> {
+    pub fn enter_for(
+        &self,
+        job: Option<JobId>,
+        urgency: Urgency,
+    ) -> impl Future<Output = Permit> + Unpin + use<> {
         let (grant, granted) = oneshot::channel();
         let mut queue = self.0.lock().unwrap();
         match self.take_free(&mut queue) {
             Some(permit) => drop(grant.send(permit)),
-            None => queue.push(job, turn, grant),
+            None => queue.push(job, urgency, grant),
         }
         futures::FutureExt::map(granted, |permit| permit.expect("a gate with waiters has permits out"))
     }
@@ -106,7 +110,7 @@ impl Gate {
     /// Waits until every permit that is out now has come back.
     pub fn emptied(&self) -> impl Future<Output = ()> + use<> {
         self.resize(1);
-        futures::FutureExt::map(self.enter(Turn(Instant::now())), drop)
+        futures::FutureExt::map(self.enter(Urgency(Instant::now())), drop)
     }
 
     fn take_free(&self, queue: &mut Queue) -> Option<Permit> {
@@ -136,9 +140,9 @@ impl Gate {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Some(gate) = self.0.take() else { return };
-        gate.0.lock().unwrap().taken -= 1;
-        gate.admit_waiters();
+        let Some(semaphore) = self.0.take() else { return };
+        semaphore.0.lock().unwrap().taken -= 1;
+        semaphore.admit_waiters();
     }
 }
 
@@ -150,9 +154,9 @@ mod tests {
 
     #[test]
     fn older_work_goes_first_and_an_audit_waits_but_not_for_ever() {
-        let (gate, start) = (Gate::new(1), Instant::now());
-        let enter = |duty, second| gate.enter(Turn::of(duty, start + Duration::from_secs(second)));
-        let mut running = gate.enter(Turn(start)).now_or_never().unwrap();
+        let (semaphore, start) = (PrioritySemaphore::new(1), Instant::now());
+        let enter = |duty, second| semaphore.enter(Urgency::of(duty, start + Duration::from_secs(second)));
+        let mut running = semaphore.enter(Urgency(start)).now_or_never().unwrap();
         let (much_later, audit) = (enter(Duty::Produce, 60), enter(Duty::Audit, 0));
         let (newer, older) = (enter(Duty::Produce, 2), enter(Duty::Produce, 1));
         drop(enter(Duty::Produce, 0));
@@ -162,15 +166,16 @@ mod tests {
             drop(running);
             running = next.now_or_never().unwrap();
         }
-        assert!(gate.enter(Turn(start)).now_or_never().is_none());
+        assert!(semaphore.enter(Urgency(start)).now_or_never().is_none());
         drop(running);
-        assert!(gate.enter(Turn(start)).now_or_never().is_some());
+        assert!(semaphore.enter(Urgency(start)).now_or_never().is_some());
     }
 
     #[test]
     fn jobs_take_turns_however_many_older_attempts_one_of_them_has() {
-        let (gate, start) = (Gate::new(1), Instant::now());
-        let enter = |job, second| gate.enter_for(Some(JobId(job)), Turn(start + Duration::from_secs(second)));
+        let (semaphore, start) = (PrioritySemaphore::new(1), Instant::now());
+        let enter =
+            |job, second| semaphore.enter_for(Some(JobId(job)), Urgency(start + Duration::from_secs(second)));
         let mut running = enter(1, 0).now_or_never().unwrap();
         let [large_3, large_2, large_1] = [3, 2, 1].map(|second| enter(1, second));
         let [small_1, small_2] = [60, 61].map(|second| enter(2, second));
@@ -184,13 +189,13 @@ mod tests {
 
     #[test]
     fn more_permits_admit_waiters_at_once_and_fewer_take_effect_as_they_come_back() {
-        let gate = Gate::new(1);
-        let enter = || gate.enter(Turn(Instant::now()));
+        let semaphore = PrioritySemaphore::new(1);
+        let enter = || semaphore.enter(Urgency(Instant::now()));
         let (first, second, mut third) = (enter().now_or_never().unwrap(), enter(), enter());
-        gate.resize(2);
+        semaphore.resize(2);
         let second = second.now_or_never().unwrap();
 
-        gate.resize(1);
+        semaphore.resize(1);
         drop(first);
         assert!((&mut third).now_or_never().is_none());
         drop(second);

@@ -7,7 +7,7 @@ use assay_protocol::{Build, Incompatible};
 
 /// Why retrying will not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum JoinError {
     #[error("the grid turned this node away: {0}")]
     TurnedAway(String),
     #[error(
@@ -17,11 +17,11 @@ pub enum Refusal {
     WrongGrid { expected: NodeId, found: NodeId },
 }
 
-pub struct Contact {
+pub struct SessionState {
     pub offline: Option<String>,
     pub beat: Duration,
     pub released: bool,
-    pub refusal: Option<Refusal>,
+    pub refusal: Option<JoinError>,
     /// Why the coordinators cannot work with this release, from their saying so until a welcome.
     pub incompatible: Option<Incompatible>,
     /// The build of the coordinator that gave the last welcome.
@@ -30,7 +30,7 @@ pub struct Contact {
     pub clock: Option<(u64, Instant)>,
 }
 
-impl Contact {
+impl SessionState {
     /// What tickets expire by. The machine's own clock is no stand-in before the first welcome: days slow, it would
     /// honour old tickets, and days fast, refuse all.
     pub fn time(&self) -> Option<u64> {
@@ -38,7 +38,7 @@ impl Contact {
     }
 }
 
-impl Default for Contact {
+impl Default for SessionState {
     fn default() -> Self {
         let offline = Some("still dialling".to_owned());
         Self {

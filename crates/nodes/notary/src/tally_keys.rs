@@ -16,7 +16,7 @@ const NONCE_BYTES: usize = 24;
 
 /// One job's keys in one round.
 #[derive(Clone)]
-pub(crate) struct Vault {
+pub(crate) struct TallyKeys {
     pub job: JobId,
     pub round: u8,
     secret: [u8; 32],
@@ -32,7 +32,7 @@ pub(crate) enum Subject {
     Implied(TaskId),
 }
 
-impl Vault {
+impl TallyKeys {
     pub fn new(secret: &TallySecret, job: JobId, round: u8) -> Self {
         Self { job, round, secret: derive(&secret.0.0, "assay tally round", &(job, round)) }
     }
@@ -85,38 +85,38 @@ mod tests {
 
     const SUBJECT: Subject = Subject::Implied(TaskId::new(1, 0));
 
-    fn vault(secret: u8, job: u64, round: u8) -> Vault {
-        Vault::new(&TallySecret(Hash([secret; 32])), JobId(job), round)
+    fn tally_keys(secret: u8, job: u64, round: u8) -> TallyKeys {
+        TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(job), round)
     }
 
-    fn others() -> [Vault; 3] {
-        [vault(1, 0, 0), vault(0, 1, 0), vault(0, 0, 1)]
+    fn others() -> [TallyKeys; 3] {
+        [tally_keys(1, 0, 0), tally_keys(0, 1, 0), tally_keys(0, 0, 1)]
     }
 
     #[test]
     fn every_grid_job_and_round_has_its_own_key_and_all_notaries_agree_on_it() {
-        let key = |vault: Vault| *vault.tally_key().secret();
+        let key = |tally_keys: TallyKeys| *tally_keys.tally_key().secret();
         let keys: BTreeSet<_> =
-            others().into_iter().chain([vault(0, 0, 0), vault(0, 0, 0)]).map(key).collect();
+            others().into_iter().chain([tally_keys(0, 0, 0), tally_keys(0, 0, 0)]).map(key).collect();
         assert_eq!(keys.len(), 4);
     }
 
     #[test]
     fn tallies_open_only_for_the_job_round_and_subject_that_they_were_saved_for() {
         let tallies = vec![Tally::from_secret_bytes([7; Tally::BYTES]); 3];
-        let stored = vault(0, 0, 0).encrypt(SUBJECT, &tallies);
-        assert!(vault(0, 0, 0).decrypt(SUBJECT, &stored) == Some(tallies));
+        let stored = tally_keys(0, 0, 0).encrypt(SUBJECT, &tallies);
+        assert!(tally_keys(0, 0, 0).decrypt(SUBJECT, &stored) == Some(tallies));
         assert!(others().iter().all(|other| other.decrypt(SUBJECT, &stored).is_none()));
-        assert!(vault(0, 0, 0).decrypt(Subject::Implied(TaskId::new(1, 1)), &stored).is_none());
+        assert!(tally_keys(0, 0, 0).decrypt(Subject::Implied(TaskId::new(1, 1)), &stored).is_none());
     }
 
     proptest! {
         #[test]
         fn altered_or_invented_tallies_do_not_open(invented: Vec<u8>, at: usize) {
-            let mut altered = vault(0, 0, 0).encrypt(SUBJECT, &[Tally::default(); 2]);
+            let mut altered = tally_keys(0, 0, 0).encrypt(SUBJECT, &[Tally::default(); 2]);
             let at = at % altered.len();
             altered[at] ^= 1;
-            prop_assert!([invented, altered].iter().all(|stored| vault(0, 0, 0).decrypt(SUBJECT, stored).is_none()));
+            prop_assert!([invented, altered].iter().all(|stored| tally_keys(0, 0, 0).decrypt(SUBJECT, stored).is_none()));
         }
     }
 }

@@ -7,7 +7,7 @@ use assay_commitment::{Piece, PieceTable};
 use assay_dataflow::TaskId;
 use assay_program::{Fault, Tally};
 use assay_protocol::{Assignment, Finding, spot_check_pieces};
-use assay_runner::{Attempt, Fetched, Inputs};
+use assay_runner::{Attempt, FetchedOutput, TaskInputs};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
@@ -16,7 +16,7 @@ use crate::{
     job::Job,
     notary::Notary,
     tallies::{cancellable, first_sealed, seal_of},
-    vault::Vault,
+    tally_keys::TallyKeys,
 };
 
 /// A mapper has few parts, so several mappers' tallies are read at once.
@@ -30,9 +30,9 @@ const OUTLIER_FACTOR: u64 = 4;
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
-        let (job, vault) = (self.job(job).await?, self.vault(job, tally_round)?);
+        let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
         let (due, program) =
-            (self.implied_by_mapper(&job, &vault, task.index).await?, attempt.program().await?);
+            (self.implied_by_mapper(&job, &keys, task.index).await?, attempt.program().await?);
         let seal = seal_of(&*program)?;
         // Every piece's length is in the table, so all are held to their limits before any is fetched.
         let fits = |table: &PieceTable| {
@@ -40,9 +40,9 @@ impl Notary {
                 job.pipeline.consumers(task).zip(&due).map(|(to, &due)| seal.input_bytes_max(to, due));
             table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
         };
-        let wanted = |table: &PieceTable| if fits(table) { draw(table, &vault) } else { Vec::new() };
-        let Fetched { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
-        let found = tally_each(attempt, &vault, drawn.clone(), pieces.into()).await?;
+        let wanted = |table: &PieceTable| if fits(table) { draw(table, &keys) } else { Vec::new() };
+        let FetchedOutput { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
+        let found = tally_each(attempt, &keys, drawn.clone(), pieces.into()).await?;
         let passed =
             fits(&table) && drawn.iter().zip(found).all(|(&at, found)| is_as_due(found, due[at as usize]));
         if !passed {
@@ -56,27 +56,26 @@ impl Notary {
     pub(super) async fn diagnose(
         &self,
         attempt: &Attempt,
-        inputs: &Inputs,
+        inputs: &TaskInputs,
     ) -> Result<Option<Vec<u32>>, Error> {
         let Assignment { job, task, ref pipeline, tally_round, diagnose, .. } = *attempt.assignment();
         if !diagnose || !pipeline.is_sealed_against_input(task.stage) {
             return Ok(None);
         }
-        let (job, vault) = (&self.job(job).await?, &self.vault(job, tally_round)?);
-        let implied_by = |mapper| async move {
-            Ok(self.implied_by_mapper(job, vault, mapper).await?[task.index as usize])
-        };
+        let (job, keys) = (&self.job(job).await?, &self.tally_keys(job, tally_round)?);
+        let implied_by =
+            |mapper| async move { Ok(self.implied_by_mapper(job, keys, mapper).await?[task.index as usize]) };
         let mappers = pipeline.reads(task).producers;
         let due =
             stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
-        let found = tally_each(attempt, vault, vec![task.index; mappers.len()], inputs.pieces.clone());
+        let found = tally_each(attempt, keys, vec![task.index; mappers.len()], inputs.pieces.clone());
         let (due, found) = tokio::try_join!(due, found)?;
         Ok(Some(mappers.filter(|&at| !is_as_due(found[at as usize], due[at as usize])).collect()))
     }
 
     /// A tally for each reducer.
-    async fn implied_by_mapper(&self, job: &Job, vault: &Vault, mapper: u32) -> Result<Vec<Tally>, Error> {
-        self.implied_by_parts(job, vault, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
+    async fn implied_by_mapper(&self, job: &Job, keys: &TallyKeys, mapper: u32) -> Result<Vec<Tally>, Error> {
+        self.implied_by_parts(job, keys, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
     }
 }
 
@@ -87,8 +86,8 @@ fn is_as_due(found: Option<Tally>, due: Tally) -> bool {
 }
 
 /// The pieces that a spot check reads.
-fn draw(table: &PieceTable, vault: &Vault) -> Vec<u32> {
-    let (places, dice) = (0..table.0.len() as u32, &mut StdRng::from_seed(vault.lot(table.root())));
+fn draw(table: &PieceTable, keys: &TallyKeys) -> Vec<u32> {
+    let (places, dice) = (0..table.0.len() as u32, &mut StdRng::from_seed(keys.lot(table.root())));
     let mut drawn = places.clone().sample(dice, spot_check_pieces(places.end) as usize);
     let bytes = |at: &u32| table.0[*at as usize].bytes;
     let measure = drawn.iter().map(bytes).max().unwrap_or(0);
@@ -99,11 +98,11 @@ fn draw(table: &PieceTable, vault: &Vault) -> Vec<u32> {
 /// Tallies each piece as an input of its reducer. `None` for one that is malformed.
 async fn tally_each(
     attempt: &Attempt,
-    vault: &Vault,
+    keys: &TallyKeys,
     reducers: Vec<u32>,
     pieces: Arc<[Piece]>,
 ) -> Result<Vec<Option<Tally>>, Error> {
-    let ((program, _guard), key) = (cancellable(attempt.program().await?), vault.tally_key());
+    let ((program, _guard), key) = (cancellable(attempt.program().await?), keys.tally_key());
     let stage =
         first_sealed(&attempt.assignment().pipeline).ok_or(Error::Invalid("nothing is sealed".into()))?;
     let tallying = attempt.compute(move |_| {
@@ -132,7 +131,7 @@ mod tests {
 
     /// What a notary with this tally secret reads.
     fn drawn(table: &PieceTable, secret: u8) -> Vec<u32> {
-        draw(table, &Vault::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
+        draw(table, &TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
     }
 
     #[test]
