@@ -46,7 +46,7 @@ These were staged in the simulator or against the ledger alone, and not on real 
 |---|---|---|---|
 | Write a table whose first count wraps to 0. It takes 127 particular bits, so random damage had never found it. | The real seal panicked in `ilog2(0)`. Notaries gave up 26 times, and **the job failed**. | The decoder rejects it. Also, a panic in a seal is a broken seal, an output that notaries cannot read is judged after 13 tries, and no job fails over a task whose inputs may yet be replaced. | `a_first_count_that_wraps_to_zero_is_rejected`, `an_output_that_no_notary_can_read_does_not_fail_the_job`, and `a_lie_breaks_the_seal_and_implies_nothing`, whose case was written with the mend |
 | Withhold an output, and rejoin every second. | Each inventory made it available again, called off its restoration and wiped out the complaints: **a stall for ever**. | A new claim to hold an output is believed 3 times a task. That is now 3 times for each account that signed it. | `a_withholder_cannot_call_off_restorations_by_rejoining` |
-| The same, by showing a spent ticket and answering again. | The same. | A leader adopts only earlier leaders' tickets, each once. | `a_withholder_cannot_become_a_holder_again_with_a_spent_ticket` |
+| The same, by showing a spent ticket and answering again. | The same. | A leader adopts only earlier leaders' tickets, each once. | `a_withholder_cannot_become_a_holder_again_with_a_spent_capability` |
 | Claim every task's output before it exists, and report it dropped, five times. | Every task had "failed" five times, and **the notaries ran the whole job**. | A claim must name the ledger's root, and is counted as above. | `claiming_and_dropping_outputs_does_not_leave_a_job_to_the_notaries` |
 | Be drawn for a full audit, and then keep displacing one's own session. | The account was always about to return, and the audit waited **for ever**. | Only one absence is waited out. | `an_auditor_that_is_always_about_to_return_is_not_waited_for_for_ever` |
 | Answer a restoration, which calls off all others, and hang up before the answer is logged. | No failure was counted, and it was first in line for the retry. **One worker held a job for ever.** | A worker that goes has failed at all its open attempts, answered or not. | `hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure` |
@@ -84,9 +84,9 @@ The withholder that moved was one of two stalls that were staged on real process
 | Produce a task, knock one honest auditor off, and give up the producer's account whenever the draw is against the colluders, up to seven times. | **A full audit's risk was understated:** see below. | Every second retry takes one more auditor, and the receipt states the true bound. | `colluders_who_produce_everything_and_burn_accounts_stay_under_the_stated_risk` |
 | Be the first back after a failover. | By reading: full audits were drawn from those few. | Draws wait for the rest. | `no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover` |
 | Be the first back after a follower's death. | Its workers had left the draw. Simulated, with half the accounts away, those had 0 of 36 seats. | They stay in the draw, and one that is drawn is waited for once. No draw waits, so coming and going holds none up. | `those_who_are_between_coordinators_are_drawn_like_the_rest`, `workers_that_are_always_between_coordinators_do_not_hold_up_the_draws` |
-| Keep using a ticket. | Tickets lasted as long as their job. | They last 15 minutes by the grid's clock, and the leader renews those of open attempts. That covers convictions and ended attempts, with no list to send to 25,000 holders. | `a_ticket_runs_out_and_is_renewed_while_its_attempt_is_open` |
-| Show an old ticket to a holder that has just restarted. | On real runners it took any ticket, as its clock began at 0. | Callers wait, for up to 15 s, until it has heard the grid's time. A volunteer's own clock is never asked. | `a_holder_that_has_just_started_judges_no_ticket_until_it_has_heard_the_time` |
-| Show an expired ticket to a new leader. | Simulated: it was adopted and renewed. | The attempt ends. Tickets are renewed with ten minutes left, so running tasks survive a shorter outage. | `a_new_leader_does_not_revive_an_expired_ticket` |
+| Keep using a ticket. | Tickets lasted as long as their job. | They last 15 minutes by the grid's clock, and the leader renews those of open attempts. That covers convictions and ended attempts, with no list to send to 25,000 holders. | `a_capability_runs_out_and_is_renewed_while_its_attempt_is_open` |
+| Show an old ticket to a holder that has just restarted. | On real runners it took any ticket, as its clock began at 0. | Callers wait, for up to 15 s, until it has heard the grid's time. A volunteer's own clock is never asked. | `a_holder_that_has_just_started_judges_no_capability_until_it_has_heard_the_time` |
+| Show an expired ticket to a new leader. | Simulated: it was adopted and renewed. | The attempt ends. Tickets are renewed with ten minutes left, so running tasks survive a shorter outage. | `a_new_leader_does_not_revive_an_expired_capability` |
 | No attacker: a scratch disk changes a sorted run. | An honest worker would sign a wrong root, or a notary convict one. | Runs are checked as they are read back. What that costs a sort that spills was not measured. | `a_run_comes_back_as_it_was_written_or_not_at_all`, written with the mend |
 | No attacker: a pardon is delayed in a frozen coordinator. | It would lift a later suspension. | It carries the number of convictions that the operator saw. | `a_conviction_suspends_every_identity_of_the_account_until_a_pardon`, written with the mend |
 | No attacker: a coordinator's ledger is damaged. | It would not start. | It sets the files aside, and [rejoins as an empty disk](rejoin.md). Files whose checksums hold are never set aside, or one bad upgrade would empty every member. | `a_member_sets_damaged_files_aside_and_catches_up` |
@@ -228,7 +228,7 @@ None of them found a fault.
 | | tickets, queries, deposited tables | `no_request_makes_a_decoder_panic` |
 | | pieces on the wire | `a_transfer_is_cut_at_its_first_wrong_chunk`, `no_claimed_size_upsets_a_decoder` |
 | | k-mer pieces, tables, shards, digests | `damaged_pieces_are_used_or_rejected`, `extreme_counts_weights_and_gaps_are_used_or_rejected` |
-| | passes | new: `an_altered_pass_is_refused_without_panic` |
+| | passes | new: `an_altered_capability_is_refused_without_panic` |
 | clients | pipelines | new: `a_pipeline_is_refused_or_its_readers_and_writers_agree` |
 | | modules and their parameters | `a_mangled_module_runs_or_is_rejected`, `mangled_parameters_run_or_are_rejected` |
 | | FASTA and FASTQ, lines, pipeline files | new: `mangled_text_is_cut_or_refused`, `any_text_is_cut_between_its_lines_and_loses_none`, `a_mangled_pipeline_file_is_refused_or_valid` |

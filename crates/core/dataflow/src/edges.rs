@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cover, Edge, Extra, Pipeline, TaskId};
+use crate::{Edge, Extra, Pipeline, ProofMethod, TaskId};
 
 /// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,8 @@ impl Pipeline {
 
     /// Whether `stage` reads a stage that has no proof of its own, and so is sealed against the job's input.
     pub fn is_sealed_against_input(&self, stage: u8) -> bool {
-        self.producer_stage(stage).is_some_and(|producer| self.stage(producer).cover == Cover::NextSeal)
+        self.producer_stage(stage)
+            .is_some_and(|producer| self.stage(producer).proof_method == ProofMethod::NextSeal)
     }
 }
 

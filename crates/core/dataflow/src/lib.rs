@@ -14,6 +14,6 @@ mod validate;
 pub use edges::{Reads, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
-pub use pipeline::{Cover, Edge, Extra, Pipeline, ProgramRef, Stage};
+pub use pipeline::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Stage};
 pub use risk::Risk;
 pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX};

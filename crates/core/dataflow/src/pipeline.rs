@@ -45,7 +45,8 @@ pub struct Stage {
     pub extras: Vec<Extra>,
     /// The most that one task may write. A run that would write more is a rejection, everywhere.
     pub output_bytes_max: u64,
-    pub cover: Cover,
+    #[serde(rename = "cover")]
+    pub proof_method: ProofMethod,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +75,7 @@ pub enum Extra {
 /// How a stage's output comes to be proven.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Cover {
+pub enum ProofMethod {
     /// Not by itself: the next stage is sealed directly against the job's input.
     NextSeal,
     /// A notary checks its form, and either that it conserves a secret tally or that it fits its proven inputs.
@@ -112,20 +113,22 @@ impl Pipeline {
     /// Whether `stage` is proven by running it again, and read by a sealed stage. No notary has tallied its outputs,
     /// so that stage's seal has to read them.
     pub fn feeds_seal_unsealed(&self, stage: u8) -> bool {
-        matches!(self.stage(stage).cover, Cover::NotaryRun | Cover::FullAudit(_))
-            && self.consumer_stage(stage).is_some_and(|consumer| self.stage(consumer).cover == Cover::Seal)
+        matches!(self.stage(stage).proof_method, ProofMethod::NotaryRun | ProofMethod::FullAudit(_))
+            && self
+                .consumer_stage(stage)
+                .is_some_and(|consumer| self.stage(consumer).proof_method == ProofMethod::Seal)
     }
 
     /// Whether the proof of anything that `stage` descends from rests on workers' word, and so could be overturned.
     pub fn descends_from_audits(&self, stage: u8) -> bool {
         std::iter::successors(self.producer_stage(stage), |&stage| self.producer_stage(stage))
-            .any(|stage| matches!(self.stage(stage).cover, Cover::FullAudit(_)))
+            .any(|stage| matches!(self.stage(stage).proof_method, ProofMethod::FullAudit(_)))
     }
 
     /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
     pub fn collusion_risk(&self) -> f64 {
-        let of_stage = |stage: &Stage| match stage.cover {
-            Cover::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
+        let of_stage = |stage: &Stage| match stage.proof_method {
+            ProofMethod::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
             _ => 0.0,
         };
         self.stages.iter().map(of_stage).sum::<f64>().min(1.0)

@@ -2,7 +2,7 @@
 
 use assay_commitment::Hash;
 
-use crate::{Cover, Edge, Extra, Pipeline, Stage, paths};
+use crate::{Edge, Extra, Pipeline, ProofMethod, Stage, paths};
 
 pub const STAGES_MAX: usize = 32;
 /// Ten times the Tidewater job.
@@ -34,7 +34,7 @@ impl Pipeline {
         let as_a_whole = |cause| InvalidPipeline { place: "pipeline".into(), cause };
         self.check_whole().map_err(as_a_whole)?;
         self.stages.iter().enumerate().try_for_each(|(at, stage)| {
-            let checked = self.check_edge(at, stage).and_then(|()| self.check_cover(at, stage));
+            let checked = self.check_edge(at, stage).and_then(|()| self.check_proof_method(at, stage));
             checked
                 .and_then(|()| check_extras(stage))
                 .map_err(|cause| InvalidPipeline { place: format!("stage \"{}\"", stage.name), cause })
@@ -105,16 +105,17 @@ impl Pipeline {
         )
     }
 
-    fn check_cover(&self, at: usize, stage: &Stage) -> Result<(), String> {
-        match stage.cover {
-            Cover::NextSeal => {
-                let sealed = |next: &Stage| next.cover == Cover::Seal && next.edge == Edge::AllToAll;
+    fn check_proof_method(&self, at: usize, stage: &Stage) -> Result<(), String> {
+        match stage.proof_method {
+            ProofMethod::NextSeal => {
+                let sealed =
+                    |next: &Stage| next.proof_method == ProofMethod::Seal && next.edge == Edge::AllToAll;
                 require(
                     at == 0 && !stage.is_kept() && self.stages.get(1).is_some_and(sealed),
                     "only a first stage that feeds a sealed shuffle, and no result, may go without proof",
                 )
             }
-            Cover::Seal | Cover::NotaryRun | Cover::FullAudit(_) => Ok(()),
+            ProofMethod::Seal | ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => Ok(()),
         }
     }
 }

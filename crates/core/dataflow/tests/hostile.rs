@@ -2,7 +2,7 @@
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{
-    Cover, Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ResultFile, Risk, Stage, TaskId,
+    Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Risk, Stage, TaskId,
 };
 use proptest::{
     collection::vec,
@@ -16,19 +16,24 @@ fn width() -> impl Strategy<Value = u32> {
 
 fn stage() -> impl Strategy<Value = Stage> {
     let edge = select(&[Edge::FanIn, Edge::FanIn, Edge::FanOut, Edge::AllToAll]);
-    let cover =
-        select(&[Cover::NextSeal, Cover::Seal, Cover::NotaryRun, Cover::FullAudit(3), Cover::FullAudit(255)]);
+    let proof_method = select(&[
+        ProofMethod::NextSeal,
+        ProofMethod::Seal,
+        ProofMethod::NotaryRun,
+        ProofMethod::FullAudit(3),
+        ProofMethod::FullAudit(255),
+    ]);
     let path = prop_oneof![4 => "[a-z]{1,3}\\{\\}", 1 => "[a./{}\\\\]{0,6}"];
     let extra =
         prop_oneof![8 => path.prop_map(Extra::File), 1 => Just(Extra::Witness), 1 => Just(Extra::Root)];
-    (width(), edge, cover, vec(extra, 0..3), any::<u64>()).prop_map(
-        |(tasks, edge, cover, extras, output_bytes_max)| Stage {
+    (width(), edge, proof_method, vec(extra, 0..3), any::<u64>()).prop_map(
+        |(tasks, edge, proof_method, extras, output_bytes_max)| Stage {
             name: "stage".into(),
             tasks,
             edge,
             extras,
             output_bytes_max,
-            cover,
+            proof_method,
         },
     )
 }
@@ -50,7 +55,7 @@ fn pipeline() -> impl Strategy<Value = Pipeline> {
 /// A pipeline whose one stage has this name and writes these files.
 fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
     let extras = paths.iter().map(|&path| Extra::File(path.into())).collect();
-    let (name, edge, cover) = (name.into(), Edge::FanIn, Cover::NotaryRun);
+    let (name, edge, proof_method) = (name.into(), Edge::FanIn, ProofMethod::NotaryRun);
     let program = ProgramRef {
         name: "any".into(),
         version: 1,
@@ -58,7 +63,7 @@ fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
         attachments: vec![],
         seals: Vec::new(),
     };
-    let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, cover }];
+    let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, proof_method }];
     Pipeline { program, parts: 0, stages, risk: Risk::default() }
 }
 

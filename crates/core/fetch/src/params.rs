@@ -55,7 +55,7 @@ pub const REPORT_AGE_DIVISOR: u32 = 8;
 /// The shortest interval between an attempt's reports.
 pub const REPORT_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The longest interval, in heartbeats. The heartbeat lengthens as the fleet grows.
-pub const REPORT_INTERVAL_BEATS_MAX: u32 = 2;
+pub const REPORT_INTERVAL_HEARTBEATS_MAX: u32 = 2;
 
 const _: () = {
     assert!(ACTIVE_REQUESTS_MAX < OPEN_REQUESTS_MAX);

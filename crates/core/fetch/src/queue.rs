@@ -29,7 +29,7 @@ pub enum Class {
 /// A request's place among those of its job. Less is served sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Priority {
-    /// The attempt has been sent this piece before (see [`History`]). It goes last, so a ticket cannot hog the link.
+    /// The attempt has been sent this piece before (see [`History`]). It goes last, so a fetch capability cannot hog the link.
     pub is_repeat: bool,
     /// Who is reading.
     pub class: Class,

@@ -2,7 +2,7 @@
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Answer, Duty, Finding, Project};
+use assay_protocol::{Answer, AttemptKind, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ pub enum Command {
     /// A worker's signed answer.
     Answer {
         answer: Box<Answer>,
-        duty: Duty,
+        kind: AttemptKind,
     },
     /// A notary's word on a task.
     Finding {

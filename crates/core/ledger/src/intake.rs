@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::{Cover, JobId, Pipeline};
+use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
 use assay_protocol::JobState;
 use serde::{Deserialize, Serialize};
@@ -154,7 +154,11 @@ impl Submission {
             return Err("the pipeline and the upload differ in their number of parts".into());
         }
         let sealed_width = |pipeline: &Pipeline| {
-            pipeline.stages.iter().find(|stage| stage.cover == Cover::Seal).map(|stage| stage.tasks)
+            pipeline
+                .stages
+                .iter()
+                .find(|stage| stage.proof_method == ProofMethod::Seal)
+                .map(|stage| stage.tasks)
         };
         let can_use_tallies = match (sealed_width(draft), sealed_width(&self.pipeline)) {
             (Some(tallied), Some(sealed)) => tallied.is_multiple_of(sealed),

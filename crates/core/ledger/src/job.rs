@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
 use assay_program::InputSummary;
-use assay_protocol::{KeptOutput, manifest};
+use assay_protocol::{PersistedOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, SealState, Standing, Submission, Taint, Task, UnixTime, Upload, task::Runs};
+use crate::{AccountId, OutputStatus, SealState, Submission, Taint, Task, UnixTime, Upload, task::Runs};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -112,14 +112,16 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageCounts {
     /// Committed, and neither stale nor void.
-    pub standing: u32,
+    #[serde(rename = "standing")]
+    pub current: u32,
     pub proven: u32,
     pub stored: u32,
-    pub judged: u32,
+    #[serde(rename = "judged")]
+    pub adjudicated: u32,
     pub auditing: u32,
     pub disputed: u32,
     pub broken: u32,
-    /// The size of the standing outputs.
+    /// The size of the current outputs.
     pub bytes: u64,
     pub committed: u32,
     pub recomputed: u32,
@@ -132,10 +134,10 @@ impl StageCounts {
     /// Adds a task's share to the figures, or with `-1` takes it away.
     pub(crate) fn count(&mut self, task: &Task, sign: i32) {
         let add = |figure: &mut u32, is: bool| *figure = figure.strict_add_signed(sign * i32::from(is));
-        add(&mut self.standing, task.standing == Standing::Good);
+        add(&mut self.current, task.status == OutputStatus::Current);
         add(&mut self.proven, task.proven);
         add(&mut self.stored, task.stored);
-        add(&mut self.judged, task.judged);
+        add(&mut self.adjudicated, task.adjudicated);
         add(&mut self.auditing, !task.auditors.is_empty());
         add(&mut self.disputed, task.disputed);
         add(&mut self.broken, task.seal == SealState::Broken);
@@ -209,14 +211,14 @@ impl Job {
     }
 
     /// A task's producers, if each is proven. They are in the store if the task's seal has to read them.
-    pub fn proven_producers(&self, id: TaskId) -> Option<impl Iterator<Item = KeptOutput>> {
+    pub fn proven_producers(&self, id: TaskId) -> Option<impl Iterator<Item = PersistedOutput>> {
         let is_proven = self.pipeline.contains(id) && self.inputs_proven(id);
         is_proven.then(|| self.pipeline.producers(id).filter_map(|producer| self.output_of(producer)))
     }
 
-    fn output_of(&self, task: TaskId) -> Option<KeptOutput> {
+    fn output_of(&self, task: TaskId) -> Option<PersistedOutput> {
         let output = self.task(task).output.as_ref()?;
-        Some(KeptOutput { task, root: output.root, table: output.table.clone() })
+        Some(PersistedOutput { task, root: output.root, table: output.table.clone() })
     }
 
     pub fn counts(&self, stage: u8) -> &StageCounts {
@@ -231,7 +233,7 @@ impl Job {
     }
 
     pub fn is_proven_by_next(&self, stage: u8) -> bool {
-        self.pipeline.stage(stage).cover == Cover::NextSeal
+        self.pipeline.stage(stage).proof_method == ProofMethod::NextSeal
             && self.pipeline.consumer_stage(stage).is_some_and(|next| self.stage_proven(next))
     }
 
@@ -265,7 +267,7 @@ impl Job {
     }
 
     /// The outputs of the stages that write the result, in task order, from the one at `first` on.
-    pub fn kept_outputs(&self, first: usize) -> impl Iterator<Item = KeptOutput> {
+    pub fn persisted_outputs(&self, first: usize) -> impl Iterator<Item = PersistedOutput> {
         let kept = self.tasks().map(|(id, _)| id).filter(|id| self.pipeline.stage(id.stage).is_kept());
         kept.skip(first).filter_map(|id| self.output_of(id))
     }

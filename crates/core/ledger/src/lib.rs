@@ -23,7 +23,7 @@ mod work;
 use std::sync::Arc;
 
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Answer, Duty, Finding, Project};
+use assay_protocol::{Answer, AttemptKind, Finding, Project};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
 pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
-pub use task::{Output, SealState, Signer, SpotCheck, Standing, Task};
+pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ impl Ledger {
             Command::Abandon(job) => self.abandon(job, changes),
             Command::Submit(submission) => self.submit(*submission, changes),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
-            Command::Answer { answer, duty } => self.answer(*answer, duty, changes),
+            Command::Answer { answer, kind } => self.answer(*answer, kind, changes),
             Command::Finding { job, task, finding, at } => self.finding(job, task, finding, at, changes),
             Command::Draw { job, task, root, auditors } => {
                 let auditors = auditors.into_iter().filter(|&id| self.members.in_good_standing(id)).collect();
@@ -136,13 +136,13 @@ impl Ledger {
         &self.convictions
     }
 
-    fn answer(&mut self, answer: Answer, duty: Duty, changes: &mut Vec<Change>) -> Outcome {
+    fn answer(&mut self, answer: Answer, kind: AttemptKind, changes: &mut Vec<Change>) -> Outcome {
         let account = match self.members.admit(answer.commitment.signer) {
             Ok(account) => account,
             Err(refusal) => return Outcome::Refused(refusal),
         };
         let (job, task) = (answer.commitment.body.job, answer.commitment.body.task);
-        self.on_task(job, task, changes, |work| work.answer(account, answer, duty))
+        self.on_task(job, task, changes, |work| work.answer(account, answer, kind))
     }
 
     fn finding(
@@ -154,7 +154,8 @@ impl Ledger {
         changes: &mut Vec<Change>,
     ) -> Outcome {
         let (first_conviction, at) = (self.convictions.len(), self.no_earlier_than_clock(at));
-        let stores_output = matches!(finding, Finding::Sealed { holds: true, .. } | Finding::Kept { .. });
+        let stores_output =
+            matches!(finding, Finding::Sealed { holds: true, .. } | Finding::Persisted { .. });
         let mut liars = Vec::new();
         let outcome = self.on_task(job, task, changes, |work| match finding {
             Finding::Ran { answer, blame, rejection } => {
@@ -164,7 +165,7 @@ impl Ledger {
             Finding::SpotChecked { root, passed } => work.spot_checked(task, root, passed),
             Finding::Sealed { root, tally_round, holds } => work.sealed(task, root, tally_round, holds, at),
             Finding::Oversized { root } => work.oversized(task, root),
-            Finding::Kept { root } => work.kept(task, root),
+            Finding::Persisted { root } => work.persisted(task, root),
             Finding::Published { revision, root, listing, bytes } => {
                 work.finalize(revision, root, listing, bytes, at)
             }

@@ -14,7 +14,7 @@ use crate::AccountId;
 pub struct Task {
     /// The latest commitment. It stays pinned while it is redone, so that the two can be compared.
     pub output: Option<Output>,
-    pub standing: Standing,
+    pub status: OutputStatus,
     /// Workers who signed the output's root. The first to do so produced it.
     pub signers: Vec<Signer>,
     /// Workers who signed another.
@@ -22,7 +22,7 @@ pub struct Task {
     /// A notary has to run the task.
     pub disputed: bool,
     /// A notary ran it on the current inputs, and got this output.
-    pub judged: bool,
+    pub adjudicated: bool,
     /// How many accounts must vouch for the output, producer included. `None` until the draw.
     pub promised: Option<u8>,
     /// Accounts that were drawn to audit it and have not answered.
@@ -56,11 +56,11 @@ pub struct Output {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum OutputStatus {
     #[default]
     Uncommitted,
     /// Nothing is known against the output.
-    Good,
+    Current,
     /// A piece that it was computed from has been replaced.
     Stale,
     /// All who signed it have been convicted.
@@ -97,7 +97,7 @@ pub(crate) type Runs = (Vec<AccountId>, u64);
 impl Task {
     /// The root of an output in good standing.
     pub fn root(&self) -> Option<Root> {
-        self.output.as_ref().filter(|_| self.standing == Standing::Good).map(|output| output.root)
+        self.output.as_ref().filter(|_| self.status == OutputStatus::Current).map(|output| output.root)
     }
 
     pub fn is_rejection(&self) -> bool {
@@ -132,7 +132,7 @@ impl Task {
     /// Strikes off all that was said of the task on inputs that it no longer has.
     pub(crate) fn forget_testimony(&mut self) {
         (self.signers, self.dissenters, self.auditors) = Default::default();
-        (self.disputed, self.judged) = (false, false);
+        (self.disputed, self.adjudicated) = (false, false);
         (self.promised, self.silences) = (None, 0);
     }
 }

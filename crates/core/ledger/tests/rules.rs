@@ -1,12 +1,12 @@
 //! The ledger's rules, against commands that no well-behaved scheduler would send. Whole jobs run in `assay-sim`.
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{
     AccountId, Admin, AuditPolicy, Command, Ending, Job, Ledger, Outcome, Phase, Refusal, Silence,
     Submission, Upload,
 };
-use assay_protocol::{Answer, AttemptId, Commitment, Duty, Finding, JobState, Table};
+use assay_protocol::{Answer, AttemptId, AttemptKind, Commitment, Finding, JobState, Table};
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -31,14 +31,14 @@ fn table(variant: u8) -> PieceTable {
     PieceTable(vec![PieceRef::of(&[variant])])
 }
 
-fn pipeline(first: Cover, last: Cover) -> Pipeline {
-    let stage = |edge, extras, cover| Stage {
+fn pipeline(first: ProofMethod, last: ProofMethod) -> Pipeline {
+    let stage = |edge, extras, proof_method| Stage {
         name: "stage".into(),
         tasks: 1,
         edge,
         extras,
         output_bytes_max: 9,
-        cover,
+        proof_method,
     };
     let program = ProgramRef {
         name: "test".into(),
@@ -58,7 +58,7 @@ fn with_users_seal(mut pipeline: Pipeline) -> Pipeline {
 }
 
 fn open(job: JobId, fingerprint: u8) -> Command {
-    let draft = pipeline(Cover::NotaryRun, Cover::NotaryRun).into();
+    let draft = pipeline(ProofMethod::NotaryRun, ProofMethod::NotaryRun).into();
     Command::Open(
         Upload {
             job,
@@ -74,13 +74,13 @@ fn open(job: JobId, fingerprint: u8) -> Command {
 }
 
 impl Grid {
-    fn new(first: Cover, last: Cover) -> Self {
+    fn new(first: ProofMethod, last: ProofMethod) -> Self {
         Self::running(pipeline(first, last))
     }
 
     /// The last stage has a seal that the submitter wrote.
-    fn users(first: Cover) -> Self {
-        Self::running(with_users_seal(pipeline(first, Cover::Seal)))
+    fn users(first: ProofMethod) -> Self {
+        Self::running(with_users_seal(pipeline(first, ProofMethod::Seal)))
     }
 
     fn running(pipeline: Pipeline) -> Self {
@@ -111,7 +111,7 @@ impl Grid {
     }
 
     fn sealed() -> Self {
-        Self::new(Cover::NextSeal, Cover::Seal)
+        Self::new(ProofMethod::NextSeal, ProofMethod::Seal)
     }
 
     fn apply(&mut self, command: Command) -> Outcome {
@@ -146,14 +146,14 @@ impl Grid {
 
     fn answer(&mut self, who: u8, task: TaskId, variant: u8) -> Outcome {
         let answer = self.signed(who, task, variant);
-        self.apply(Command::Answer { answer, duty: Duty::Produce })
+        self.apply(Command::Answer { answer, kind: AttemptKind::Produce })
     }
 
     fn find(&mut self, task: TaskId, finding: Finding) -> Outcome {
         self.apply(Command::Finding { job: JOB, task, finding, at: 0 })
     }
 
-    fn judge(&mut self, task: TaskId, variant: u8) -> Outcome {
+    fn adjudicate(&mut self, task: TaskId, variant: u8) -> Outcome {
         let answer = self.signed(NOTARY, task, variant);
         self.find(task, Finding::Ran { answer, blame: None, rejection: None })
     }
@@ -197,7 +197,7 @@ impl Grid {
 
 #[test]
 fn a_users_seal_that_accepts_two_outputs_fails_its_job() {
-    let mut grid = Grid::users(Cover::NextSeal);
+    let mut grid = Grid::users(ProofMethod::NextSeal);
     grid.answer(0, FIRST, TRUTH);
     grid.answer(1, LAST, LIE);
     grid.draw(LAST, LIE, &[2]);
@@ -205,7 +205,7 @@ fn a_users_seal_that_accepts_two_outputs_fails_its_job() {
     assert_eq!(grid.end_audit(LAST, 2, Silence::Overdue), Outcome::Stale, "this seal waives no audit");
     assert!(!grid.finalizes());
     grid.answer(2, LAST, TRUTH);
-    grid.judge(LAST, TRUTH);
+    grid.adjudicate(LAST, TRUTH);
     assert!(!grid.finalizes());
     grid.seal(TRUTH, true);
     assert!(
@@ -220,15 +220,15 @@ fn a_users_seal_that_accepts_two_outputs_fails_its_job() {
 /// output, though the seal is sound.
 #[test]
 fn colluders_cannot_make_a_sound_seal_look_unsound() {
-    let mut grid = Grid::users(Cover::NextSeal);
+    let mut grid = Grid::users(ProofMethod::NextSeal);
     grid.answer(0, FIRST, LIE);
     grid.answer(1, LAST, TRUTH);
     grid.seal(TRUTH, true);
-    grid.judge(LAST, LIE);
+    grid.adjudicate(LAST, LIE);
     grid.seal(LIE, false);
     let answer = grid.signed(NOTARY, LAST, LIE);
     grid.find(LAST, Finding::Ran { answer, blame: Some(vec![0]), rejection: None });
-    grid.judge(FIRST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
     grid.answer(2, LAST, TRUTH);
     grid.seal(TRUTH, true);
     assert!(grid.finalizes(), "{}", grid.failure());
@@ -236,7 +236,7 @@ fn colluders_cannot_make_a_sound_seal_look_unsound() {
 
 #[test]
 fn another_witness_for_the_same_output_is_no_sign_of_an_unsound_seal() {
-    let mut pipeline = with_users_seal(pipeline(Cover::NextSeal, Cover::Seal));
+    let mut pipeline = with_users_seal(pipeline(ProofMethod::NextSeal, ProofMethod::Seal));
     pipeline.stages[1].extras.push(Extra::Witness);
     let mut grid = Grid::running(pipeline);
     grid.answer(0, FIRST, TRUTH);
@@ -246,7 +246,7 @@ fn another_witness_for_the_same_output_is_no_sign_of_an_unsound_seal() {
         (answer.commitment.body.root, answer.table) = (root, Table::Inline(table));
         match who {
             NOTARY => grid.find(LAST, Finding::Ran { answer, blame: None, rejection: None }),
-            _ => grid.apply(Command::Answer { answer, duty: Duty::Produce }),
+            _ => grid.apply(Command::Answer { answer, kind: AttemptKind::Produce }),
         };
         assert_eq!(grid.find(LAST, Finding::Sealed { root, tally_round: 0, holds: true }), Outcome::Done);
     }
@@ -255,10 +255,10 @@ fn another_witness_for_the_same_output_is_no_sign_of_an_unsound_seal() {
 
 #[test]
 fn a_users_seal_that_refuses_a_notarys_own_output_fails_its_job_and_convicts_nobody() {
-    let mut grid = Grid::users(Cover::NextSeal);
+    let mut grid = Grid::users(ProofMethod::NextSeal);
     grid.answer(0, FIRST, TRUTH);
     grid.find(FIRST, Finding::SpotChecked { root: table(TRUTH).root(), passed: false });
-    grid.judge(FIRST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
     assert_eq!((grid.failure(), grid.job().tally_round), ("", 1), "once, it may be a notary's slip");
     grid.answer(1, LAST, TRUTH);
     grid.find(LAST, Finding::Sealed { root: table(TRUTH).root(), tally_round: 1, holds: false });
@@ -270,7 +270,7 @@ fn a_users_seal_that_refuses_a_notarys_own_output_fails_its_job_and_convicts_nob
 
 #[test]
 fn a_seal_after_an_audited_stage_waits_for_its_proof_and_falls_with_it() {
-    let mut grid = Grid::users(Cover::FullAudit(1));
+    let mut grid = Grid::users(ProofMethod::FullAudit(1));
     grid.answer(0, FIRST, LIE);
     grid.answer(2, LAST, LIE);
     grid.draw(FIRST, LIE, &[1]);
@@ -278,11 +278,11 @@ fn a_seal_after_an_audited_stage_waits_for_its_proof_and_falls_with_it() {
     grid.answer(1, FIRST, LIE);
     assert_eq!(grid.seal(LIE, true), Outcome::Stale, "no notary can read its input");
     assert!(grid.job().proven_producers(LAST).is_none());
-    grid.find(FIRST, Finding::Kept { root: table(LIE).root() });
+    grid.find(FIRST, Finding::Persisted { root: table(LIE).root() });
     assert_eq!(grid.seal(LIE, true), Outcome::Done);
 
-    grid.judge(FIRST, TRUTH);
-    grid.find(FIRST, Finding::Kept { root: table(TRUTH).root() });
+    grid.adjudicate(FIRST, TRUTH);
+    grid.find(FIRST, Finding::Persisted { root: table(TRUTH).root() });
     assert!(!grid.finalizes(), "the seal was held against a lie");
     grid.answer(3, LAST, TRUTH);
     grid.seal(TRUTH, true);
@@ -297,7 +297,7 @@ fn an_oversized_output_is_run_by_a_notary_and_convicts_only_if_it_is_false() {
         grid.answer(1, LAST, claimed);
         grid.find(LAST, Finding::Oversized { root });
         assert_eq!(grid.job().task(LAST).seal, assay_ledger::SealState::Broken);
-        grid.judge(LAST, TRUTH);
+        grid.adjudicate(LAST, TRUTH);
         assert!(!grid.finalizes(), "a notary's run on unproven inputs proves nothing");
         assert_eq!(grid.find(LAST, Finding::Oversized { root }), Outcome::Stale, "it would never end");
         grid.seal(TRUTH, true);
@@ -308,20 +308,20 @@ fn an_oversized_output_is_run_by_a_notary_and_convicts_only_if_it_is_false() {
 
 #[test]
 fn a_job_finalizes_only_when_proven_stored_and_settled() {
-    let mut grid = Grid::new(Cover::NotaryRun, Cover::NotaryRun);
+    let mut grid = Grid::new(ProofMethod::NotaryRun, ProofMethod::NotaryRun);
     grid.answer(0, FIRST, TRUTH);
-    grid.judge(LAST, TRUTH);
-    grid.find(LAST, Finding::Kept { root: table(TRUTH).root() });
+    grid.adjudicate(LAST, TRUTH);
+    grid.find(LAST, Finding::Persisted { root: table(TRUTH).root() });
     assert!(!grid.finalizes(), "a notary's run on unproven inputs proves nothing");
 
-    let mut grid = Grid::new(Cover::NotaryRun, Cover::NotaryRun);
-    grid.judge(FIRST, TRUTH);
-    grid.judge(LAST, TRUTH);
+    let mut grid = Grid::new(ProofMethod::NotaryRun, ProofMethod::NotaryRun);
+    grid.adjudicate(FIRST, TRUTH);
+    grid.adjudicate(LAST, TRUTH);
     assert!(!grid.finalizes(), "the result is not in the store");
-    grid.find(LAST, Finding::Kept { root: table(TRUTH).root() });
+    grid.find(LAST, Finding::Persisted { root: table(TRUTH).root() });
     grid.answer(1, FIRST, LIE);
     assert!(!grid.finalizes(), "a dispute is open");
-    grid.judge(FIRST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
     assert!(grid.finalizes());
 }
 
@@ -332,7 +332,7 @@ fn a_verdict_on_another_commitment_proves_nothing() {
     grid.answer(1, LAST, LIE);
     let listed_lie = grid.job().revision;
     assert_eq!(grid.seal(TRUTH, true), Outcome::Stale);
-    grid.judge(LAST, TRUTH);
+    grid.adjudicate(LAST, TRUTH);
     grid.seal(TRUTH, true);
     assert!(!grid.publish(listed_lie), "the listing names the output that was replaced");
     assert!(grid.finalizes());
@@ -361,9 +361,9 @@ fn an_honest_run_on_a_lie_is_not_convicted() {
     grid.answer(0, FIRST, LIE);
     grid.answer(1, LAST, LIE);
     let in_flight = grid.signed(2, LAST, LIE);
-    grid.judge(FIRST, TRUTH);
-    assert_eq!(grid.apply(Command::Answer { answer: in_flight, duty: Duty::Audit }), Outcome::Stale);
-    grid.judge(LAST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
+    assert_eq!(grid.apply(Command::Answer { answer: in_flight, kind: AttemptKind::Audit }), Outcome::Stale);
+    grid.adjudicate(LAST, TRUTH);
     assert_eq!(grid.convicted(), [node(0)]);
 }
 
@@ -378,7 +378,7 @@ fn only_the_first_draw_counts_and_never_the_producer() {
 
 #[test]
 fn silence_is_no_pass_and_twice_goes_to_a_notary() {
-    let mut grid = Grid::new(Cover::FullAudit(1), Cover::NotaryRun);
+    let mut grid = Grid::new(ProofMethod::FullAudit(1), ProofMethod::NotaryRun);
     grid.answer(0, FIRST, LIE);
     grid.draw(FIRST, LIE, &[1]);
     grid.end_audit(FIRST, 1, Silence::Unanswered);
@@ -390,7 +390,7 @@ fn silence_is_no_pass_and_twice_goes_to_a_notary() {
 
 #[test]
 fn only_drawn_auditors_vouch_and_a_conviction_takes_their_word_back() {
-    let mut grid = Grid::new(Cover::FullAudit(1), Cover::NotaryRun);
+    let mut grid = Grid::new(ProofMethod::FullAudit(1), ProofMethod::NotaryRun);
     grid.answer(0, FIRST, LIE);
     grid.answer(3, FIRST, LIE);
     assert_eq!(grid.job().auditors_owed(FIRST), Some(1), "a friend who was not drawn does not count");
@@ -398,7 +398,7 @@ fn only_drawn_auditors_vouch_and_a_conviction_takes_their_word_back() {
     grid.answer(1, FIRST, LIE);
     grid.answer(1, LAST, 2);
     assert!(grid.job().task(FIRST).proven);
-    grid.judge(LAST, 3);
+    grid.adjudicate(LAST, 3);
     assert!(!grid.job().task(FIRST).proven && !grid.job().task(LAST).proven);
 }
 
@@ -408,9 +408,9 @@ fn a_table_that_does_not_fit_is_evidence_and_never_an_output() {
     let mut answer = grid.signed(0, FIRST, LIE);
     let huge = PieceTable(vec![PieceRef { hash: Hash([0; 32]), bytes: u64::MAX }]);
     (answer.commitment.body.root, answer.table) = (huge.root(), Table::Inline(huge));
-    grid.apply(Command::Answer { answer, duty: Duty::Produce });
+    grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     assert_eq!(grid.job().task(FIRST).root(), None);
-    grid.judge(FIRST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
     assert_eq!(grid.convicted(), [node(0)]);
 }
 
@@ -419,7 +419,7 @@ fn the_true_root_with_another_table_does_not_buy_a_notarys_run() {
     let mut grid = Grid::sealed();
     let mut answer = grid.signed(0, FIRST, TRUTH);
     answer.table = Table::Inline(table(LIE));
-    assert_eq!(grid.apply(Command::Answer { answer, duty: Duty::Produce }), Outcome::Stale);
+    assert_eq!(grid.apply(Command::Answer { answer, kind: AttemptKind::Produce }), Outcome::Stale);
     assert!(!grid.job().task(FIRST).disputed);
 }
 
@@ -443,7 +443,7 @@ fn a_conviction_suspends_every_identity_of_the_account_until_a_pardon() {
     let mut grid = Grid::sealed();
     grid.enroll(10, 0, 0);
     grid.answer(0, FIRST, LIE);
-    grid.judge(FIRST, TRUTH);
+    grid.adjudicate(FIRST, TRUTH);
     let suspended = Outcome::Refused(Refusal::Suspended);
     assert_eq!(grid.answer(10, LAST, TRUTH), suspended);
     assert_eq!(grid.enroll(11, 0, 0), suspended);
@@ -509,10 +509,10 @@ proptest! {
     /// A panic here would take down every coordinator, each time that it replayed its log.
     #[test]
     fn no_order_of_commands_panics_or_changes_an_ending(
-        covers in prop::sample::select(vec![(Cover::NextSeal, Cover::Seal), (Cover::FullAudit(1), Cover::NotaryRun)]),
+        proof_methods in prop::sample::select(vec![(ProofMethod::NextSeal, ProofMethod::Seal), (ProofMethod::FullAudit(1), ProofMethod::NotaryRun)]),
         steps in prop::collection::vec((0..9u8, 0..6u8, 0..3u8, 0..2u32, 0..3u8), 0..60),
     ) {
-        let mut grid = Grid::new(covers.0, covers.1);
+        let mut grid = Grid::new(proof_methods.0, proof_methods.1);
         for (kind, who, stage, index, variant) in steps {
             let (task, ending) = (TaskId::new(stage, index & u32::from(who == 5)), grid.job().ending.clone());
             let mut answer = grid.signed(who, if stage == 0 { FIRST } else { LAST }, variant);
@@ -521,12 +521,12 @@ proptest! {
                 answer.commitment.body.root = Root::REJECTED;
             }
             match kind {
-                0..3 => grid.apply(Command::Answer { answer, duty: Duty::Produce }),
+                0..3 => grid.apply(Command::Answer { answer, kind: AttemptKind::Produce }),
                 3 => grid.find(task, Finding::Ran { answer, blame: Some(vec![index, u32::MAX]), rejection: None }),
                 4 => grid.draw(task, variant, &[who.into(), u32::MAX]),
                 5 => grid.end_audit(task, who.into(), Silence::Unanswered),
                 6 => grid.find(task, Finding::Sealed { root: table(variant).root(), tally_round: 0, holds: index == 0 }),
-                7 => grid.find(task, Finding::Kept { root: table(variant).root() }),
+                7 => grid.find(task, Finding::Persisted { root: table(variant).root() }),
                 _ => grid.find(task, Finding::Published { revision: who.into(), root: Hash([who; 32]), listing: PieceRef::of(&[]), bytes: 1000 }),
             };
             prop_assert!(ending.is_none() || ending == grid.job().ending);
@@ -539,7 +539,7 @@ proptest! {
 /// Colluders produce every output, knock an honest auditor off where that may help, and give up the producer's
 /// account whenever the draw is against them. Returns whether their lie is ever proven.
 fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
-    let mut grid = Grid::new(Cover::FullAudit(auditors), Cover::NotaryRun);
+    let mut grid = Grid::new(ProofMethod::FullAudit(auditors), ProofMethod::NotaryRun);
     let mut accounts = 5..NOTARY;
     let mut recruit = |grid: &mut Grid| {
         let who = accounts.next().expect("seven tries take fewer");
@@ -568,7 +568,7 @@ fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
         }
         // A second lie, elsewhere, has the producer convicted before its auditors answer.
         grid.answer(producer, LAST, LIE);
-        grid.judge(LAST, TRUTH);
+        grid.adjudicate(LAST, TRUTH);
     }
     false
 }

@@ -1,7 +1,7 @@
 //! Deletion, retention and quotas, and the bounds on what the ledger remembers.
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{
     Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Outcome, Phase, Quota, Refusal, Retention,
     STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
@@ -38,7 +38,7 @@ impl Grid {
             edge: Edge::FanIn,
             extras: vec![Extra::File("file".into())],
             output_bytes_max: u64::MAX,
-            cover: Cover::NotaryRun,
+            proof_method: ProofMethod::NotaryRun,
         };
         let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
         let mut grid = Self { ledger: Ledger::default(), pipeline };
@@ -97,7 +97,7 @@ impl Grid {
         };
         let commitment = Signed { body, signer: NodeId::from_bytes([9; 32]), signature: [Hash([0; 32]); 2] };
         let answer = Answer { commitment, table: Table::Inline(table) }.into();
-        for finding in [Finding::Ran { answer, blame: None, rejection: None }, Finding::Kept { root }] {
+        for finding in [Finding::Ran { answer, blame: None, rejection: None }, Finding::Persisted { root }] {
             self.apply(Command::Finding { job, task: TASK, finding, at });
         }
         let revision = self.ledger.job(job).unwrap().revision;

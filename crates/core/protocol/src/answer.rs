@@ -42,14 +42,14 @@ pub struct Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Table {
     Inline(PieceTable),
-    Deposited(Box<Signed<Deposit>>),
+    Stored(Box<Signed<TableAck>>),
     /// A rejection has no table, and a run that only confirms a root needs none.
     Omitted,
 }
 
 /// A notary's word that a piece table is saved in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deposit {
+pub struct TableAck {
     pub job: JobId,
     pub root: Root,
     pub pieces: u32,
@@ -59,7 +59,7 @@ pub struct Deposit {
     pub changed: Option<(Root, Vec<u32>)>,
 }
 
-impl Statement for Deposit {
+impl Statement for TableAck {
     const DOMAIN: &'static str = "assay deposit";
 }
 
@@ -82,7 +82,7 @@ pub enum Finding {
     /// In place of `Sealed`: the output claims to be longer than its inputs should make it, and was not fetched.
     Oversized { root: Root },
     /// The task's result files are in the store, and the notary holds its output.
-    Kept { root: Root },
+    Persisted { root: Root },
     /// The listing of the kept outputs, as they stood at `revision`, is in the store.
     Published {
         revision: u64,

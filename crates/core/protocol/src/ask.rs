@@ -13,7 +13,7 @@ pub enum Ask {
     /// Notaries only. Read linearizably.
     Job(JobId),
     /// Notaries only: the outputs of the stages that write the result, a page at a time, in task order.
-    Kept { job: JobId, skip: u64 },
+    Persisted { job: JobId, skip: u64 },
     /// The asking worker's standing.
     Credit,
     /// The relay only: whether this node is a member, or could enrol with this invitation's secret.
@@ -58,9 +58,9 @@ pub enum Reply {
     Unavailable(String),
     Job(JobState),
     /// An empty page is the last. All pages of one listing must have the same revision.
-    Kept {
+    Persisted {
         revision: u64,
-        outputs: Vec<KeptOutput>,
+        outputs: Vec<PersistedOutput>,
     },
     Credit(Credit),
     /// If not, why not.
@@ -69,7 +69,7 @@ pub enum Reply {
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
     NotariesOnline(Vec<NodeId>),
     /// `None` unless all are proven.
-    Producers(Option<Vec<KeptOutput>>),
+    Producers(Option<Vec<PersistedOutput>>),
     Noted,
     Format(u32),
     /// `None` if the job has no name, or is not running.
@@ -102,7 +102,7 @@ pub enum JobState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeptOutput {
+pub struct PersistedOutput {
     pub task: TaskId,
     pub root: Root,
     pub table: Option<PieceTable>,
@@ -125,7 +125,7 @@ pub struct Credit {
 
 /// Signed by the grid: its bearer may use the notaries for this job, until this Unix time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
+pub struct ClientCapability {
     pub job: JobId,
     pub access: Access,
     /// The name of the token that got a pass to upload. Notaries share themselves out by it.
@@ -139,17 +139,17 @@ pub enum Access {
     Download,
 }
 
-impl Statement for Pass {
+impl Statement for ClientCapability {
     const DOMAIN: &'static str = "assay pass";
 }
 
 /// Signed by a notary: this input part or attachment is saved in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Saved {
+pub struct StorageAck {
     pub job: JobId,
     pub piece: PieceRef,
 }
 
-impl Statement for Saved {
+impl Statement for StorageAck {
     const DOMAIN: &'static str = "assay saved";
 }

@@ -1,20 +1,20 @@
-//! What a runner is asked to do, and the ticket that lets it.
+//! What a runner is asked to do, and the fetch capability that lets it.
 
 use std::sync::Arc;
 
 use assay_commitment::{NodeId, PieceTable, Root, Statement};
-use assay_dataflow::{Cover, JobId, Pipeline, Reads, TaskId};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, Reads, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Peer, PrefetchItem};
 
-/// One try at one duty by one runner. Unique across leaders.
+/// One try at one kind of attempt by one runner. Unique across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Duty {
-    /// Run a task that has no standing output. Ends in an [`Answer`](crate::Answer) with its table.
+pub enum AttemptKind {
+    /// Run a task that has no current output. Ends in an [`Answer`](crate::Answer) with its table.
     Produce,
     /// Run a task again as its drawn auditor. Ends in an `Answer`, whose table may be left out.
     Audit,
@@ -23,28 +23,28 @@ pub enum Duty {
     /// Fetch a task's whole output, and hold it. Ends in [`Report::Copied`](crate::Report::Copied).
     Copy,
     /// Notaries only: run a task, and so settle what its output is. Ends in `Finding::Ran`.
-    Judge,
+    Adjudicate,
     /// Notaries only: tally a few random pieces of a mapper's output. Ends in `Finding::SpotChecked`.
     SpotCheck,
     /// Notaries only: fetch a task's output and check its seal. Ends in `Finding::Sealed` or `Oversized`.
     Seal,
-    /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Kept`.
-    Keep,
+    /// Notaries only: fetch a task's result files into the store. Ends in `Finding::Persisted`.
+    Persist,
     /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
     Publish,
     /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an [`Assignment`].
     Prefetch,
 }
 
-impl Duty {
+impl AttemptKind {
     /// Whether it reads the task's inputs and runs the kernel, rather than reading the task's output.
     pub fn runs_kernel(self) -> bool {
-        matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Judge)
+        matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Adjudicate)
     }
 
     /// Whether a job can finalize without it: a hand-over, or an audit of an output that is proven in another way.
     pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
-        let is_proof = matches!(pipeline.stage(task.stage).cover, Cover::FullAudit(_));
+        let is_proof = matches!(pipeline.stage(task.stage).proof_method, ProofMethod::FullAudit(_));
         // Only an audit can show that a user's seal is unsound, so the job waits for those too.
         matches!(self, Self::Copy | Self::Prefetch)
             || self == Self::Audit && !is_proof && !pipeline.has_user_seals()
@@ -62,19 +62,19 @@ pub struct Assignment {
     pub job: JobId,
     pub task: TaskId,
     pub attempt: AttemptId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
     pub pipeline: Arc<Pipeline>,
-    /// For a duty that runs the kernel, the task's producers; otherwise the task itself. An all-to-all task
+    /// For a kind of attempt that runs the kernel, the task's producers; otherwise the task itself. An all-to-all task
     /// may start before all are known: the rest follow in [`ToRunner::Sources`](crate::ToRunner::Sources).
     pub sources: Arc<Vec<Source>>,
-    /// For `Produce` and `Judge`: the task's earlier output, which a deposited table is compared with.
+    /// For `Produce` and `Adjudicate`: the task's earlier output, which a stored table is compared with.
     pub replaces: Option<Root>,
     /// Which of the job's tally keys is in force. It changes only if a seal breaks with nobody to blame.
     pub tally_round: u8,
-    /// For `Judge`: the seal is broken, so tally each input piece and name the producers at fault.
+    /// For `Adjudicate`: the seal is broken, so tally each input piece and name the producers at fault.
     pub diagnose: bool,
     /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
-    pub is_judged: bool,
+    pub is_adjudicated: bool,
     /// Workers that probably have the program's large attachments. The notaries are the last resort.
     pub attachment_holders: Vec<Peer>,
 }
@@ -85,7 +85,7 @@ pub struct Source {
     /// Its index in its stage. For the first stage's sources, the index of an input part.
     pub index: u32,
     pub root: Root,
-    /// Small tables come along. Others were deposited, and any notary can say what is in them.
+    /// Small tables come along. Others were stored, and any notary can say what is in them.
     pub table: Option<PieceTable>,
     /// If the first is a notary, a reader should prefer it; otherwise workers. Empty for an output that is being
     /// restored. For an input part these are volunteers that probably have it, best first, and the notaries are the
@@ -95,11 +95,11 @@ pub struct Source {
 
 /// The grid's word that `bearer` was given this attempt. Holders serve no worker without one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct FetchCapability {
     pub job: JobId,
     pub task: TaskId,
     pub attempt: AttemptId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
     pub bearer: NodeId,
     pub grant: Grant,
     /// No job waits for the attempt, so holders serve it only when nobody else is waiting.
@@ -120,46 +120,46 @@ pub enum Grant {
     Prefetch(PrefetchItem),
 }
 
-impl Statement for Ticket {
+impl Statement for FetchCapability {
     const DOMAIN: &'static str = "assay ticket";
 }
 
 impl Assignment {
-    /// A ticket that is issued at `time`.
-    pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
-        Ticket::new(&self.pipeline, (self.job, self.task), self.attempt, self.duty, bearer, time)
+    /// A capability that is issued at `time`.
+    pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
+        FetchCapability::new(&self.pipeline, (self.job, self.task), self.attempt, self.kind, bearer, time)
     }
 }
 
 impl Grant {
-    pub fn of(duty: Duty, pipeline: &Pipeline, task: TaskId) -> Self {
-        match duty.runs_kernel() {
+    pub fn of(kind: AttemptKind, pipeline: &Pipeline, task: TaskId) -> Self {
+        match kind.runs_kernel() {
             true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
             false => Self::Output,
         }
     }
 }
 
-impl Ticket {
-    /// Renewed after a third of this, a ticket outlasts ten minutes without a leader. For 100,000 long attempts
+impl FetchCapability {
+    /// Renewed after a third of this, a capability outlasts ten minutes without a leader. For 100,000 long attempts
     /// that is 330 signatures a second.
     pub const LIFETIME_SECONDS: u64 = 15 * 60;
 
-    /// A ticket that is issued at `time`.
+    /// A capability that is issued at `time`.
     pub fn new(
         pipeline: &Pipeline,
         (job, task): (JobId, TaskId),
         attempt: AttemptId,
-        duty: Duty,
+        kind: AttemptKind,
         bearer: NodeId,
         time: u64,
     ) -> Self {
-        let (grant, is_background) = (Grant::of(duty, pipeline, task), duty.is_background(pipeline, task));
+        let (grant, is_background) = (Grant::of(kind, pipeline, task), kind.is_background(pipeline, task));
         Self {
             job,
             task,
             attempt,
-            duty,
+            kind,
             bearer,
             grant,
             is_background,

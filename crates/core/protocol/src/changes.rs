@@ -6,7 +6,7 @@
 use assay_commitment::{BadSignature, NodeId, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::{Pass, Roster, Ticket};
+use crate::{ClientCapability, FetchCapability, Roster};
 
 /// The part of a [`Roster`] that is empty in a new grid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct RosterChanges {
     pub revision: u64,
     /// The nodes that are on their way out. A coordinator gives up its vote, and a notary its share of the store.
     pub draining: Vec<NodeId>,
-    /// The notaries that were drained and removed. An upload that outlasts them may still present their slips.
+    /// The notaries that were drained and removed. An upload that outlasts them may still present their storage acknowledgements.
     pub former_notaries: Vec<NodeId>,
     /// The number of the tally secret that new jobs get.
     pub tally_generation: u8,
@@ -67,12 +67,12 @@ impl KeyChain {
     }
 }
 
-/// A former grid key. Tickets and passes that it signed are still around for a while after a rotation.
+/// A former grid key. Capabilities that it signed are still around for a while after a rotation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetiredKey {
     /// Its public half.
     pub key: NodeId,
-    /// Its tickets and passes count only if they expire by this Unix time. After that a thief has no use for it here.
+    /// Its capabilities count only if they expire by this Unix time. After that a thief has no use for it here.
     pub until: u64,
 }
 
@@ -97,14 +97,20 @@ impl Roster {
         self.changes.draining.contains(&node)
     }
 
-    /// The ticket, if the grid signed it. Whether it has expired is left to the caller.
-    pub fn verify_ticket<'a>(&self, ticket: &'a Signed<Ticket>) -> Result<&'a Ticket, BadSignature> {
-        ticket.verify(self.expected_signer(ticket.signer, ticket.body.expires))
+    /// The fetch capability, if the grid signed it. Whether it has expired is left to the caller.
+    pub fn verify_fetch_capability<'a>(
+        &self,
+        capability: &'a Signed<FetchCapability>,
+    ) -> Result<&'a FetchCapability, BadSignature> {
+        capability.verify(self.expected_signer(capability.signer, capability.body.expires))
     }
 
     /// The pass, if the grid signed it. Whether it has expired is left to the caller.
-    pub fn verify_pass<'a>(&self, pass: &'a Signed<Pass>) -> Result<&'a Pass, BadSignature> {
-        pass.verify(self.expected_signer(pass.signer, pass.body.expires))
+    pub fn verify_client_capability<'a>(
+        &self,
+        capability: &'a Signed<ClientCapability>,
+    ) -> Result<&'a ClientCapability, BadSignature> {
+        capability.verify(self.expected_signer(capability.signer, capability.body.expires))
     }
 
     /// Whether `key` was once the grid's, and is no more.
@@ -112,7 +118,7 @@ impl Roster {
         self.changes.retired_keys.iter().any(|retired| retired.key == key)
     }
 
-    /// Whether `key` may sign a ticket or a pass that expires at this time.
+    /// Whether `key` may sign a capability that expires at this time.
     pub fn may_sign(&self, key: NodeId, expires: u64) -> bool {
         let RosterChanges { key_changes, retired_keys, .. } = &self.changes;
         key == self.grid_key
@@ -157,13 +163,14 @@ mod tests {
     }
 
     #[test]
-    fn a_pass_counts_from_the_key_in_use_the_next_one_and_for_a_while_the_last() {
+    fn a_capability_counts_from_the_key_in_use_the_next_one_and_for_a_while_the_last() {
         let mut roster = Roster::new(key(1).id(), None, Vec::new(), Vec::new());
         roster.changes.key_changes = chain(&[(0, 1), (1, 2)]);
         roster.changes.retired_keys = vec![RetiredKey { key: key(0).id(), until: 100 }];
         let counts = |(signer, expires)| {
-            let pass = Pass { job: JobId(0), access: Access::Upload, submitter: String::new(), expires };
-            roster.verify_pass(&key(signer).sign(pass)).is_ok()
+            let capability =
+                ClientCapability { job: JobId(0), access: Access::Upload, submitter: String::new(), expires };
+            roster.verify_client_capability(&key(signer).sign(capability)).is_ok()
         };
         assert_eq!(
             [(1, 101), (2, 101), (0, 100), (0, 101), (9, 0)].map(counts),

@@ -33,7 +33,7 @@ pub fn network_of(address: IpAddr) -> IpAddr {
 /// The public part of a grid's configuration, the same on every trusted node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
-    /// Signs tickets, passes and receipts.
+    /// Signs capabilities and receipts.
     pub grid_key: NodeId,
     pub relay: Option<String>,
     pub coordinators: Vec<Member>,

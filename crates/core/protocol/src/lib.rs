@@ -18,9 +18,9 @@ mod session;
 pub mod stamp;
 mod version;
 
-pub use answer::{Answer, Commitment, Deposit, Finding, INLINE_PIECES_MAX, Table, manifest};
-pub use ask::{Access, Ask, Credit, JobState, KeptOutput, Pass, Reply, Saved, Trouble};
-pub use assignment::{Assignment, AttemptId, Duty, Grant, Source, Ticket, spot_check_pieces};
+pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, Table, TableAck, manifest};
+pub use ask::{Access, Ask, ClientCapability, Credit, JobState, PersistedOutput, Reply, StorageAck, Trouble};
+pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};

@@ -1,13 +1,13 @@
 //! Fetching a job's input ahead of its tasks, while the rest of it is still being uploaded.
 //!
-//! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its ticket is in
+//! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its fetch capability is in
 //! every inventory, which proves to a new leader who was given what, and [`End`](crate::ToRunner::End) deletes it.
 
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Duty, Grant, Peer, Ticket};
+use crate::{AttemptId, AttemptKind, FetchCapability, Grant, Peer};
 
 /// An order to fetch some of an upload, keep it, and serve it to the tasks that read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Prefetch {
     pub job: JobId,
     /// Names the prefetch in reports, and when it is ended.
     pub attempt: AttemptId,
-    /// What the ticket allows.
+    /// What the capability allows.
     pub item: PrefetchItem,
     /// The pieces that the item consists of.
     pub names: Vec<PieceRef>,
@@ -34,17 +34,17 @@ pub enum PrefetchItem {
 }
 
 impl Prefetch {
-    /// A ticket that is issued at `time`. An upload has no tasks yet, so the task that it names means nothing.
-    pub fn ticket(&self, bearer: NodeId, time: u64) -> Ticket {
-        Ticket {
+    /// A capability that is issued at `time`. An upload has no tasks yet, so the task that it names means nothing.
+    pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
+        FetchCapability {
             job: self.job,
             task: TaskId::new(0, 0),
             attempt: self.attempt,
-            duty: Duty::Prefetch,
+            kind: AttemptKind::Prefetch,
             bearer,
             grant: Grant::Prefetch(self.item),
             is_background: true,
-            expires: time + Ticket::LIFETIME_SECONDS,
+            expires: time + FetchCapability::LIFETIME_SECONDS,
         }
     }
 }

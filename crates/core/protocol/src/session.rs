@@ -10,16 +10,16 @@ use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Assignment, AttemptError, AttemptId, Build, Finding, Incompatible, Peer, Prefetch, Progress,
-    Roster, Saved, Source, Ticket,
+    Answer, Assignment, AttemptError, AttemptId, Build, FetchCapability, Finding, Incompatible, Peer,
+    Prefetch, Progress, Roster, Source, StorageAck,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// The first message, answered by `Welcome`, `Refused` or `Incompatible`.
     Join(Join),
-    /// Sent when nothing else was for one beat.
-    Beat,
+    /// Sent when nothing else was for one heartbeat.
+    Heartbeat,
     Inventory(Inventory),
     Report(Report),
 }
@@ -41,7 +41,7 @@ pub struct Inventory {
     pub cores: u32,
     /// The most that it will keep on disk. It is given no more work than fits.
     pub disk_bytes: u64,
-    pub running: Vec<Signed<Ticket>>,
+    pub running: Vec<Signed<FetchCapability>>,
     pub holding: Vec<Holding>,
 }
 
@@ -86,7 +86,7 @@ pub enum Report {
     /// Its owner has changed the most that it will keep on disk, to this many bytes.
     DiskLimit(u64),
     /// Notaries only: a part of an upload has been saved, and can be prefetched. If this is lost, the part is not.
-    Saved(Saved),
+    Saved(StorageAck),
     /// All that a [`Prefetch`] named has arrived.
     Prefetched(AttemptId),
 }
@@ -98,12 +98,12 @@ pub enum ToRunner {
     /// The two releases cannot work together. The runner waits, and tries again. Second, for the same reason.
     Incompatible(Incompatible),
     Welcome(Welcome),
-    /// Sent when nothing else was for one beat. It carries the beat, which lengthens as the fleet grows.
-    Beat(Duration),
+    /// Sent when nothing else was for one heartbeat. It carries the heartbeat, which lengthens as the fleet grows.
+    Heartbeat(Duration),
     TakeInventory,
     Assign {
         assignment: Box<Assignment>,
-        ticket: Box<Signed<Ticket>>,
+        capability: Box<Signed<FetchCapability>>,
     },
     /// News of outputs of one stage, for every attempt that reads them: first commitments, new holders and
     /// replaced roots. Each source supersedes what was known of it.
@@ -118,8 +118,8 @@ pub enum ToRunner {
     Forget(JobId),
     /// Nothing depends on a leaving runner any more.
     Released,
-    /// Takes the place of an open attempt's ticket.
-    Renewed(Box<Signed<Ticket>>),
+    /// Takes the place of an open attempt's fetch capability.
+    Renewed(Box<Signed<FetchCapability>>),
     /// Delete this output, to make room. Another runner holds it, or nothing will read it again.
     Discard {
         job: JobId,
@@ -128,7 +128,7 @@ pub enum ToRunner {
     /// Fetch some of an upload, and keep it until the attempt is ended or the room is needed.
     Prefetch {
         prefetch: Box<Prefetch>,
-        ticket: Box<Signed<Ticket>>,
+        capability: Box<Signed<FetchCapability>>,
     },
 }
 
@@ -139,12 +139,12 @@ pub struct Welcome {
     /// The coordinator's own build, from which a runner can tell that it is out of date.
     pub build: Build,
     pub roster: Box<Roster>,
-    pub beat: Duration,
-    /// In seconds since 1970. Tickets expire by this, since a volunteer's own clock may say anything.
+    pub heartbeat: Duration,
+    /// In seconds since 1970. Capabilities expire by this, since a volunteer's own clock may say anything.
     pub time: u64,
 }
 
 impl Welcome {
-    /// After this many silent beats, either side takes the other for gone.
-    pub const BEATS_MISSED_MAX: u32 = 4;
+    /// After this many silent heartbeats, either side takes the other for gone.
+    pub const HEARTBEATS_MISSED_MAX: u32 = 4;
 }

@@ -41,7 +41,7 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
         }
         Event::Changed(Change::Account(account)) => remove_unadmitted(state, ledger, account),
         Event::Decided { proposal, outcome } => outcomes::decided(state, ledger, proposal, outcome),
-        Event::Beat(heartbeat) => state.heartbeat = heartbeat,
+        Event::Heartbeat(heartbeat) => state.heartbeat = heartbeat,
     }
 }
 

@@ -6,7 +6,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Change, Command, Outcome, UnixTime};
 use assay_protocol::{
-    Assignment, AttemptError, AttemptId, Build, Inventory, Prefetch, Report, Ticket, ToRunner,
+    Assignment, AttemptError, AttemptId, Build, FetchCapability, Inventory, Prefetch, Report, ToRunner,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,28 +45,28 @@ pub enum Event {
         outcome: Option<Outcome>,
     },
     /// The sessions' present heartbeat interval, which says how long a runner may take to find a new coordinator.
-    Beat(Duration),
+    Heartbeat(Duration),
 }
 
 /// Something for the scheduler's owner to do.
 #[derive(Debug)]
 pub enum Effect {
-    /// Sign the assignment's ticket, and send both.
+    /// Sign the assignment's fetch capability, and send both.
     Assign {
         /// The runner.
         to: NodeId,
         /// What it is to do.
         assignment: Assignment,
     },
-    /// Sign the prefetch's ticket, and send both.
+    /// Sign the prefetch's capability, and send both.
     Prefetch {
         /// The worker.
         to: NodeId,
         /// What it is to fetch.
         prefetch: Prefetch,
     },
-    /// Sign this later ticket for an open attempt, and send it to its bearer.
-    Renew(Ticket),
+    /// Sign this later capability for an open attempt, and send it to its bearer.
+    Renew(FetchCapability),
     /// Send one message to several runners.
     Send {
         /// The runners.

@@ -37,7 +37,7 @@ pub const PROBATION_MAX: Duration = seconds(24 * 3600);
 // Measuring (`state::meter`, `state::demand`).
 
 /// A holder's rate is measured over this many heartbeats. Readers report at least once in two.
-pub const RATE_WINDOW_BEATS: u32 = 5;
+pub const RATE_WINDOW_HEARTBEATS: u32 = 5;
 /// What an uplink is taken to carry until it has been measured, in bytes a second: a volunteer's default limit.
 pub const UPLINK_ASSUMED: f64 = 10e6 / 8.0;
 /// At most this many unmeasured workers count at that rate towards the fleet's typical one.
@@ -190,7 +190,7 @@ const _: () = {
     assert!(SPECULATION_BUDGET_ONE_IN < 50 && UNBELIEVED_ONE_IN < 50);
     assert!(SPECULATION_BUDGET_MIN >= ATTEMPTS_PER_CORE);
     // A window must hold two reports from each reader, or a holder would seem to deliver in bursts.
-    assert!(RATE_WINDOW_BEATS >= 4);
+    assert!(RATE_WINDOW_HEARTBEATS >= 4);
     // Fewer reducers than this could not take all that their holders can send.
     assert!((HOLDERS_PER_REDUCER as u64) < DOWNLINK_WIDTH);
     assert!(MAPPERS_AHEAD <= ATTEMPTS_PER_CORE && CANDIDATES_MAX <= SCANNED_MAX);

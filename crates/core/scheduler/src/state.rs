@@ -34,7 +34,7 @@ pub(crate) use self::{
 };
 use crate::{
     Effect, Proposal, Start,
-    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_BEATS},
+    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
 };
 
 pub(crate) struct State {
@@ -92,12 +92,12 @@ impl State {
 
     /// How long a runner may take to notice that its coordinator is dead, and to join another.
     pub fn reconnect_time(&self) -> Duration {
-        self.heartbeat * (Welcome::BEATS_MISSED_MAX + 2)
+        self.heartbeat * (Welcome::HEARTBEATS_MISSED_MAX + 2)
     }
 
     /// The time over which a holder's rate is measured.
     pub fn rate_window(&self) -> Duration {
-        self.heartbeat * RATE_WINDOW_BEATS
+        self.heartbeat * RATE_WINDOW_HEARTBEATS
     }
 
     /// Whether the old leader's own runners may still be on their way here.
@@ -192,7 +192,7 @@ impl State {
 
 /// Holders.
 impl State {
-    /// The runners that hold the task's standing output.
+    /// The runners that hold the task's current output.
     pub fn holders(&self, job: &Job, task: TaskId) -> impl Iterator<Item = &Runner> + Clone + use<'_> {
         let root = job.task(task).root();
         let holders = self.task(job.id, task).holders.iter();

@@ -1,14 +1,14 @@
 //! A notary's HTTP API: where a client puts a job's input, and gets its result.
 //!
-//! Every route under `/v1/jobs` takes a [`Pass`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
+//! Every route under `/v1/jobs` takes a [`ClientCapability`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
 //! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
 //! final, except that 401 asks for a fresh pass. Failures carry a [`Problem`](crate::Problem).
 //!
 //! | Request | Pass | Answer |
 //! |---|---|---|
-//! | `GET` [`part_path`] | upload | `Signed<Saved>`, or 404 if it has to be sent |
-//! | `PUT` [`part_path`], the bytes | upload | `Signed<Saved>` |
-//! | `PUT` [`attachment_path`], the bytes | upload | `Signed<Saved>`. Send these before any part |
+//! | `GET` [`part_path`] | upload | `Signed<StorageAck>`, or 404 if it has to be sent |
+//! | `PUT` [`part_path`], the bytes | upload | `Signed<StorageAck>` |
+//! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
 //! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
@@ -20,7 +20,7 @@
 use assay_commitment::{PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{InputSummary, PartPlace, Share};
-use assay_protocol::{Pass, Saved};
+use assay_protocol::{ClientCapability, StorageAck};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
@@ -55,12 +55,12 @@ pub fn files_path(job: JobId) -> String {
 }
 
 /// A pass as one word, for an `Authorization` header.
-pub fn bearer(pass: &Signed<Pass>) -> String {
-    BASE64URL_NOPAD.encode(&postcard::to_stdvec(pass).expect("a pass always serializes"))
+pub fn bearer(capability: &Signed<ClientCapability>) -> String {
+    BASE64URL_NOPAD.encode(&postcard::to_stdvec(capability).expect("a pass always serializes"))
 }
 
 /// The inverse of [`bearer`]. The signature is still to be checked.
-pub fn parse_bearer(word: &str) -> Option<Signed<Pass>> {
+pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
 }
 
@@ -82,7 +82,7 @@ pub enum Imported {
     /// Sent first, and then about once a second.
     Progress { read_bytes: u64, total_bytes: u64 },
     /// A part that is saved, and its place among those of the share. They come in any order.
-    Part(PartPlace, Signed<Saved>),
+    Part(PartPlace, Signed<StorageAck>),
     /// Something in a file is legal, but probably not what the user meant.
     Warning(String),
     /// The last line of a success: every file, and how much of it the share held.
@@ -120,13 +120,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn an_altered_pass_is_refused_without_panic(at: Index, other in "[-_0-9A-Za-z=\u{e9}]{0,2}") {
-            let (key, pass) = (SecretKey::from_bytes([1; 32]), Pass { job: JobId(1), access: Access::Upload, submitter: "lab".into(), expires: 9 });
-            let mut word = bearer(&key.sign(pass.clone()));
+        fn an_altered_capability_is_refused_without_panic(at: Index, other in "[-_0-9A-Za-z=\u{e9}]{0,2}") {
+            let (key, capability) = (SecretKey::from_bytes([1; 32]), ClientCapability { job: JobId(1), access: Access::Upload, submitter: "lab".into(), expires: 9 });
+            let mut word = bearer(&key.sign(capability.clone()));
             let at = at.index(word.len());
             word.replace_range(at..=at, &other);
             let accepted = parse_bearer(&word).filter(|signed| signed.verify(key.id()).is_ok());
-            prop_assert!(accepted.is_none_or(|signed| signed.body == pass));
+            prop_assert!(accepted.is_none_or(|signed| signed.body == capability));
         }
     }
 }

@@ -5,7 +5,7 @@
 //! unnoticed: not even white space.
 
 use assay_commitment::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
-use assay_dataflow::{Cover, JobId, Listing, Pipeline, ProgramRef, ResultFile};
+use assay_dataflow::{JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile};
 use assay_program::InputSummary;
 use assay_protocol::KeyChain;
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,8 @@ pub struct StageProof {
     pub name: String,
     pub tasks: u32,
     #[schema(value_type = Object)]
-    pub cover: Cover,
+    #[serde(rename = "cover")]
+    pub proof_method: ProofMethod,
     pub proven_by: String,
 }
 
@@ -55,27 +56,27 @@ impl StageProof {
         let proof = |stage: &assay_dataflow::Stage| Self {
             name: stage.name.clone(),
             tasks: stage.tasks,
-            cover: stage.cover,
-            proven_by: match stage.cover {
-                Cover::Seal if pipeline.has_user_seals() => {
+            proof_method: stage.proof_method,
+            proven_by: match stage.proof_method {
+                ProofMethod::Seal if pipeline.has_user_seals() => {
                     "the submitter's own seal, run by a notary on every output".into()
                 }
-                cover => Self::describe(cover),
+                proof_method => Self::describe(proof_method),
             },
         };
         pipeline.stages.iter().map(proof).collect()
     }
 
-    pub fn describe(cover: Cover) -> String {
-        match cover {
-            Cover::NextSeal => {
+    pub fn describe(proof_method: ProofMethod) -> String {
+        match proof_method {
+            ProofMethod::NextSeal => {
                 "the grid's own servers, which check the next stage's output against the input".into()
             }
-            Cover::Seal => "the grid's own servers, which check every output".into(),
-            Cover::NotaryRun => "the grid's own servers, which run every task again".into(),
-            Cover::FullAudit(0) => "nothing: the workers were taken at their word".into(),
-            Cover::FullAudit(1) => "1 audit of every task".into(),
-            Cover::FullAudit(auditors) => format!("{auditors} agreeing audits of every task"),
+            ProofMethod::Seal => "the grid's own servers, which check every output".into(),
+            ProofMethod::NotaryRun => "the grid's own servers, which run every task again".into(),
+            ProofMethod::FullAudit(0) => "nothing: the workers were taken at their word".into(),
+            ProofMethod::FullAudit(1) => "1 audit of every task".into(),
+            ProofMethod::FullAudit(auditors) => format!("{auditors} agreeing audits of every task"),
         }
     }
 }
@@ -93,9 +94,9 @@ pub struct RemainingRisk {
 impl RemainingRisk {
     pub fn of(pipeline: &Pipeline) -> Self {
         const TWO_TO_THE_MINUS_64: f64 = 1.0 / u64::MAX as f64;
-        let covers = || pipeline.stages.iter().map(|stage| stage.cover);
-        let sealed = covers().any(|cover| cover == Cover::Seal);
-        let unproven = covers().any(|cover| cover == Cover::FullAudit(0));
+        let proof_methods = || pipeline.stages.iter().map(|stage| stage.proof_method);
+        let sealed = proof_methods().any(|proof_method| proof_method == ProofMethod::Seal);
+        let unproven = proof_methods().any(|proof_method| proof_method == ProofMethod::FullAudit(0));
         let collusion = if unproven { 1.0 } else { pipeline.collusion_risk() };
         let mut assumptions = vec![
             "The grid's coordinators and notaries are honest, and their keys are secret.".into(),

@@ -198,14 +198,15 @@ pub struct StageActivity {
     /// Attempts under way, of every kind.
     pub running: u32,
     /// Committed, and not tainted.
-    pub standing: u32,
+    #[serde(rename = "standing")]
+    pub current: u32,
     pub proven: u32,
     /// Its result files are in the store.
     pub stored: u32,
     pub auditing: u32,
     pub disputed: u32,
     pub broken_seals: u32,
-    /// The size of the standing outputs.
+    /// The size of the current outputs.
     pub bytes: u64,
 }
 

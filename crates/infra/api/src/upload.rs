@@ -1,9 +1,9 @@
-//! From files to a job: open an upload, send its parts to notaries, submit their slips.
+//! From files to a job: open an upload, send its parts to notaries, submit their storage acknowledgements.
 
 use assay_commitment::{Hash, NodeId, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::InputSummary;
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -45,7 +45,8 @@ pub struct Admission {
     /// Their ids, in the same order, from which a client can tell which of them will hold a part.
     #[schema(value_type = Vec<String>)]
     pub notary_ids: Vec<NodeId>,
-    pub pass: String,
+    #[serde(rename = "pass")]
+    pub capability: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -54,12 +55,12 @@ pub struct Submission {
     pub id: JobId,
     #[schema(value_type = Object)]
     pub pipeline: Pipeline,
-    /// A notary's slip for each input part, in order.
+    /// A notary's storage acknowledgement for each input part, in order.
     #[schema(value_type = Vec<Object>)]
-    pub parts: Vec<Signed<Saved>>,
-    /// A notary's slip for each of the program's attachments, in order.
+    pub parts: Vec<Signed<StorageAck>>,
+    /// A notary's storage acknowledgement for each of the program's attachments, in order.
     #[schema(value_type = Vec<Object>)]
-    pub attachments: Vec<Signed<Saved>>,
+    pub attachments: Vec<Signed<StorageAck>>,
     /// The files that the parts were cut from, for the receipt.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,

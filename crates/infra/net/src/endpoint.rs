@@ -37,7 +37,7 @@ const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// All that a peer who could be anybody can make us buffer.
 /// A window can grow but never shrink, so all begin with this one.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
-/// Three of iroh's keep-alives. Protocols that must notice a death sooner have beats or deadlines.
+/// Three of iroh's keep-alives. Protocols that must notice a death sooner have heartbeats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.

@@ -51,7 +51,7 @@ impl Catalog for Programs {
 
 #[cfg(test)]
 mod tests {
-    use assay_dataflow::{Cover, Risk};
+    use assay_dataflow::{ProofMethod, Risk};
     use assay_tidewater::{Params, plan};
 
     use super::*;
@@ -62,7 +62,7 @@ mod tests {
         let mut job = plan::draft(Params::default(), 0, Default::default(), Default::default()).pipeline;
         Programs::default().vet(&job, &[]).unwrap();
         job.risk = Risk { accepted: 0.5, hostile_share: 1e-9 };
-        job.stages.iter_mut().for_each(|stage| stage.cover = Cover::FullAudit(1));
+        job.stages.iter_mut().for_each(|stage| stage.proof_method = ProofMethod::FullAudit(1));
         assert!(job.validate().is_ok() && job.collusion_risk() < job.risk.accepted);
         assert!(Programs::default().vet(&job, &[]).is_err());
     }

@@ -19,7 +19,9 @@ use assay_commitment::Signed;
 use assay_dataflow::Listing;
 use assay_deploy::Node;
 use assay_lab::{Assay, Process, Run, waiting::until};
-use assay_protocol::{Ask, Invitation, Pass, RELEASE, Reply, Roster, Saved, ToCoordinator, ToRunner};
+use assay_protocol::{
+    Ask, ClientCapability, Invitation, RELEASE, Reply, Roster, StorageAck, ToCoordinator, ToRunner,
+};
 use assay_schema::{FIXTURES, Schema, VersionedBy, is_recording, recorded_releases};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -58,7 +60,9 @@ fn what_users_hold_keeps_its_released_format() {
         .with::<Invitation>("invitation")
         .with::<Receipt>("receipt")
         .with::<Listing>("listing");
-    kept.with::<Signed<Pass>>("pass").with::<Signed<Saved>>("slip").check("documents", VersionedBy::Format);
+    kept.with::<Signed<ClientCapability>>("pass")
+        .with::<Signed<StorageAck>>("slip")
+        .check("documents", VersionedBy::Format);
 }
 
 #[test]

@@ -166,11 +166,11 @@ impl Client {
         self.post("/v1/jobs", submission).await
     }
 
-    pub async fn upload_pass(&self, job: JobId) -> Result<Admission, Error> {
+    pub async fn upload_capability(&self, job: JobId) -> Result<Admission, Error> {
         self.get(&format!("/v1/uploads/{job}/pass")).await
     }
 
-    pub async fn download_pass(&self, job: JobId) -> Result<Admission, Error> {
+    pub async fn download_capability(&self, job: JobId) -> Result<Admission, Error> {
         self.get(&format!("/v1/jobs/{job}/pass")).await
     }
 

@@ -53,7 +53,7 @@ impl Client {
         pinned: Option<NodeId>,
         progress: &ProgressBar,
     ) -> anyhow::Result<SignedReceipt> {
-        let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_pass(job))?;
+        let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_capability(job))?;
         signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
         if !is_vacant(out).with_context(|| format!("cannot write to {}", out.display()))? {

@@ -48,7 +48,7 @@ pub(crate) struct Notaries {
     ids: Vec<NodeId>,
     /// How many transfers have been begun with each.
     transfers: Vec<AtomicUsize>,
-    pass: Mutex<String>,
+    capability: Mutex<String>,
     avoided_until: Mutex<Vec<Instant>>,
 }
 
@@ -56,7 +56,7 @@ pub(crate) struct Notaries {
 pub(crate) struct Notary {
     http: reqwest::Client,
     url: String,
-    pass: String,
+    capability: String,
 }
 
 impl Notary {
@@ -65,7 +65,7 @@ impl Notary {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.pass)
+        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.capability)
     }
 }
 
@@ -79,7 +79,7 @@ impl Notaries {
             transfers: admission.notaries.iter().map(|_| AtomicUsize::new(0)).collect(),
             urls: admission.notaries,
             ids: admission.notary_ids,
-            pass: Mutex::new(admission.pass),
+            capability: Mutex::new(admission.capability),
         }
     }
 
@@ -155,9 +155,9 @@ impl Notaries {
         round: u32,
         transfer: &impl Fn(Notary) -> F,
     ) -> Result<T, Miss> {
-        let (url, pass) = (&self.urls[notary], self.pass.lock().unwrap().clone());
+        let (url, capability) = (&self.urls[notary], self.capability.lock().unwrap().clone());
         tokio::select! {
-            outcome = transfer(Notary { http: self.client.http.clone(), url: url.clone(), pass }) => outcome,
+            outcome = transfer(Notary { http: self.client.http.clone(), url: url.clone(), capability }) => outcome,
             () = self.silence(url, PROBE_TIMEOUT * 2u32.pow(round.min(4))) => {
                 Err(Miss::Silence("it stopped answering".into()))
             }
@@ -177,10 +177,10 @@ impl Notaries {
 
     async fn renew(&self) -> Result<(), Error> {
         let admission = match self.direction {
-            Direction::Upload => self.client.upload_pass(self.job).await?,
-            Direction::Download => self.client.download_pass(self.job).await?,
+            Direction::Upload => self.client.upload_capability(self.job).await?,
+            Direction::Download => self.client.download_capability(self.job).await?,
         };
-        *self.pass.lock().unwrap() = admission.pass;
+        *self.capability.lock().unwrap() = admission.capability;
         Ok(())
     }
 }

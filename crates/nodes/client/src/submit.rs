@@ -100,9 +100,9 @@ impl Client {
             Input::Files(files) => uploader.send(cutter(files)).await?,
             Input::Bucket(urls) => uploader.import(urls, cutting.part_bytes, samples[0].0).await?,
         };
-        let slips: BTreeMap<_, _> = parts.iter().map(|slip| (slip.body.piece, slip)).collect();
-        let names = plan.arrange(parts.iter().map(|slip| slip.body.piece).collect());
-        let parts = names.iter().map(|name| slips[name].clone()).collect();
+        let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
+        let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());
+        let parts = names.iter().map(|name| acks[name].clone()).collect();
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
         let submission =

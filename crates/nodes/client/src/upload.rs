@@ -23,7 +23,7 @@ use assay_api::{
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{CutError, Cutting, InputSummary, PartPlace, Program};
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
@@ -46,7 +46,7 @@ const _: () = assert!(2 * ASK_FIRST_BYTES <= assay_tidewater::plan::PIPE_PART_BY
 /// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-type Slip = Signed<Saved>;
+type SignedAck = Signed<StorageAck>;
 
 /// Threads that cut files into parts, no faster than they are taken. They stop when this is dropped.
 pub(crate) struct Cutter {
@@ -107,19 +107,19 @@ impl Uploader {
         Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
     }
 
-    pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<Slip>> {
-        let attach = async |piece: &Piece| -> anyhow::Result<Slip> {
+    pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<SignedAck>> {
+        let attach = async |piece: &Piece| -> anyhow::Result<SignedAck> {
             let (path, bytes) = (attachment_path(self.job, piece.name()), piece.to_bytes()?);
             Ok(self.notaries.run(|notary| put(notary, &path, bytes.clone())).await?)
         };
-        let mut slips = Vec::new();
+        let mut acks = Vec::new();
         for batch in attachments.chunks(ATTACHMENTS_AT_ONCE) {
-            slips.extend(try_join_all(batch.iter().map(attach)).await?);
+            acks.extend(try_join_all(batch.iter().map(attach)).await?);
         }
-        Ok(slips)
+        Ok(acks)
     }
 
-    pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<Slip>, Vec<InputSummary>)> {
+    pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         let window = Window::new(self.notaries.urls().len());
         // The next part is not taken from the cutter until this one has room.
         let admitted =
@@ -129,11 +129,11 @@ impl Uploader {
             Ok::<_, Error>((place, self.save(name, bytes).await?))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
-        let slips: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
-        Ok((slips.into_values().collect(), cutter.thread.await??))
+        let acks: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
+        Ok((acks.into_values().collect(), cutter.thread.await??))
     }
 
-    async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<Slip, Error> {
+    async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
         let path = part_path(self.job, name);
         let save = |notary: Notary| async {
             if name.bytes >= ASK_FIRST_BYTES {
@@ -170,6 +170,6 @@ impl Uploader {
     }
 }
 
-async fn put(notary: Notary, path: &str, bytes: Bytes) -> Result<Slip, Miss> {
+async fn put(notary: Notary, path: &str, bytes: Bytes) -> Result<SignedAck, Miss> {
     Ok(send(notary.request(Method::PUT, path).body(bytes)).await?.json().await?)
 }

@@ -69,7 +69,9 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
     let replica = &shared.replica;
     Ok(match (asker, ask) {
         (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.job_state(job)).await?),
-        (Asker::Notary, Ask::Kept { job, skip }) => replica.read(|ledger| kept(ledger, job, skip)).await?,
+        (Asker::Notary, Ask::Persisted { job, skip }) => {
+            replica.read(|ledger| persisted(ledger, job, skip)).await?
+        }
         (Asker::Notary, Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
@@ -117,12 +119,12 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
     })
 }
 
-fn kept(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
+fn persisted(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
     let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.job_state(id)) };
     // A list that ends early is refused by the notary.
-    let outputs = job.kept_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
+    let outputs = job.persisted_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
     let outputs = outputs.take_while(|output| job.is_finished(output.task)).collect();
-    Reply::Kept { revision: job.revision, outputs }
+    Reply::Persisted { revision: job.revision, outputs }
 }
 
 async fn admits(

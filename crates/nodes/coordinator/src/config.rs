@@ -23,7 +23,7 @@ const ROOT_TOKEN_CHARS_MIN: usize = 16;
 pub struct Config {
     /// This node's key. It finds its name and its seat in the roster by it.
     pub key: SecretKey,
-    /// Signs tickets, passes and receipts. All coordinators share it.
+    /// Signs capabilities and receipts. All coordinators share it.
     pub grid_key: SecretKey,
     /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
     pub root_token: String,
@@ -31,7 +31,8 @@ pub struct Config {
     /// UDP, for runners.
     pub bind: SocketAddr,
     /// UDP: where each coordinator, in the roster's order, hears the others. Nobody else need reach these.
-    pub council: Vec<SocketAddr>,
+    #[serde(alias = "council")]
+    pub raft_peers: Vec<SocketAddr>,
     /// Each coordinator's number in the ledger's log, in the roster's order. Until a grid gains or loses a coordinator
     /// this is empty, and they are numbered from 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -55,7 +56,7 @@ impl Config {
         root_token: String,
         dir: PathBuf,
         bind: SocketAddr,
-        council: Vec<SocketAddr>,
+        raft_peers: Vec<SocketAddr>,
         roster: Roster,
     ) -> Self {
         Self {
@@ -64,7 +65,7 @@ impl Config {
             root_token,
             dir,
             bind,
-            council,
+            raft_peers,
             seats: Vec::new(),
             http: bind,
             tls: None,
@@ -106,12 +107,12 @@ impl Config {
             "root_token is easy to guess; use at least {ROOT_TOKEN_CHARS_MIN} random characters"
         );
         ensure!(
-            self.council.len() == roster.coordinators.len(),
-            "council must have one address for each of the roster's {} coordinators",
+            self.raft_peers.len() == roster.coordinators.len(),
+            "raft_peers must have one address for each of the roster's {} coordinators",
             roster.coordinators.len()
         );
         ensure!(
-            self.seats.is_empty() || self.seats.len() == self.council.len(),
+            self.seats.is_empty() || self.seats.len() == self.raft_peers.len(),
             "seats must have one number for each coordinator, or be left out"
         );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
@@ -138,18 +139,18 @@ impl Config {
     }
 
     /// The coordinators in the roster's order, as they reach each other.
-    pub(crate) fn councillors(&self) -> impl Iterator<Item = assay_raft::Member> {
-        self.roster.coordinators.iter().zip(&self.council).enumerate().map(|(place, (member, &address))| {
-            assay_raft::Member {
+    pub(crate) fn raft_members(&self) -> impl Iterator<Item = assay_raft::Member> {
+        self.roster.coordinators.iter().zip(&self.raft_peers).enumerate().map(
+            |(place, (member, &address))| assay_raft::Member {
                 seat: self.seat_at(place),
                 peer: Peer { id: member.peer.id, addresses: vec![address] },
                 is_leaving: self.roster.is_draining(member.peer.id),
-            }
-        })
+            },
+        )
     }
 
-    pub(crate) fn council_bind(&self) -> SocketAddr {
-        SocketAddr::new(self.bind.ip(), self.council[self.place()].port())
+    pub(crate) fn raft_bind(&self) -> SocketAddr {
+        SocketAddr::new(self.bind.ip(), self.raft_peers[self.place()].port())
     }
 
     /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.

@@ -7,7 +7,7 @@
 //! - `session`: one runner's stream, from `Join` to silence.
 //! - `vetting`: what a runner may say.
 //! - `allowance`: how much it may say.
-//! - `strain`: a longer beat, while a crowd waits at the door.
+//! - `strain`: a longer heartbeat, while a crowd waits at the door.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
@@ -37,7 +37,7 @@ use self::{
     strain::Strain,
 };
 use crate::{
-    beat::{BEAT_MAX, beat_for},
+    heartbeat::{HEARTBEAT_MAX, heartbeat_for},
     leader::Lobby,
     link::{SessionId, Up},
     shared::Shared,
@@ -95,8 +95,8 @@ impl Gateway {
     }
 
     /// The side that faces the leader.
-    pub async fn follow(self: Arc<Self>, council: Endpoint, lobby: Lobby) {
-        uplink::maintain(&self, &council, &lobby).await;
+    pub async fn follow(self: Arc<Self>, raft_endpoint: Endpoint, lobby: Lobby) {
+        uplink::maintain(&self, &raft_endpoint, &lobby).await;
     }
 
     /// The admitted workers that have a session here, and have not fallen silent.
@@ -144,10 +144,11 @@ impl Gateway {
         self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
     }
 
-    /// The beat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
-    fn beat(&self) -> Duration {
+    /// The heartbeat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
+    fn heartbeat(&self) -> Duration {
         let gateways = self.shared.config.roster.coordinators.len() as u64;
-        BEAT_MAX.min(beat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
+        HEARTBEAT_MAX
+            .min(heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
     }
 
     async fn watch_door(&self, porch: &Endpoint) {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use assay_api::{Admission, Cause, Problem, notary::bearer};
 use assay_dataflow::JobId;
 use assay_ledger::{Command, Outcome, Refusal};
-use assay_protocol::{Access, Pass};
+use assay_protocol::{Access, ClientCapability};
 use assay_raft::ProposeError;
 use axum::{
     Extension, Json, Router,
@@ -49,10 +49,10 @@ use crate::{
     shared::{Shared, unix_time},
 };
 
-/// A slip is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
+/// A storage acknowledgement is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
 const SUBMISSION_BYTES_MAX: usize = 128 << 20;
 /// A pass outlives the revocation of the token that got it by at most this. Clients renew it by themselves.
-const PASS_LIFETIME_S: u64 = 15 * 60;
+const CAPABILITY_LIFETIME_S: u64 = 15 * 60;
 
 type Api = State<Arc<Shared>>;
 type Reply<T> = Result<Json<T>, Problem>;
@@ -209,12 +209,16 @@ fn invalid(why: impl ToString) -> Problem {
 }
 
 fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
-    let pass =
-        shared.config.grid_key.sign(Pass { job, access, submitter, expires: unix_time() + PASS_LIFETIME_S });
+    let capability = shared.config.grid_key.sign(ClientCapability {
+        job,
+        access,
+        submitter,
+        expires: unix_time() + CAPABILITY_LIFETIME_S,
+    });
     let roster = &shared.config.roster;
     let staying = roster.notaries.iter().filter(|notary| !roster.is_draining(notary.peer.id));
     let (notaries, notary_ids) = staying.map(|notary| (notary.url.clone(), notary.peer.id)).unzip();
-    Admission { notaries, notary_ids, pass: bearer(&pass) }
+    Admission { notaries, notary_ids, capability: bearer(&capability) }
 }
 
 /// Names end up in the ledger for good, and on other people's terminals.

@@ -69,7 +69,7 @@ pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
 }
 
 async fn accept_link(shared: Arc<Shared>, lobby: Lobby, connection: Connection) {
-    let seat = shared.config.councillors().find(|it| it.peer.id == connection.remote()).map(|it| it.seat);
+    let seat = shared.config.raft_members().find(|it| it.peer.id == connection.remote()).map(|it| it.seat);
     let (Some(seat), Ok(streams)) = (seat, connection.accept().await) else { return };
     let (gateways, ours) = link::pair();
     lobby.enter(seat, ours);

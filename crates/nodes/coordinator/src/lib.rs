@@ -8,15 +8,15 @@
 //! ```
 //!
 //! Every coordinator runs a gateway and answers questions. The one that Raft has elected also runs the leader's
-//! loop. No job data passes through any of them. Raft and the links have a socket of their own, the *council's*, and
+//! loop. No job data passes through any of them. Raft and the links have a socket of their own, and
 //! everybody else comes to the `porch`.
 
 mod ask;
-mod beat;
 pub mod cli;
 mod config;
 mod folder_format;
 mod gateway;
+mod heartbeat;
 mod http;
 mod leader;
 mod link;
@@ -65,7 +65,7 @@ pub fn format(config: &Config) -> anyhow::Result<()> {
 /// A running coordinator. Dropping it is like a crash.
 pub struct Coordinator {
     shared: Arc<Shared>,
-    council: Endpoint,
+    raft_endpoint: Endpoint,
     parts: JoinSet<()>,
     porch: Porch,
     _website: Option<Threads>,
@@ -81,10 +81,10 @@ impl Coordinator {
         let net =
             assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let porch = Porch::open(net, config.key.clone()).await?;
-        let council = Endpoint::bind(&assay_net::Config::at(config.council_bind()), &config.key).await?;
-        let members = config.councillors().collect();
+        let raft_endpoint = Endpoint::bind(&assay_net::Config::at(config.raft_bind()), &config.key).await?;
+        let members = config.raft_members().collect();
         let replica =
-            Replica::start(assay_raft::Config { dir: config.dir.clone(), members }, &council).await?;
+            Replica::start(assay_raft::Config { dir: config.dir.clone(), members }, &raft_endpoint).await?;
         let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {
@@ -107,15 +107,15 @@ impl Coordinator {
         parts.spawn_on(gateway.clone().serve(porch.endpoint.clone()), porch.threads());
         parts.spawn_on(ask::serve(shared.clone(), porch.endpoint.clone()), porch.threads());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
-        parts.spawn(old_members::refuse(shared.clone(), council.clone()));
+        parts.spawn(old_members::refuse(shared.clone(), raft_endpoint.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(record_timelines(shared.clone()));
-        parts.spawn(leader::run(shared.clone(), council.clone(), lobby.clone()));
+        parts.spawn(leader::run(shared.clone(), raft_endpoint.clone(), lobby.clone()));
         let api = http::router(shared.clone(), gateway.clone());
-        parts.spawn(gateway.follow(council.clone(), lobby));
+        parts.spawn(gateway.follow(raft_endpoint.clone(), lobby));
         let _website = website::start(&shared, api.clone(), &mut parts).await?;
         parts.spawn(server.serve(api));
-        Ok(Self { shared, council, parts, porch, _website })
+        Ok(Self { shared, raft_endpoint, parts, porch, _website })
     }
 
     /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.
@@ -129,7 +129,7 @@ impl Coordinator {
     /// Tells runners to go elsewhere at once, and lets go of the folder and the ports.
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
-        tokio::join!(self.shared.replica.shutdown(), self.council.close(), self.porch.endpoint.close());
+        tokio::join!(self.shared.replica.shutdown(), self.raft_endpoint.close(), self.porch.endpoint.close());
     }
 }
 

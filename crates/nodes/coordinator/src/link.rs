@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket};
+use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -28,7 +28,7 @@ const DOWN_QUEUE_MAX: usize = 250_000;
 /// A notary's inventory of 400,000 outputs is 18 MB.
 const FRAME_BYTES_MAX: usize = 128 << 20;
 const BATCH_BYTES: usize = 64 << 10;
-const BEAT: Duration = Duration::from_millis(250);
+const HEARTBEAT: Duration = Duration::from_millis(250);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// Names a session within its gateway. Never used twice by one process.
@@ -51,16 +51,16 @@ pub(crate) enum Up {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
-    /// The gateway adds the ticket, which keeps signing off the leader's loop.
+    /// The gateway adds the fetch capability, which keeps signing off the leader's loop.
     Assign(SessionId, Box<Assignment>),
     /// Likewise unsigned.
-    Renew(SessionId, Box<Ticket>),
+    Renew(SessionId, Box<FetchCapability>),
     /// One encoded `ToRunner`, for all of these.
     Send(Vec<SessionId>, Bytes),
     /// The runner has since been heard of through another session.
     Evict(SessionId),
     View(Arc<View>),
-    /// The gateway adds the ticket.
+    /// The gateway adds the capability.
     Prefetch(SessionId, Box<Prefetch>),
 }
 
@@ -87,12 +87,12 @@ impl<Out: DeserializeOwned, In: Serialize> End<Out, In> {
     }
 }
 
-/// Each frame is an `Option`, and `None` is a beat.
+/// Each frame is an `Option`, and `None` is a heartbeat.
 async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -> Result<(), Error> {
     // The far end learns of a stream only with its first bytes.
     write_frame(&mut to, &None::<()>).await?;
     loop {
-        let first = match tokio::time::timeout(BEAT, queue.recv()).await {
+        let first = match tokio::time::timeout(HEARTBEAT, queue.recv()).await {
             Ok(None) => return Ok(()),
             waited => waited.unwrap_or(None),
         };

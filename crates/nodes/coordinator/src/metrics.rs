@@ -8,7 +8,7 @@ use prometheus_client::{
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub runner_messages: Counter,
-    pub runner_beats: Counter,
+    pub runner_heartbeats: Counter,
     pub assignments: Counter,
     pub asks: Counter,
     pub refusals: Counter,
@@ -24,8 +24,12 @@ pub(crate) struct Metrics {
 impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
-            ("runner_messages", "Messages from workers and notaries, beats included", &self.runner_messages),
-            ("runner_beats", "Those of them that only show life", &self.runner_beats),
+            (
+                "runner_messages",
+                "Messages from workers and notaries, heartbeats included",
+                &self.runner_messages,
+            ),
+            ("runner_beats", "Those of them that only show life", &self.runner_heartbeats),
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),

@@ -15,9 +15,9 @@ const WHY: &str = "it runs a release before 0.2.0, which cannot work with this o
 /// They dial many times a second.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
-pub(crate) async fn refuse(shared: Arc<Shared>, council: Endpoint) {
+pub(crate) async fn refuse(shared: Arc<Shared>, raft_endpoint: Endpoint) {
     let roster = shared.config.roster.clone();
-    let mut callers = council.listen_to(OLD_ALPN, CONNECTIONS_MAX, move |id| roster.is_coordinator(id));
+    let mut callers = raft_endpoint.listen_to(OLD_ALPN, CONNECTIONS_MAX, move |id| roster.is_coordinator(id));
     while let Some(connection) = callers.accept().await {
         tracing::error!(coordinator = %connection.remote(), "refusing a coordinator, because {WHY}");
         connection.close(WHY);

@@ -6,12 +6,12 @@ use assay_commitment::Hash;
 use assay_ledger::{Admin, Command};
 use assay_net::{Asker, loiter};
 use assay_protocol::{
-    Ask, Build, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, Ticket, ToCoordinator, ToRunner,
-    Versions, alpn,
+    Ask, Build, FetchCapability, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, ToCoordinator,
+    ToRunner, Versions, alpn,
 };
 use harness::{Grid, JOB, PATIENCE, answer, build, fresh_key, until};
 
-use crate::{beat::beat_for, shared::unix_time};
+use crate::{heartbeat::heartbeat_for, shared::unix_time};
 
 async fn refusal(grid: &Grid, invitation: Option<Hash>) -> String {
     match grid.dial(grid.follower(), fresh_key(), Join { build: build(), invitation }).await.hear().await {
@@ -68,31 +68,39 @@ async fn a_running_task_outlives_the_leader_that_assigned_it() {
     let (leader, follower) = (grid.leader(), grid.follower());
     let mut worker = grid.join(follower, fresh_key(), Some(grid.invite(None).await)).await;
     grid.submit(1).await;
-    let Some(ToRunner::Assign { assignment, ticket }) = worker.hear().await else { panic!("no assignment") };
-    let issued = ticket.body.expires - Ticket::LIFETIME_SECONDS;
-    assert_eq!(ticket.verify(grid.roster.grid_key).unwrap(), &assignment.ticket(worker.key.id(), issued));
+    let Some(ToRunner::Assign { assignment, capability }) = worker.hear().await else {
+        panic!("no assignment")
+    };
+    let issued = capability.body.expires - FetchCapability::LIFETIME_SECONDS;
+    assert_eq!(
+        capability.verify(grid.roster.grid_key).unwrap(),
+        &assignment.capability(worker.key.id(), issued)
+    );
 
     grid.crash(leader);
     assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
-    worker.say(ToCoordinator::Inventory(Inventory { running: vec![*ticket], ..worker.inventory() }));
+    worker.say(ToCoordinator::Inventory(Inventory { running: vec![*capability], ..worker.inventory() }));
     worker.say(answer(&worker.key, &assignment));
     until(|| committed(&grid, follower) == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ticket_runs_out_and_is_renewed_while_its_attempt_is_open() {
+async fn a_capability_runs_out_and_is_renewed_while_its_attempt_is_open() {
     let grid = Grid::start().await;
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
     grid.submit(1).await;
-    let Some(ToRunner::Assign { ticket: first, .. }) = worker.hear().await else { panic!("no assignment") };
-    assert!(first.body.expires <= unix_time() + Ticket::LIFETIME_SECONDS);
+    let Some(ToRunner::Assign { capability: first, .. }) = worker.hear().await else {
+        panic!("no assignment")
+    };
+    assert!(first.body.expires <= unix_time() + FetchCapability::LIFETIME_SECONDS);
 
-    let old = grid.node(0).config.grid_key.sign(Ticket { expires: unix_time(), ..first.body.clone() });
+    let old =
+        grid.node(0).config.grid_key.sign(FetchCapability { expires: unix_time(), ..first.body.clone() });
     worker.say(ToCoordinator::Inventory(Inventory { running: vec![old.clone()], ..worker.inventory() }));
     let Some(ToRunner::Renewed(renewed)) = worker.hear().await else { panic!("no renewal") };
     let expires = renewed.body.expires;
-    assert!(expires > old.body.expires + Ticket::LIFETIME_SECONDS / 2);
-    assert_eq!(renewed.verify(grid.roster.grid_key).unwrap(), &Ticket { expires, ..old.body });
+    assert!(expires > old.body.expires + FetchCapability::LIFETIME_SECONDS / 2);
+    assert_eq!(renewed.verify(grid.roster.grid_key).unwrap(), &FetchCapability { expires, ..old.body });
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -106,22 +114,22 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_crowd_at_the_door_stretches_the_beat_and_keeps_no_other_address_out() {
+async fn a_crowd_at_the_door_stretches_the_heartbeat_and_keeps_no_other_address_out() {
     let grid = Grid::start().await;
     let (seat, invitation) = (grid.follower(), Some(grid.invite(None).await));
     tokio::spawn(loiter(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
     until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
-    let welcomed_with_a_long_beat = async {
+    let welcomed_with_a_long_heartbeat = async {
         loop {
             let mut worker = grid.dial(seat, fresh_key(), Join { build: build(), invitation }).await;
             let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
-            if welcome.beat > beat_for(1) {
+            if welcome.heartbeat > heartbeat_for(1) {
                 return;
             }
-            tokio::time::sleep(welcome.beat).await;
+            tokio::time::sleep(welcome.heartbeat).await;
         }
     };
-    tokio::time::timeout(PATIENCE, welcomed_with_a_long_beat).await.unwrap();
+    tokio::time::timeout(PATIENCE, welcomed_with_a_long_heartbeat).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

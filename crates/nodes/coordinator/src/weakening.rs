@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use assay_dataflow::{Cover, Pipeline};
+use assay_dataflow::{Pipeline, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ impl Weakening {
             Assurance::None => (0, AuditPolicy::Fixed(0.0)),
         };
         for stage in &mut pipeline.stages {
-            stage.cover = Cover::FullAudit(auditors);
+            stage.proof_method = ProofMethod::FullAudit(auditors);
         }
         audits
     }

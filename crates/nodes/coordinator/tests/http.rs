@@ -1,4 +1,4 @@
-//! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and sign its slips.
+//! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and sign its storage acknowledgements.
 
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
@@ -6,9 +6,9 @@ use assay_api::{Cause, NewUpload, Phase, Scope, Submission, Upload};
 use assay_client::{Client, Error, Settings};
 use assay_commitment::{Hash, Piece, PieceRef, SecretKey};
 use assay_coordinator::{Config, Coordinator};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Stage};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
 use assay_program::{Catalog, Fault, Program};
-use assay_protocol::{Invitation, Member, Peer, Roster, Saved};
+use assay_protocol::{Invitation, Member, Peer, Roster, StorageAck};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -63,9 +63,9 @@ impl Grid {
         let (coordinators, notaries) =
             (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
         let roster = Roster::new(key(1).id(), None, coordinators, notaries);
-        let council = vec![(address.ip(), 0).into()];
+        let raft_peers = vec![(address.ip(), 0).into()];
         let config =
-            Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, council, roster);
+            Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, raft_peers, roster);
         assay_coordinator::format(&config)?;
         let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
         let root = client(&url, ROOT_TOKEN);
@@ -105,7 +105,7 @@ fn pipeline() -> Pipeline {
         edge: Edge::FanIn,
         extras: vec![Extra::File("out".into())],
         output_bytes_max: 1 << 20,
-        cover: Cover::FullAudit(5),
+        proof_method: ProofMethod::FullAudit(5),
     };
     let attachments = vec![PieceRef::of(b"module")];
     let program =
@@ -114,12 +114,12 @@ fn pipeline() -> Pipeline {
 }
 
 fn submission(id: JobId, part: &[u8]) -> Submission {
-    let slip = |bytes| vec![notary().sign(Saved { job: id, piece: PieceRef::of(bytes) })];
+    let ack = |bytes| vec![notary().sign(StorageAck { job: id, piece: PieceRef::of(bytes) })];
     Submission {
         id,
         pipeline: pipeline(),
-        parts: slip(part),
-        attachments: slip(b"module"),
+        parts: ack(part),
+        attachments: ack(b"module"),
         inputs: vec![],
         name: None,
     }
@@ -256,7 +256,7 @@ async fn no_job_is_acknowledged_without_a_notarys_word_for_every_byte() {
     let forgeries: [fn(&mut Submission); 6] = [
         |job| job.parts[0] = key(9).sign(job.parts[0].body.clone()),
         |job| job.parts[0].body.piece = PieceRef::of(b"never uploaded"),
-        |job| job.parts[0] = notary().sign(Saved { job: JobId(7), ..job.parts[0].body.clone() }),
+        |job| job.parts[0] = notary().sign(StorageAck { job: JobId(7), ..job.parts[0].body.clone() }),
         |job| job.parts.clear(),
         |job| job.attachments.clear(),
         |job| job.attachments = job.parts.clone(),
@@ -274,9 +274,11 @@ async fn a_pipeline_that_would_not_be_proven_is_refused() {
     let grid = Grid::start().await;
     let id = grid.open("key", pipeline()).await.unwrap().id;
     let weakenings: [fn(&mut Pipeline); 4] = [
-        |pipeline| pipeline.stages[0].cover = Cover::FullAudit(4),
-        |pipeline| (pipeline.stages[0].cover, pipeline.risk.accepted) = (Cover::FullAudit(0), 0.9),
-        |pipeline| pipeline.stages[0].cover = Cover::NextSeal,
+        |pipeline| pipeline.stages[0].proof_method = ProofMethod::FullAudit(4),
+        |pipeline| {
+            (pipeline.stages[0].proof_method, pipeline.risk.accepted) = (ProofMethod::FullAudit(0), 0.9)
+        },
+        |pipeline| pipeline.stages[0].proof_method = ProofMethod::NextSeal,
         |pipeline| pipeline.program.attachments.clear(),
     ];
     for (number, weaken) in weakenings.into_iter().enumerate() {
@@ -298,7 +300,7 @@ async fn a_job_with_no_fleet_waits_says_why_and_can_be_cancelled() {
     );
     assert!(explanation.waiting_for.contains(&"1 of 1 copy task is not done yet.".into()));
     assert_eq!(cause(grid.root.receipt(id).await), Some(Cause::Conflict));
-    assert_eq!(cause(grid.root.download_pass(id).await), Some(Cause::Conflict));
+    assert_eq!(cause(grid.root.download_capability(id).await), Some(Cause::Conflict));
 
     let (waited, cancelled) = tokio::join!(grid.root.wait(id, |_| ()), grid.root.cancel(id));
     for status in [waited, cancelled, grid.root.cancel(id).await].map(Result::unwrap) {
@@ -341,7 +343,7 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
     for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
         let id = ada.open_upload(&upload(key)).await.unwrap().id;
         assert_eq!(cause(eve.open_upload(&upload(key)).await), Some(Cause::Conflict));
-        assert_eq!(cause(eve.upload_pass(id).await), Some(Cause::Forbidden));
+        assert_eq!(cause(eve.upload_capability(id).await), Some(Cause::Forbidden));
         assert_eq!(cause(eve.abandon_upload(id).await), Some(Cause::Forbidden));
         assert_eq!(cause(eve.submit_upload(&submission(id, b"junk")).await), Some(Cause::Forbidden));
         ada.submit_upload(&submission(id, b"reads")).await.unwrap();

@@ -6,7 +6,7 @@ use assay_api::StageProof;
 use assay_commitment::Hash;
 use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
-    Ending, Job, Ledger, Phase, Progress, SealState, StageCounts, Standing, Taint, Task, UnixTime,
+    Ending, Job, Ledger, OutputStatus, Phase, Progress, SealState, StageCounts, Taint, Task, UnixTime,
 };
 use assay_scheduler::{JobActivity, TASK_RANGES, task_range};
 use serde::Serialize;
@@ -99,7 +99,7 @@ impl JobView {
             name: stage.name.clone(),
             tasks: stage.tasks,
             edge: stage.edge,
-            proven_by: StageProof::describe(stage.cover),
+            proven_by: StageProof::describe(stage.proof_method),
             counts,
             running: live(at).running,
             cells: match job.ending {
@@ -166,22 +166,22 @@ fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
         votes[task_range(index, width) as usize][state as usize] += 1;
     }
     let elect = |votes: [u32; STATES.len()]| {
-        let standing =
+        let current =
             |&state: &Cell| (state == Cell::Doubted && votes[state as usize] > 0, votes[state as usize]);
-        STATES.into_iter().max_by_key(standing).unwrap_or(Cell::Waiting)
+        STATES.into_iter().max_by_key(current).unwrap_or(Cell::Waiting)
     };
     votes.into_iter().map(elect).collect()
 }
 
 impl Cell {
     fn of(task: &Task) -> Self {
-        match task.standing {
+        match task.status {
             _ if task.disputed || task.seal == SealState::Broken || task.is_rejection() => Self::Doubted,
             _ if task.proven => Self::Proven,
-            Standing::Uncommitted => Self::Waiting,
-            Standing::Stale | Standing::Void => Self::Doubted,
-            Standing::Good if task.auditors.is_empty() => Self::Committed,
-            Standing::Good => Self::Auditing,
+            OutputStatus::Uncommitted => Self::Waiting,
+            OutputStatus::Stale | OutputStatus::Void => Self::Doubted,
+            OutputStatus::Current if task.auditors.is_empty() => Self::Committed,
+            OutputStatus::Current => Self::Auditing,
         }
     }
 

@@ -16,13 +16,13 @@ use crate::{Grid, Node, Status};
 const STAYING_MIN: usize = 3;
 /// Five, and two more while those replace others.
 const COORDINATORS_MAX: usize = 7;
-/// How long after a rotation the old key's tickets and passes count. It is the time to install the last step in.
+/// How long after a rotation the old key's capabilities count. It is the time to install the last step in.
 const OLD_KEY_GRACE: Duration = Duration::from_secs(24 * 3600);
 
 /// A secret that can be replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Secret {
-    /// Signs receipts, tickets and passes
+    /// Signs receipts, capabilities
     SigningKey,
     /// Keeps workers from forging seals
     TallySecret,

@@ -101,7 +101,7 @@ impl Grid {
             root_token,
             node.dir.clone(),
             node.bind(),
-            self.coordinators.iter().map(Node::council_address).collect(),
+            self.coordinators.iter().map(Node::raft_address).collect(),
             self.roster(),
         );
         config.website = self.website.clone();
@@ -136,7 +136,7 @@ impl Grid {
 
 impl Node {
     /// Coordinators talk among themselves on the UDP port this far above their own.
-    pub const COUNCIL_PORT_OFFSET: u16 = 3;
+    pub const RAFT_PORT_OFFSET: u16 = 3;
 
     /// A node with a fresh key and no TLS, known by its IP address.
     pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
@@ -152,8 +152,8 @@ impl Node {
         format!("{}:{}", self.host, self.address.port())
     }
 
-    fn council_address(&self) -> SocketAddr {
-        SocketAddr::new(self.address.ip(), self.address.port().saturating_add(Self::COUNCIL_PORT_OFFSET))
+    fn raft_address(&self) -> SocketAddr {
+        SocketAddr::new(self.address.ip(), self.address.port().saturating_add(Self::RAFT_PORT_OFFSET))
     }
 
     fn member(&self) -> Member {

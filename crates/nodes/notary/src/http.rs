@@ -19,7 +19,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
-use assay_protocol::{Access, Pass, Roster};
+use assay_protocol::{Access, ClientCapability, Roster};
 use axum::{
     Json, Router,
     extract::{FromRequestParts, Path, State},
@@ -104,7 +104,9 @@ impl FromRequestParts<Arc<Api>> for Uploading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        api.admit(request, Access::Upload).await.map(|Pass { job, submitter, .. }| Self { job, submitter })
+        api.admit(request, Access::Upload)
+            .await
+            .map(|ClientCapability { job, submitter, .. }| Self { job, submitter })
     }
 }
 
@@ -112,7 +114,7 @@ impl FromRequestParts<Arc<Api>> for Downloading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        api.admit(request, Access::Download).await.map(|pass| Self(pass.job))
+        api.admit(request, Access::Download).await.map(|capability| Self(capability.job))
     }
 }
 
@@ -130,7 +132,7 @@ impl<S: Sync> FromRequestParts<S> for Named {
 }
 
 impl Api {
-    async fn admit(&self, request: &mut Parts, access: Access) -> Result<Pass, Problem> {
+    async fn admit(&self, request: &mut Parts, access: Access) -> Result<ClientCapability, Problem> {
         #[derive(Deserialize)]
         struct Scope {
             job: JobId,
@@ -138,16 +140,18 @@ impl Api {
         let Scope { job } = in_path(request).await?;
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
-        let Some(pass) = signed.as_ref().and_then(|signed| self.roster.verify_pass(signed).ok()) else {
+        let Some(capability) =
+            signed.as_ref().and_then(|signed| self.roster.verify_client_capability(signed).ok())
+        else {
             return Err(Cause::Unauthorized.because("this needs a pass from one of this grid's coordinators"));
         };
-        if pass.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {
+        if capability.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {
             return Err(Cause::Unauthorized.because("the pass has expired: ask a coordinator for a new one"));
         }
-        if (pass.job, pass.access) != (job, access) {
+        if (capability.job, capability.access) != (job, access) {
             return Err(Cause::Forbidden.because("the pass is for another job, or for another use of it"));
         }
-        Ok(pass.clone())
+        Ok(capability.clone())
     }
 }
 

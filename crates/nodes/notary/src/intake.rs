@@ -1,19 +1,19 @@
-//! Taking in a job's input. A slip is signed only for bytes that would survive the loss of this notary.
+//! Taking in a job's input. A storage acknowledgement is signed only for bytes that would survive the loss of this notary.
 
 use std::sync::Arc;
 
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use assay_store::Kind;
 
 use crate::{error::Error, notary::Notary};
 
 impl Notary {
-    /// A new slip for a part that an earlier try saved.
-    pub async fn already_saved(&self, job: JobId, name: PieceRef) -> Option<Signed<Saved>> {
+    /// A new storage acknowledgement for a part that an earlier try saved.
+    pub async fn already_saved(&self, job: JobId, name: PieceRef) -> Option<Signed<StorageAck>> {
         let is_saved = self.store.is_saved(job, Kind::Input, name).await;
-        is_saved.then(|| self.key.sign(Saved { job, piece: name }))
+        is_saved.then(|| self.key.sign(StorageAck { job, piece: name }))
     }
 
     /// The tally comes first: it is also the check of the part's form, and a malformed part is not kept.
@@ -22,12 +22,12 @@ impl Notary {
         job: JobId,
         draft: &Arc<Pipeline>,
         part: Piece,
-    ) -> Result<Signed<Saved>, Error> {
+    ) -> Result<Signed<StorageAck>, Error> {
         self.tally_at_intake(job, draft, &part).await?;
-        let slip = self.save_input(job, draft, &part).await?;
+        let ack = self.save_input(job, draft, &part).await?;
         // Nobody listens while the notary has withdrawn.
-        let _ = self.saved_parts.send(slip.body.clone());
-        Ok(slip)
+        let _ = self.saved_parts.send(ack.body.clone());
+        Ok(ack)
     }
 
     pub async fn take_attachment(
@@ -35,26 +35,26 @@ impl Notary {
         job: JobId,
         draft: &Arc<Pipeline>,
         piece: Piece,
-    ) -> Result<Signed<Saved>, Error> {
+    ) -> Result<Signed<StorageAck>, Error> {
         if !draft.program.attachments.contains(&piece.name()) {
             return Err(Error::Invalid(format!("the pipeline has no attachment {}", piece.name().hash)));
         }
         self.save_input(job, draft, &piece).await
     }
 
-    /// A slip does not say what its piece is for, so a module is vetted even if it comes as a part.
+    /// A storage acknowledgement does not say what its piece is for, so a module is vetted even if it comes as a part.
     async fn save_input(
         &self,
         job: JobId,
         draft: &Arc<Pipeline>,
         piece: &Piece,
-    ) -> Result<Signed<Saved>, Error> {
+    ) -> Result<Signed<StorageAck>, Error> {
         if draft.program.attachments.contains(&piece.name()) {
             let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
             self.compute(move || Ok(catalog.vet(&draft, &[module])?)).await?;
         }
         self.store.save(job, Kind::Input, piece).await?;
         self.metrics.input_bytes.inc_by(piece.name().bytes);
-        Ok(self.key.sign(Saved { job, piece: piece.name() }))
+        Ok(self.key.sign(StorageAck { job, piece: piece.name() }))
     }
 }

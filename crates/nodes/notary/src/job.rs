@@ -18,14 +18,14 @@ pub(crate) struct Job {
     pub parts: Arc<Vec<PieceRef>>,
     sorted_parts: Vec<PieceRef>,
     /// The tables that each attempt has brought to this notary.
-    pub deposits: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
+    pub table_uploads: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
 }
 
 impl Job {
     pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
         let mut sorted_parts = parts.to_vec();
         sorted_parts.sort();
-        Self { id, draft: pipeline.clone(), pipeline, parts, sorted_parts, deposits: Mutex::default() }
+        Self { id, draft: pipeline.clone(), pipeline, parts, sorted_parts, table_uploads: Mutex::default() }
     }
 
     pub fn drafted_as(self, draft: Arc<Pipeline>) -> Self {

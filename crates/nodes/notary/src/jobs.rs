@@ -31,7 +31,7 @@ impl Notary {
         }
     }
 
-    /// Asked afresh each time, so that no slip is signed for an upload that was abandoned.
+    /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.
     pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
         match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
             JobState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),

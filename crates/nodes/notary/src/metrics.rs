@@ -23,10 +23,10 @@ pub(crate) struct Metrics {
     pub result_bytes: Counter,
     pub download_bytes: Counter,
     pub parts_tallied: Counter,
-    pub tables_deposited: Counter,
+    pub tables_stored: Counter,
     pub seals_held: Counter,
     pub seals_broken: Counter,
-    pub tasks_judged: Counter,
+    pub tasks_adjudicated: Counter,
 }
 
 impl Metrics {
@@ -50,10 +50,10 @@ impl Metrics {
             ("input_bytes", "Input taken in and saved", self.input_bytes.get()),
             ("result_bytes", "Result files saved", self.result_bytes.get()),
             ("parts_tallied", "Input parts tallied", self.parts_tallied.get()),
-            ("tables_deposited", "Piece tables saved", self.tables_deposited.get()),
+            ("tables_deposited", "Piece tables saved", self.tables_stored.get()),
             ("seals_held", "Outputs whose seal held", self.seals_held.get()),
             ("seals_broken", "Outputs whose seal broke", self.seals_broken.get()),
-            ("tasks_judged", "Tasks that this notary ran itself", self.tasks_judged.get()),
+            ("tasks_judged", "Tasks that this notary ran itself", self.tasks_adjudicated.get()),
         ] {
             registry.register(name, help, ConstCounter::new(count));
         }

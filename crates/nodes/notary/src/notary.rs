@@ -10,7 +10,7 @@ use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
 use assay_net::Asker;
 use assay_program::Catalog;
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use assay_store::Store;
 use tokio::sync::{Semaphore, broadcast};
 
@@ -35,7 +35,7 @@ pub(crate) struct Notary {
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
-    pub saved_parts: broadcast::Sender<Saved>,
+    pub saved_parts: broadcast::Sender<StorageAck>,
     /// How many cores it was told to use.
     pub core_count: usize,
     /// Of the roster in its configuration.

@@ -1,8 +1,8 @@
-//! The notary as a runner: the duties that only it is trusted with.
+//! The notary as a runner: the kinds of attempt that only it is trusted with.
 //!
 //! An error here is a fault of this notary, and gives the attempt up. It is never a finding against a worker.
 
-mod judge;
+mod adjudicate;
 mod mappers;
 mod proven_inputs;
 mod publish;
@@ -12,7 +12,7 @@ use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::{Deposit, Duty, Finding, Ticket};
+use assay_protocol::{AttemptKind, FetchCapability, Finding, TableAck};
 use assay_runner::{Attempt, NotaryService, UploadKind, async_trait};
 
 use crate::{error::Error, notary::Notary};
@@ -20,13 +20,13 @@ use crate::{error::Error, notary::Notary};
 #[async_trait]
 impl NotaryService for Notary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
-        let finding = match attempt.assignment().duty {
-            Duty::Judge => self.judge(attempt).await,
-            Duty::SpotCheck => self.spot_check(attempt).await,
-            Duty::Seal => self.seal(attempt).await,
-            Duty::Keep => self.keep(attempt).await,
-            Duty::Publish => self.publish(attempt.assignment()).await,
-            other => Err(Error::Invalid(format!("{other:?} is not a notary's own duty"))),
+        let finding = match attempt.assignment().kind {
+            AttemptKind::Adjudicate => self.adjudicate(attempt).await,
+            AttemptKind::SpotCheck => self.spot_check(attempt).await,
+            AttemptKind::Seal => self.seal(attempt).await,
+            AttemptKind::Persist => self.persist(attempt).await,
+            AttemptKind::Publish => self.publish(attempt.assignment()).await,
+            other => Err(Error::Invalid(format!("{other:?} is not a notary's own kind of attempt"))),
         };
         Ok(finding?)
     }
@@ -59,13 +59,13 @@ impl NotaryService for Notary {
         Ok(self.load_table(job, root).await?)
     }
 
-    async fn deposit(
+    async fn store_table(
         &self,
-        ticket: &Ticket,
+        capability: &FetchCapability,
         table: PieceTable,
         replaces: Option<Root>,
-    ) -> io::Result<Signed<Deposit>> {
-        Ok(self.save_table(ticket, table, replaces).await?)
+    ) -> io::Result<Signed<TableAck>> {
+        Ok(self.save_table(capability, table, replaces).await?)
     }
 
     /// This is only a hint to the store, which asks the ledger before it deletes anything.

@@ -1,10 +1,10 @@
-//! Deposited piece tables. A table is saved before its commitment counts, so no liar can withhold it later.
+//! Stored piece tables. A table is saved before its commitment counts, so no liar can withhold it later.
 
 use std::sync::Arc;
 
 use assay_commitment::{Piece, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::{Deposit, Ticket};
+use assay_protocol::{FetchCapability, TableAck};
 use assay_store::Kind;
 
 use crate::{error::Error, job::Job, notary::Notary};
@@ -22,19 +22,19 @@ impl Notary {
         self.caches.tables.get(job, root, load).await
     }
 
-    /// The ticket's signature, bearer and duty must have been checked.
+    /// The fetch capability's signature, bearer and kind of attempt must have been checked.
     pub async fn save_table(
         &self,
-        ticket: &Ticket,
+        capability: &FetchCapability,
         table: PieceTable,
         replaces: Option<Root>,
-    ) -> Result<Signed<Deposit>, Error> {
-        let job = self.job(ticket.job).await?;
+    ) -> Result<Signed<TableAck>, Error> {
+        let job = self.job(capability.job).await?;
         let stored = Piece::from_bytes(table.encode());
         let root = Root(stored.name().hash);
-        admit(&job, ticket, &table, root)?;
+        admit(&job, capability, &table, root)?;
         self.store.save(job.id, Kind::Table, &stored).await?;
-        let deposit = Deposit {
+        let ack = TableAck {
             job: job.id,
             root,
             pieces: table.0.len() as u32,
@@ -42,8 +42,8 @@ impl Notary {
             changed: self.changes(job.id, &table, replaces).await,
         };
         self.caches.tables.insert(job.id, root, Arc::new(table)).await;
-        self.metrics.tables_deposited.inc();
-        Ok(self.key.sign(deposit))
+        self.metrics.tables_stored.inc();
+        Ok(self.key.sign(ack))
     }
 
     /// Saying nothing is always safe: the ledger then refuses to let the table replace another.
@@ -58,19 +58,19 @@ impl Notary {
     }
 }
 
-fn admit(job: &Job, ticket: &Ticket, table: &PieceTable, root: Root) -> Result<(), Error> {
-    let (task, pipeline) = (ticket.task, &job.pipeline);
+fn admit(job: &Job, capability: &FetchCapability, table: &PieceTable, root: Root) -> Result<(), Error> {
+    let (task, pipeline) = (capability.task, &job.pipeline);
     if !pipeline.contains(task) || table.0.len() != pipeline.pieces(task) as usize {
         return Err(Error::Invalid(format!("task {task:?} does not write {} pieces", table.0.len())));
     }
     if table.bytes() > pipeline.stage(task.stage).output_bytes_max {
         return Err(Error::Invalid(format!("task {task:?} may not write {} bytes", table.bytes())));
     }
-    let mut deposits = job.deposits.lock().unwrap();
-    let roots = deposits.entry(ticket.attempt).or_default();
+    let mut table_uploads = job.table_uploads.lock().unwrap();
+    let roots = table_uploads.entry(capability.attempt).or_default();
     if !roots.contains(&root) {
         if roots.len() == TABLES_PER_ATTEMPT_MAX {
-            return Err(Error::Invalid("this attempt has deposited too many tables".into()));
+            return Err(Error::Invalid("this attempt has stored too many tables".into()));
         }
         roots.push(root);
     }
@@ -80,16 +80,22 @@ fn admit(job: &Job, ticket: &Ticket, table: &PieceTable, root: Root) -> Result<(
 #[cfg(test)]
 mod tests {
     use assay_commitment::{Hash, NodeId, PieceRef};
-    use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
-    use assay_protocol::{AttemptId, Duty, Grant};
+    use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
+    use assay_protocol::{AttemptId, AttemptKind, Grant};
 
     use super::*;
 
     /// One task, which writes five pieces and at most 100 bytes.
     fn job() -> Job {
-        let (extras, cover) = (vec![Extra::Witness; 5], Cover::NotaryRun);
-        let stage =
-            Stage { name: "s".into(), tasks: 1, edge: Edge::FanIn, extras, output_bytes_max: 100, cover };
+        let (extras, proof_method) = (vec![Extra::Witness; 5], ProofMethod::NotaryRun);
+        let stage = Stage {
+            name: "s".into(),
+            tasks: 1,
+            edge: Edge::FanIn,
+            extras,
+            output_bytes_max: 100,
+            proof_method,
+        };
         let program = ProgramRef {
             name: "p".into(),
             version: 1,
@@ -104,18 +110,18 @@ mod tests {
     fn is_admitted(job: &Job, attempt: u64, index: u32, sizes: &[u64]) -> bool {
         let (task, attempt, bearer) =
             (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
-        let ticket = Ticket {
+        let capability = FetchCapability {
             job: job.id,
             task,
             attempt,
-            duty: Duty::Produce,
+            kind: AttemptKind::Produce,
             bearer,
             grant: Grant::Output,
             is_background: false,
             expires: 0,
         };
         let table = PieceTable(sizes.iter().map(|&bytes| PieceRef { hash: Hash([0; 32]), bytes }).collect());
-        admit(job, &ticket, &table, table.root()).is_ok()
+        admit(job, &capability, &table, table.root()).is_ok()
     }
 
     #[test]
@@ -128,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn one_ticket_cannot_fill_the_store_but_may_repeat_itself() {
+    fn one_capability_cannot_fill_the_store_but_may_repeat_itself() {
         let job = job();
         let admitted = (0..20).filter(|&bytes| is_admitted(&job, 0, 0, &[bytes; 5]));
         assert_eq!(admitted.count(), TABLES_PER_ATTEMPT_MAX);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use assay_commitment::{Piece, PieceRef};
-use assay_dataflow::{Cover, JobId, Pipeline, TaskId};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
 use assay_program::{Cancellation, Program, Seal, Tally};
 use assay_protocol::FailureKind;
 use assay_store::Kind;
@@ -113,10 +113,10 @@ impl Notary {
         part: &Piece,
     ) -> Result<(), Error> {
         let stage = draft.input_stage();
-        let is_tallied = match draft.stage(stage).cover {
-            Cover::NextSeal => true,
-            Cover::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
-            Cover::NotaryRun | Cover::FullAudit(_) => false,
+        let is_tallied = match draft.stage(stage).proof_method {
+            ProofMethod::NextSeal => true,
+            ProofMethod::Seal => !seal_of(&*self.program(job, draft).await?)?.reads_inputs(stage),
+            ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => false,
         };
         if is_tallied {
             self.tally_part(draft, &self.tally_keys(job, 0)?, part.clone()).await?;

@@ -1,4 +1,4 @@
-//! One attempt, and the steps from which every duty is put together.
+//! One attempt, and the steps from which every kind of attempt is put together.
 //!
 //! Any error is a fault of this machine: the attempt is given up, and nothing is signed.
 
@@ -7,7 +7,8 @@ use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
 use assay_program::{Program, Room, Scratch};
 use assay_protocol::{
-    Answer, Assignment, Commitment, Deposit, Duty, INLINE_PIECES_MAX, Report, Source, Table, Ticket,
+    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, Source, Table,
+    TableAck,
 };
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -26,7 +27,7 @@ use crate::{
 pub struct Attempt {
     node: Arc<Node>,
     assignment: Arc<Assignment>,
-    ticket: Signed<Ticket>,
+    capability: Signed<FetchCapability>,
     urgency: Urgency,
     sources: Sources,
     job_outputs: Arc<JobOutputs>,
@@ -54,23 +55,23 @@ impl Attempt {
     pub(crate) fn new(
         node: Arc<Node>,
         assignment: Assignment,
-        ticket: Signed<Ticket>,
+        capability: Signed<FetchCapability>,
         news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
     ) -> Self {
         // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
         // kept for the task's other runners, who would otherwise ask a notary.
-        let is_worth_keeping = assignment.duty.runs_kernel()
-            && (ticket.body.fetched_stage().is_none()
+        let is_worth_keeping = assignment.kind.runs_kernel()
+            && (capability.body.fetched_stage().is_none()
                 || assignment.pipeline.producers(assignment.task).count() > 1);
         Self {
-            urgency: Urgency::of(assignment.duty, Instant::now()),
+            urgency: Urgency::of(assignment.kind, Instant::now()),
             sources: Sources::new(&assignment, news),
             job_outputs: node.output_store.job_outputs(assignment.job),
             input_cache: node
                 .output_store
                 .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
             assignment: Arc::new(assignment),
-            ticket,
+            capability,
             node,
         }
     }
@@ -81,8 +82,8 @@ impl Attempt {
         let report = match outcome.unwrap_or_else(|_| Err(io::Error::other("the attempt panicked"))) {
             Ok(report) => report,
             Err(error) => {
-                let Assignment { job, task, duty, .. } = *self.assignment;
-                tracing::warn!(%job, ?task, ?duty, %error, "gave up an attempt");
+                let Assignment { job, task, kind, .. } = *self.assignment;
+                tracing::warn!(%job, ?task, ?kind, %error, "gave up an attempt");
                 self.drop_corrupt_inputs().await;
                 Report::GaveUp { attempt, error: error.into() }
             }
@@ -106,17 +107,22 @@ impl Attempt {
         {
             return outcome;
         }
-        match self.assignment.duty {
-            Duty::Produce | Duty::Audit | Duty::Restore => self.run_and_answer().await,
-            Duty::Copy => {
+        match self.assignment.kind {
+            AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => self.run_and_answer().await,
+            AttemptKind::Copy => {
                 let FetchedOutput { root, pieces, .. } = self.output().await?;
                 self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
-            Duty::Prefetch => Err(io::Error::other("a prefetch is not a task's duty")),
-            Duty::Judge | Duty::SpotCheck | Duty::Seal | Duty::Keep | Duty::Publish => {
-                let notary_service =
-                    node.notary_service().ok_or_else(|| io::Error::other("that is a notary's duty"))?;
+            AttemptKind::Prefetch => Err(io::Error::other("a prefetch is not a task's kind of attempt")),
+            AttemptKind::Adjudicate
+            | AttemptKind::SpotCheck
+            | AttemptKind::Seal
+            | AttemptKind::Persist
+            | AttemptKind::Publish => {
+                let notary_service = node
+                    .notary_service()
+                    .ok_or_else(|| io::Error::other("that is a notary's kind of attempt"))?;
                 Ok(Report::Finding { attempt, finding: notary_service.perform(self).await? })
             }
         }
@@ -131,14 +137,14 @@ impl Attempt {
         .await;
     }
 
-    /// All of a worker's duties that run the kernel.
+    /// All of a worker's kinds of attempt that run the kernel.
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
         let began = Instant::now();
         let inputs = self.inputs().await?;
         let fetched = began.elapsed();
         let outcome = self.run(&inputs).await?;
-        let Assignment { task, duty, .. } = *self.assignment;
-        tracing::debug!(?task, ?duty, ?fetched, ran = ?began.elapsed(), "finished an attempt");
+        let Assignment { task, kind, .. } = *self.assignment;
+        tracing::debug!(?task, ?kind, ?fetched, ran = ?began.elapsed(), "finished an attempt");
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
     }
 
@@ -154,14 +160,14 @@ impl Attempt {
         self.node.programs.get(*job, pipeline, attachments).await
     }
 
-    /// Fetches what the task reads, waiting for as long as some of it has no holder. For duties that run a kernel.
+    /// Fetches what the task reads, waiting for as long as some of it has no holder. For kinds of attempt that run a kernel.
     pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
-        let Self { node, assignment, ticket, sources, input_cache, .. } = self;
-        let fetcher = Fetcher { client: PeerClient { node, ticket }, input_cache };
+        let Self { node, assignment, capability, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await
     }
 
-    /// Fetches what the task wrote. For the other duties.
+    /// Fetches what the task wrote. For the other kinds of attempt.
     pub async fn output(&mut self) -> io::Result<FetchedOutput> {
         self.some_of_output(|table| (0..table.0.len() as u32).collect()).await
     }
@@ -171,8 +177,8 @@ impl Attempt {
         &mut self,
         choose: impl Fn(&PieceTable) -> Vec<u32>,
     ) -> io::Result<FetchedOutput> {
-        let Self { node, assignment, ticket, sources, input_cache, .. } = self;
-        let fetcher = Fetcher { client: PeerClient { node, ticket }, input_cache };
+        let Self { node, assignment, capability, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         Box::pin(fetcher.output(assignment.task, choose, sources)).await
     }
 
@@ -221,7 +227,7 @@ impl Attempt {
     /// what a notary takes in. The result's files are in the store.
     pub async fn store_output(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
-        let is_sealed = self.assignment.duty == Duty::Seal;
+        let is_sealed = self.assignment.kind == AttemptKind::Seal;
         let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
         tokio::task::spawn_blocking(move || {
             node.output_store.put_without_last(omitted, &job_outputs, task, None, pieces)
@@ -236,16 +242,16 @@ impl Attempt {
         };
         let table = if output.table().0.len() <= INLINE_PIECES_MAX as usize {
             Table::Inline(PieceTable::clone(output.table()))
-        } else if matches!(self.assignment.duty, Duty::Produce | Duty::Judge) {
-            Table::Deposited(Box::new(self.deposit(output.table()).await?))
+        } else if matches!(self.assignment.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
+            Table::Stored(Box::new(self.store_table(output.table()).await?))
         } else {
             Table::Omitted
         };
         Ok(self.sign(manifest, output.root(), table))
     }
 
-    pub async fn deposit(&self, table: &PieceTable) -> io::Result<Signed<Deposit>> {
-        Box::pin(self.fetcher().client.deposit(table, self.assignment.replaces)).await
+    pub async fn store_table(&self, table: &PieceTable) -> io::Result<Signed<TableAck>> {
+        Box::pin(self.fetcher().client.store_table(table, self.assignment.replaces)).await
     }
 
     fn sign(&self, manifest: Hash, root: Root, table: Table) -> Answer {
@@ -257,7 +263,7 @@ impl Attempt {
 
     fn fetcher(&self) -> Fetcher<'_> {
         Fetcher {
-            client: PeerClient { node: &self.node, ticket: &self.ticket },
+            client: PeerClient { node: &self.node, capability: &self.capability },
             input_cache: &self.input_cache,
         }
     }

@@ -12,8 +12,8 @@ use std::{
 use assay_commitment::Signed;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{
-    Assignment, AttemptId, Duty, FailureKind, Grant, Inventory, Missing, Peer, Progress, Report, Source,
-    Ticket, ToCoordinator,
+    Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Grant, Inventory, Missing, Peer,
+    Progress, Report, Source, ToCoordinator,
 };
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ struct State {
 }
 
 struct Entry {
-    ticket: Signed<Ticket>,
+    capability: Signed<FetchCapability>,
     phase: Phase,
 }
 
@@ -67,7 +67,7 @@ pub struct RunningAttempt {
     pub program: String,
     pub stage: String,
     pub task: TaskId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
 }
 
 impl AttemptTable {
@@ -89,8 +89,8 @@ impl AttemptTable {
     pub fn assign<F: Future<Output = ()> + Send + 'static>(
         &self,
         assignment: Assignment,
-        ticket: Signed<Ticket>,
-        run: impl FnOnce(Assignment, Signed<Ticket>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
+        capability: Signed<FetchCapability>,
+        run: impl FnOnce(Assignment, Signed<FetchCapability>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
     ) {
         let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
         match state.entries.get(&id).map(|entry| &entry.phase) {
@@ -101,22 +101,22 @@ impl AttemptTable {
             None if state.closed => {}
             None if state.cores == 0 => {
                 state.send(paused(id));
-                state.entries.insert(id, Entry { ticket, phase: Phase::Reported(paused(id)) });
+                state.entries.insert(id, Entry { capability, phase: Phase::Reported(paused(id)) });
             }
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
                 let program = assignment.pipeline.program.name.clone();
-                let is_watched = ticket.body.fetched_stage().is_some() && !ticket.body.is_background;
-                let sources = match &ticket.body.grant {
+                let is_watched = capability.body.fetched_stage().is_some() && !capability.body.is_background;
+                let sources = match &capability.body.grant {
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
                     Grant::Output | Grant::Prefetch(_) => 1,
                 };
                 let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
                 let (news, heard) = mpsc::unbounded_channel();
-                let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, ticket.clone(), heard)));
+                let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), heard)));
                 state.entries.insert(
                     id,
-                    Entry { ticket, phase: Phase::Running { program, stage, tracker, news, _task } },
+                    Entry { capability, phase: Phase::Running { program, stage, tracker, news, _task } },
                 );
             }
         }
@@ -125,10 +125,10 @@ impl AttemptTable {
     /// Starts a prefetch if it is new. It is not counted among the runner's tasks.
     pub fn prefetch<F: Future<Output = ()> + Send + 'static>(
         &self,
-        ticket: Signed<Ticket>,
+        capability: Signed<FetchCapability>,
         run: impl FnOnce() -> F,
     ) {
-        let (id, mut state) = (ticket.body.attempt, self.state.lock().unwrap());
+        let (id, mut state) = (capability.body.attempt, self.state.lock().unwrap());
         if state.closed || state.entries.contains_key(&id) {
             return;
         }
@@ -138,30 +138,30 @@ impl AttemptTable {
         } else {
             Phase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
         };
-        state.entries.insert(id, Entry { ticket, phase });
+        state.entries.insert(id, Entry { capability, phase });
     }
 
-    pub fn renew(&self, ticket: Signed<Ticket>) {
+    pub fn renew(&self, capability: Signed<FetchCapability>) {
         self.state
             .lock()
             .unwrap()
             .entries
-            .entry(ticket.body.attempt)
-            .and_modify(|entry| entry.ticket = ticket);
+            .entry(capability.body.attempt)
+            .and_modify(|entry| entry.capability = capability);
     }
 
-    /// The latest ticket of an attempt that has not ended.
-    pub fn ticket(&self, attempt: AttemptId) -> Option<Signed<Ticket>> {
-        self.state.lock().unwrap().entries.get(&attempt).map(|entry| entry.ticket.clone())
+    /// The latest fetch capability of an attempt that has not ended.
+    pub fn capability(&self, attempt: AttemptId) -> Option<Signed<FetchCapability>> {
+        self.state.lock().unwrap().entries.get(&attempt).map(|entry| entry.capability.clone())
     }
 
     /// Passes news of a stage's outputs to the attempts that read that stage.
     pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
-        for Entry { ticket: Signed { body: ticket, .. }, phase } in
+        for Entry { capability: Signed { body: capability, .. }, phase } in
             self.state.lock().unwrap().entries.values()
         {
             if let Phase::Running { news, .. } = phase
-                && (ticket.job, ticket.fetched_stage()) == (job, Some(stage))
+                && (capability.job, capability.fetched_stage()) == (job, Some(stage))
             {
                 let _ = news.send(sources.clone());
             }
@@ -198,15 +198,21 @@ impl AttemptTable {
     }
 
     /// When the next progress report is due.
-    pub fn progress_due(&self, beat: Duration) -> Option<Duration> {
-        self.state.lock().unwrap().entries.values_mut().filter_map(|entry| entry.tracker()?.due(beat)).min()
+    pub fn progress_due(&self, heartbeat: Duration) -> Option<Duration> {
+        self.state
+            .lock()
+            .unwrap()
+            .entries
+            .values_mut()
+            .filter_map(|entry| entry.tracker()?.due(heartbeat))
+            .min()
     }
 
     /// Sends the progress reports that are due or nearly so, and returns their size in bytes.
-    pub fn send_progress(&self, now: Duration, beat: Duration) -> usize {
+    pub fn send_progress(&self, now: Duration, heartbeat: Duration) -> usize {
         let mut state = self.state.lock().unwrap();
         let reports = state.entries.iter_mut().filter_map(|(&attempt, entry)| {
-            Some(Progress { attempt, missing: entry.tracker()?.take_report(now, beat)? })
+            Some(Progress { attempt, missing: entry.tracker()?.take_report(now, heartbeat)? })
         });
         let report = Report::Progress(reports.take(Progress::BATCH_MAX).collect());
         let bytes = postcard::serialize_with_flavor(&report, Size::default()).unwrap_or(0);
@@ -224,7 +230,7 @@ impl AttemptTable {
     }
 
     pub fn forget(&self, job: JobId) {
-        self.state.lock().unwrap().entries.retain(|_, entry| entry.ticket.body.job != job);
+        self.state.lock().unwrap().entries.retain(|_, entry| entry.capability.body.job != job);
     }
 
     pub fn set_cores(&self, cores: u32) {
@@ -263,7 +269,7 @@ impl AttemptTable {
         outbox: mpsc::UnboundedSender<ToCoordinator>,
     ) {
         let mut state = self.state.lock().unwrap();
-        let running = state.entries.values().map(|entry| entry.ticket.clone()).collect();
+        let running = state.entries.values().map(|entry| entry.capability.clone()).collect();
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
         let inventory = Inventory { peer, cores, disk_bytes, running, holding: output_store.holdings() };
@@ -297,8 +303,8 @@ impl AttemptTable {
         let state = self.state.lock().unwrap();
         let running = state.entries.values().filter_map(|entry| {
             let Phase::Running { program, stage, .. } = &entry.phase else { return None };
-            let Ticket { job, task, duty, .. } = entry.ticket.body;
-            Some(RunningAttempt { job, program: program.clone(), stage: stage.clone(), task, duty })
+            let FetchCapability { job, task, kind, .. } = entry.capability.body;
+            Some(RunningAttempt { job, program: program.clone(), stage: stage.clone(), task, kind })
         });
         (running.collect(), state.finished)
     }

@@ -5,7 +5,7 @@ use std::io;
 use assay_commitment::{NodeId, Piece};
 use assay_dataflow::{JobId, TaskId};
 use assay_net::Limiter;
-use assay_protocol::{Assignment, Report, Ticket};
+use assay_protocol::{Assignment, FetchCapability, Report};
 use async_trait::async_trait;
 
 use crate::Attempt;
@@ -48,8 +48,15 @@ pub trait FaultHooks: Send + Sync {
         Some(report)
     }
 
-    /// Observes each piece that crosses the network, with the ticket of the attempt that wanted it.
-    fn moved(&self, _ticket: &Ticket, _peer: NodeId, _direction: TransferDirection, _bytes: u64) {}
+    /// Observes each piece that crosses the network, with the fetch capability of the attempt that wanted it.
+    fn moved(
+        &self,
+        _capability: &FetchCapability,
+        _peer: NodeId,
+        _direction: TransferDirection,
+        _bytes: u64,
+    ) {
+    }
 
     /// Observes each connection with another runner, whichever end dialled.
     fn connected(&self, _peer: NodeId, _was_dialled: bool) {}

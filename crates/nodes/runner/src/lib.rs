@@ -2,7 +2,7 @@
 //!
 //! A [`Runner`] keeps a session with some coordinator, which gives it attempts. An [`Attempt`] fetches its
 //! inputs from their holders, runs a kernel, puts the output in the output store and signs its root. Meanwhile the
-//! runner serves its output store to the bearers of tickets. A notary is a runner with an [`NotaryService`].
+//! runner serves its output store to the bearers of fetch capabilities. A notary is a runner with an [`NotaryService`].
 //!
 //! A runner decides nothing and trusts only coordinators and notaries. It has no threads or globals of its own,
 //! so thousands can share one process.

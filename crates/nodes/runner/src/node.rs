@@ -56,8 +56,8 @@ impl Node {
         }
     }
 
-    pub fn beat(&self) -> Duration {
-        self.session_state.borrow().beat
+    pub fn heartbeat(&self) -> Duration {
+        self.session_state.borrow().heartbeat
     }
 
     pub fn notary_service(&self) -> Option<&dyn NotaryService> {

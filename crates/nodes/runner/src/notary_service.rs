@@ -4,16 +4,16 @@ use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::{Deposit, Finding, Ticket};
+use assay_protocol::{FetchCapability, Finding, TableAck};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
-/// The notary's own attempts call these directly. A peer's request gets here only with a ticket that allows it.
+/// The notary's own attempts call these directly. A peer's request gets here only with a fetch capability that allows it.
 #[async_trait]
 pub trait NotaryService: Send + Sync {
-    /// Does a `Judge`, `Seal`, `Keep` or `Publish`. An error gives the attempt up. The future is dropped if the
+    /// Does a `Adjudicate`, `Seal`, `Persist` or `Publish`. An error gives the attempt up. The future is dropped if the
     /// attempt is ended first.
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
 
@@ -23,16 +23,16 @@ pub trait NotaryService: Send + Sync {
     /// A part or attachment of an upload that may not be a job yet. The name of a part is one that the grid has signed.
     async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
 
-    /// A deposited table. One request may ask for thousands, so keep them at hand.
+    /// A stored table. One request may ask for thousands, so keep them at hand.
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>>;
 
     /// Saves a table, which is still only the bearer's claim, and compares it with the one that it replaces.
-    async fn deposit(
+    async fn store_table(
         &self,
-        ticket: &Ticket,
+        capability: &FetchCapability,
         table: PieceTable,
         replaces: Option<Root>,
-    ) -> io::Result<Signed<Deposit>>;
+    ) -> io::Result<Signed<TableAck>>;
 
     /// The job is over.
     fn forget(&self, job: JobId);

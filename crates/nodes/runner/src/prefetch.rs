@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use assay_commitment::Signed;
-use assay_protocol::{Prefetch, PrefetchItem, Report, Ticket};
+use assay_protocol::{FetchCapability, Prefetch, PrefetchItem, Report};
 
 use crate::{UploadKind, fetch::Fetcher, node::Node, output_store::InputCache, peer::PeerClient};
 
@@ -11,11 +11,12 @@ use crate::{UploadKind, fetch::Fetcher, node::Node, output_store::InputCache, pe
 pub(crate) async fn run(
     node: Arc<Node>,
     prefetch: Prefetch,
-    ticket: Signed<Ticket>,
+    capability: Signed<FetchCapability>,
     input_cache: Arc<InputCache>,
 ) {
     let Prefetch { job, attempt, item, names, holders } = prefetch;
-    let fetcher = Fetcher { client: PeerClient { node: &node, ticket: &ticket }, input_cache: &input_cache };
+    let fetcher =
+        Fetcher { client: PeerClient { node: &node, capability: &capability }, input_cache: &input_cache };
     let inputs = names.into_iter().map(|name| (name, holders.clone())).collect();
     let report = match Box::pin(fetcher.uploaded(item.into(), inputs)).await {
         Ok(_) => Report::Prefetched(attempt),

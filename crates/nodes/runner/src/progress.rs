@@ -41,13 +41,13 @@ impl Tracker {
     }
 
     /// When the next report is due, if there is anything to say.
-    pub fn due(&self, beat: Duration) -> Option<Duration> {
-        self.is_changed.then(|| self.timer.due(beat))
+    pub fn due(&self, heartbeat: Duration) -> Option<Duration> {
+        self.is_changed.then(|| self.timer.due(heartbeat))
     }
 
     /// A report, if one is near enough to go in a message that is being sent anyway.
-    pub fn take_report(&mut self, now: Duration, beat: Duration) -> Option<Missing> {
-        (self.is_changed && self.timer.is_half_due(now, beat)).then(|| {
+    pub fn take_report(&mut self, now: Duration, heartbeat: Duration) -> Option<Missing> {
+        (self.is_changed && self.timer.is_half_due(now, heartbeat)).then(|| {
             self.is_changed = false;
             self.timer.reported(now);
             self.missing.clone()
@@ -58,14 +58,14 @@ impl Tracker {
 /// Sends one message whenever a report is due, with all that are nearly so.
 pub async fn report(node: Arc<Node>) {
     loop {
-        let (now, beat) = (node.started.elapsed(), node.beat());
-        match node.attempt_table.progress_due(beat) {
+        let (now, heartbeat) = (node.started.elapsed(), node.heartbeat());
+        match node.attempt_table.progress_due(heartbeat) {
             None => node.attempt_table.progressed().await,
             Some(due) if due > now => {
                 drop(tokio::time::timeout(due - now, node.attempt_table.progressed()).await)
             }
             Some(_) => {
-                let bytes = node.attempt_table.send_progress(now, beat);
+                let bytes = node.attempt_table.send_progress(now, heartbeat);
                 let intervals = 1.0 + bytes as f64 / BYTES_PER_INTERVAL as f64;
                 tokio::time::sleep(REPORT_INTERVAL_MIN.mul_f64(intervals)).await;
             }

@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use assay_protocol::{Build, Incompatible, ProgramVersion, Report, Saved};
+use assay_protocol::{Build, Incompatible, ProgramVersion, Report, StorageAck};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -149,7 +149,7 @@ impl Runner {
     }
 
     /// For a notary: tells the leader that a part of an upload can be prefetched.
-    pub fn announce(&self, saved: Saved) {
+    pub fn announce(&self, saved: StorageAck) {
         self.node.attempt_table.send(Report::Saved(saved));
     }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use assay_dataflow::JobId;
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 use tokio::sync::oneshot;
 
 /// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are
@@ -25,8 +25,12 @@ const HANDICAP: Duration = Duration::from_secs(10);
 pub struct Urgency(Instant);
 
 impl Urgency {
-    pub fn of(duty: Duty, assigned: Instant) -> Self {
-        Self(if matches!(duty, Duty::Audit | Duty::Copy) { assigned + HANDICAP } else { assigned })
+    pub fn of(kind: AttemptKind, assigned: Instant) -> Self {
+        Self(if matches!(kind, AttemptKind::Audit | AttemptKind::Copy) {
+            assigned + HANDICAP
+        } else {
+            assigned
+        })
     }
 }
 
@@ -155,11 +159,11 @@ mod tests {
     #[test]
     fn older_work_goes_first_and_an_audit_waits_but_not_for_ever() {
         let (semaphore, start) = (PrioritySemaphore::new(1), Instant::now());
-        let enter = |duty, second| semaphore.enter(Urgency::of(duty, start + Duration::from_secs(second)));
+        let enter = |kind, second| semaphore.enter(Urgency::of(kind, start + Duration::from_secs(second)));
         let mut running = semaphore.enter(Urgency(start)).now_or_never().unwrap();
-        let (much_later, audit) = (enter(Duty::Produce, 60), enter(Duty::Audit, 0));
-        let (newer, older) = (enter(Duty::Produce, 2), enter(Duty::Produce, 1));
-        drop(enter(Duty::Produce, 0));
+        let (much_later, audit) = (enter(AttemptKind::Produce, 60), enter(AttemptKind::Audit, 0));
+        let (newer, older) = (enter(AttemptKind::Produce, 2), enter(AttemptKind::Produce, 1));
+        drop(enter(AttemptKind::Produce, 0));
 
         for mut next in [older, newer, audit, much_later] {
             assert!((&mut next).now_or_never().is_none());

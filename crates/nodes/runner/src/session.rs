@@ -60,8 +60,8 @@ pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
         tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
         node.session_state.send_modify(|session_state| session_state.offline = Some(why.to_string()));
         lost = Some(coordinator.peer.id);
-        // The beat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
-        sleep(jitter(node.beat())).await;
+        // The heartbeat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
+        sleep(jitter(node.heartbeat())).await;
     };
     node.attempt_table.close();
     node.session_state.send_modify(|session_state| session_state.refusal = Some(refusal));
@@ -80,7 +80,7 @@ async fn find(
     lost: Option<NodeId>,
 ) -> Result<(Member, Streams), JoinError> {
     // When a coordinator of a large fleet dies, the others are slow for a while. Hanging up on them makes it worse.
-    let first_dial = if lost.is_some() { FIRST_DIAL.max(node.beat() * 2) } else { FIRST_DIAL };
+    let first_dial = if lost.is_some() { FIRST_DIAL.max(node.heartbeat() * 2) } else { FIRST_DIAL };
     let mut round = 0;
     loop {
         let mut coordinators = node.roster().coordinators.clone();
@@ -153,7 +153,7 @@ async fn join(
     }
 }
 
-fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome) -> Result<(), Break> {
+fn accept(node: &Node, Welcome { protocol, build, roster, heartbeat, time }: Welcome) -> Result<(), Break> {
     let (expected, found) = (node.roster().first_key(), roster.first_key());
     if !roster.descends_from(expected) {
         return Err(JoinError::WrongGrid { expected, found }.into());
@@ -161,8 +161,8 @@ fn accept(node: &Node, Welcome { protocol, build, roster, beat, time }: Welcome)
     tracing::debug!(protocol, release = build.release, "welcomed");
     node.set_roster(*roster);
     node.session_state.send_modify(|session_state| {
-        (session_state.offline, session_state.beat, session_state.clock) =
-            (None, beat, Some((time, Instant::now())));
+        (session_state.offline, session_state.heartbeat, session_state.clock) =
+            (None, heartbeat, Some((time, Instant::now())));
         (session_state.incompatible, session_state.coordinator) = (None, Some(build));
     });
     Ok(())
@@ -174,7 +174,7 @@ async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Re
     let (outbox, queued) = mpsc::unbounded_channel();
     let listen = async {
         loop {
-            let silence_max = node.beat() * Welcome::BEATS_MISSED_MAX;
+            let silence_max = node.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX;
             let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
             handle_message(node, endpoint, &outbox, message)?;
         }
@@ -196,22 +196,27 @@ fn handle_message(
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => accept(node, welcome)?,
-        ToRunner::Beat(beat) => node.session_state.send_modify(|session_state| session_state.beat = beat),
+        ToRunner::Heartbeat(heartbeat) => {
+            node.session_state.send_modify(|session_state| session_state.heartbeat = heartbeat)
+        }
         ToRunner::TakeInventory => {
             node.programs.clear();
             node.attempt_table.take_inventory(endpoint.peer(), &node.output_store, outbox.clone());
         }
-        ToRunner::Assign { assignment, ticket } => {
-            let run =
-                |assignment, ticket, news| Attempt::new(node.clone(), assignment, ticket, news).run_to_end();
-            node.attempt_table.assign(*assignment, *ticket, run);
+        ToRunner::Assign { assignment, capability } => {
+            let run = |assignment, capability, news| {
+                Attempt::new(node.clone(), assignment, capability, news).run_to_end()
+            };
+            node.attempt_table.assign(*assignment, *capability, run);
         }
         ToRunner::Sources { job, stage, sources } => node.attempt_table.tell(job, stage, &sources),
-        ToRunner::Renewed(ticket) => node.attempt_table.renew(*ticket),
-        ToRunner::Prefetch { prefetch, ticket } => node.attempt_table.prefetch(*ticket.clone(), || {
-            let input_cache = node.output_store.begin_prefetch(&prefetch);
-            prefetch::run(node.clone(), *prefetch, *ticket, input_cache)
-        }),
+        ToRunner::Renewed(capability) => node.attempt_table.renew(*capability),
+        ToRunner::Prefetch { prefetch, capability } => {
+            node.attempt_table.prefetch(*capability.clone(), || {
+                let input_cache = node.output_store.begin_prefetch(&prefetch);
+                prefetch::run(node.clone(), *prefetch, *capability, input_cache)
+            })
+        }
         ToRunner::End(attempt) => {
             node.attempt_table.end(attempt);
             node.output_store.end_prefetch(attempt);
@@ -240,8 +245,8 @@ async fn speak(
     mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
 ) -> Result<Infallible, Break> {
     loop {
-        let first = timeout(node.beat(), queued.recv()).await.ok().flatten();
-        let mut batch = Vec::from(encode_frame(&first.unwrap_or(ToCoordinator::Beat)));
+        let first = timeout(node.heartbeat(), queued.recv()).await.ok().flatten();
+        let mut batch = Vec::from(encode_frame(&first.unwrap_or(ToCoordinator::Heartbeat)));
         while batch.len() < BATCH_BYTES
             && let Ok(message) = queued.try_recv()
         {

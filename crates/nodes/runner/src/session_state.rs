@@ -19,7 +19,7 @@ pub enum JoinError {
 
 pub struct SessionState {
     pub offline: Option<String>,
-    pub beat: Duration,
+    pub heartbeat: Duration,
     pub released: bool,
     pub refusal: Option<JoinError>,
     /// Why the coordinators cannot work with this release, from their saying so until a welcome.
@@ -31,8 +31,8 @@ pub struct SessionState {
 }
 
 impl SessionState {
-    /// What tickets expire by. The machine's own clock is no stand-in before the first welcome: days slow, it would
-    /// honour old tickets, and days fast, refuse all.
+    /// What fetch capabilities expire by. The machine's own clock is no stand-in before the first welcome: days slow, it would
+    /// honour old capabilities, and days fast, refuse all.
     pub fn time(&self) -> Option<u64> {
         self.clock.map(|(time, heard)| time.saturating_add(heard.elapsed().as_secs()))
     }
@@ -43,7 +43,7 @@ impl Default for SessionState {
         let offline = Some("still dialling".to_owned());
         Self {
             offline,
-            beat: Duration::from_secs(1),
+            heartbeat: Duration::from_secs(1),
             released: false,
             refusal: None,
             incompatible: None,

@@ -5,7 +5,7 @@ use std::fmt;
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_program::Catalog;
-use assay_protocol::{Credit, Duty};
+use assay_protocol::{AttemptKind, Credit};
 use assay_runner::{RunnerStatus, RunningAttempt};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -205,13 +205,13 @@ pub fn totals(status: &RunnerStatus) -> String {
 /// The attempts under way, job by job. Like ones share a line.
 pub fn jobs_at_work(status: &RunnerStatus, catalog: &dyn Catalog) -> Vec<JobAtWork> {
     let mut attempts: Vec<_> = status.attempts.iter().collect();
-    attempts.sort_by_key(|it| (it.job, it.task.stage, it.duty));
+    attempts.sort_by_key(|it| (it.job, it.task.stage, it.kind));
     let job = |attempts: &[&RunningAttempt]| JobAtWork {
         id: attempts[0].job,
         name: None,
         purpose: catalog.purpose(&attempts[0].program).map(str::to_owned),
         tasks: attempts
-            .chunk_by(|a, b| (a.task.stage, a.duty) == (b.task.stage, b.duty))
+            .chunk_by(|a, b| (a.task.stage, a.kind) == (b.task.stage, b.kind))
             .map(describe)
             .collect(),
     };
@@ -219,10 +219,10 @@ pub fn jobs_at_work(status: &RunnerStatus, catalog: &dyn Catalog) -> Vec<JobAtWo
 }
 
 fn describe(alike: &[&RunningAttempt]) -> String {
-    let verb = match alike[0].duty {
-        Duty::Audit => "Double-checking",
-        Duty::Restore => "Redoing",
-        Duty::Copy => "Copying the results of",
+    let verb = match alike[0].kind {
+        AttemptKind::Audit => "Double-checking",
+        AttemptKind::Restore => "Redoing",
+        AttemptKind::Copy => "Copying the results of",
         _ => "Working on",
     };
     format!("{verb} {} of the \"{}\" step", count(alike.len() as u64, "task"), printable(&alike[0].stage))

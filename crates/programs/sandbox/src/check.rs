@@ -12,7 +12,7 @@ use std::{
 };
 
 use assay_commitment::Piece;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_program::{Fault, InputFile, Seal, Tally, TallyKey, in_parallel};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
@@ -75,7 +75,7 @@ pub fn check(
         let times = run.each_task(at, threads, |task| timed(|| run.execute(task)).map(|(_, took)| took))?;
         reports.push(StageReport {
             stage: stage.name.clone(),
-            sealed: matches!(stage.cover, Cover::NextSeal | Cover::Seal),
+            sealed: matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal),
             kernel_seconds: times.iter().sum::<Duration>().as_secs_f64(),
             seal_seconds: 0.0,
             mutations_refused: 0,
@@ -184,7 +184,7 @@ impl Trial<'_> {
     }
 
     fn is_sealed_by_next(&self, task: TaskId) -> bool {
-        self.run.pipeline.stage(task.stage).cover == Cover::NextSeal
+        self.run.pipeline.stage(task.stage).proof_method == ProofMethod::NextSeal
     }
 
     fn expected(&self, task: TaskId, inputs: &[Piece]) -> Result<Vec<Tally>, Fault> {

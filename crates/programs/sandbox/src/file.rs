@@ -9,7 +9,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Cover, Edge, Extra, Pipeline, Risk, Stage};
+use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -137,7 +137,7 @@ impl Source<'_> {
             }
         })?;
         for (at, entry) in (0..).zip(entries) {
-            params.check_cover(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
+            params.check_proof_method(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
         }
         Ok(UserPipeline { draft, attachments, part_bytes: input.part_bytes as usize, auditors })
     }
@@ -284,7 +284,7 @@ impl StageEntry {
                 .chain(self.witness.then_some(Extra::Witness))
                 .collect(),
             output_bytes_max: u64::from(self.output_mib.unwrap_or(DEFAULT_OUTPUT_MIB)) << 20,
-            cover: self.seal.map_or(Cover::FullAudit(auditors), SealKind::cover),
+            proof_method: self.seal.map_or(ProofMethod::FullAudit(auditors), SealKind::proof_method),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::{Cover, Pipeline, ProgramRef};
+use assay_dataflow::{Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
 pub const NAME: &str = "wasm";
@@ -108,8 +108,8 @@ pub struct Entry {
 }
 
 impl SealKind {
-    pub fn cover(self) -> Cover {
-        if self == Self::Next { Cover::NextSeal } else { Cover::Seal }
+    pub fn proof_method(self) -> ProofMethod {
+        if self == Self::Next { ProofMethod::NextSeal } else { ProofMethod::Seal }
     }
 
     fn functions(self) -> &'static [SealFunction] {
@@ -146,17 +146,19 @@ impl Params {
             return Err("the program does not name its seals".into());
         }
         (0..).zip(&pipeline.stages).try_for_each(|(at, stage)| {
-            params.check_cover(pipeline, at).map_err(|cause| format!("stage \"{}\": {cause}", stage.name))
+            params
+                .check_proof_method(pipeline, at)
+                .map_err(|cause| format!("stage \"{}\": {cause}", stage.name))
         })?;
         Ok(params)
     }
 
-    pub fn check_cover(&self, pipeline: &Pipeline, stage: u8) -> Result<(), String> {
+    pub fn check_proof_method(&self, pipeline: &Pipeline, stage: u8) -> Result<(), String> {
         let kind = self.kernels[usize::from(stage)].seal.map(|seal| seal.kind);
-        match pipeline.stage(stage).cover {
-            Cover::FullAudit(_) => Ok(()),
-            Cover::NotaryRun => Err("cannot ask the notaries to run it".into()),
-            cover if kind.map(SealKind::cover) != Some(cover) => {
+        match pipeline.stage(stage).proof_method {
+            ProofMethod::FullAudit(_) => Ok(()),
+            ProofMethod::NotaryRun => Err("cannot ask the notaries to run it".into()),
+            proof_method if kind.map(SealKind::proof_method) != Some(proof_method) => {
                 Err("has no such seal as it asks for".into())
             }
             _ if pipeline.is_sealed_against_input(stage) && kind != Some(SealKind::Tally) => {

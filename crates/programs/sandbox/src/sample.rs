@@ -1,7 +1,7 @@
 //! A tiny job that shows whether this machine's sandbox computes, and counts fuel, as every other does.
 
 use assay_commitment::Piece;
-use assay_dataflow::{Cover, Edge, Extra, Pipeline, Risk, Stage};
+use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
 
 use crate::params::{Input, Kernel, Params, Split};
 
@@ -43,7 +43,7 @@ pub fn sample() -> Sample {
         edge: Edge::FanIn,
         extras,
         output_bytes_max: PART_BYTES,
-        cover: Cover::FullAudit(1),
+        proof_method: ProofMethod::FullAudit(1),
     };
     let stages = vec![stage("fed", Vec::new()), stage("starved", vec![Extra::File("never".into())])];
     let program = params.program(vec![module.name()]);

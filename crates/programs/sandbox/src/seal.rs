@@ -12,7 +12,7 @@
 use std::{io, slice};
 
 use assay_commitment::Piece;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_program::{Fault, Room, Seal, Tallied, Tally, TallyKey};
 
 use crate::{
@@ -38,7 +38,7 @@ impl Seal for Modules {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         // A part is tallied during the upload, before it is known which task will read it.
         let task = TaskId::new(self.pipeline.input_stage(), 0);
-        let is_passed_on = self.pipeline.stage(task.stage).cover == Cover::NextSeal;
+        let is_passed_on = self.pipeline.stage(task.stage).proof_method == ProofMethod::NextSeal;
         let consumers = if is_passed_on { self.pipeline.consumers(task).len() as u32 } else { 0 };
         let call = Call { task, arguments: (0, 0, 1, consumers), accounts: consumers.max(1) };
         self.examine(key, Allowance::PART, |run| {
@@ -139,7 +139,8 @@ impl Runs<'_> {
     fn implied_for_consumers(&mut self, task: TaskId, output: &[Piece]) -> Result<Vec<Tally>, Fault> {
         let (modules, pipeline) = (self.modules, &self.modules.pipeline);
         let is_tallied = |(consumer, _): &(TaskId, _)| {
-            pipeline.stage(consumer.stage).cover == Cover::Seal && !modules.reads_inputs(consumer.stage)
+            pipeline.stage(consumer.stage).proof_method == ProofMethod::Seal
+                && !modules.reads_inputs(consumer.stage)
         };
         let pieces = pipeline.consumers(task).zip(output).filter(is_tallied);
         pieces.map(|(consumer, piece)| self.implied_by(consumer, piece)).collect()

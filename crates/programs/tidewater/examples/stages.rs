@@ -7,7 +7,7 @@
 use std::{env, error::Error, fs::File, path::PathBuf, time::Instant};
 
 use assay_commitment::Piece;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_program::{Cutting, InputFile, Room, Scratch, TallyKey, collect_parts};
 use assay_tidewater::{Params, lab, load, plan};
 
@@ -60,13 +60,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             passed_on += read_next.iter().map(Vec::len).sum::<usize>() as u64;
             extra += extras.iter().map(Vec::len).sum::<usize>() as u64;
             let output: Vec<_> = output.into_iter().map(Piece::from_bytes).collect();
-            if spec.cover == Cover::Seal {
+            if spec.proof_method == ProofMethod::Seal {
                 timed(&mut sealing, || seal.tally_output(&key, task, &output, &room))?;
             }
             outputs.push(output);
         }
         report(&spec.name, running, passed_on);
-        if spec.cover == Cover::Seal {
+        if spec.proof_method == ProofMethod::Seal {
             report("  seal, extra", sealing, extra);
         }
     }

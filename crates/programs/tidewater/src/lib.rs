@@ -53,7 +53,7 @@ pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
 pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
     load(pipeline)?;
     format::require(
-        plan::has_our_covers(pipeline),
+        plan::has_our_proof_methods(pipeline),
         "the stages are not proven as the Tidewater job's must be",
     )
 }

@@ -9,7 +9,7 @@
 
 use std::ops::RangeInclusive;
 
-use assay_dataflow::{Cover, Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, Risk, Stage};
+use assay_dataflow::{Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 use assay_program::Growth;
 
 use crate::Params;
@@ -188,8 +188,8 @@ pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
     })
 }
 
-pub(crate) fn has_our_covers(pipeline: &Pipeline) -> bool {
-    is_like_ours(pipeline, |ours, theirs| ours.cover == theirs.cover)
+pub(crate) fn has_our_proof_methods(pipeline: &Pipeline) -> bool {
+    is_like_ours(pipeline, |ours, theirs| ours.proof_method == theirs.proof_method)
 }
 
 fn is_like_ours(pipeline: &Pipeline, are_alike: impl Fn(&Stage, &Stage) -> bool) -> bool {
@@ -221,25 +221,39 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
     let whole = room_for(bases_max(part_sizes));
     let to_graph = if graph_tasks < reducers { Edge::FanIn } else { Edge::FanOut };
 
-    let stage = |name: &str, tasks, edge, extras, output_bytes_max, cover| Stage {
+    let stage = |name: &str, tasks, edge, extras, output_bytes_max, proof_method| Stage {
         name: name.into(),
         tasks,
         edge,
         extras,
         output_bytes_max,
-        cover,
+        proof_method,
     };
     let mut stages = vec![
-        stage("count", mappers, Edge::FanIn, vec![], room_for(split_bases), Cover::NextSeal),
-        stage("shuffle", reducers, Edge::AllToAll, vec![Extra::Witness], whole, Cover::Seal),
-        stage("graph", graph_tasks, to_graph, vec![Extra::File(SHARD_FILES.into())], whole, Cover::Seal),
+        stage("count", mappers, Edge::FanIn, vec![], room_for(split_bases), ProofMethod::NextSeal),
+        stage("shuffle", reducers, Edge::AllToAll, vec![Extra::Witness], whole, ProofMethod::Seal),
+        stage(
+            "graph",
+            graph_tasks,
+            to_graph,
+            vec![Extra::File(SHARD_FILES.into())],
+            whole,
+            ProofMethod::Seal,
+        ),
     ];
     let mut digests = graph_tasks;
     while digests > SUMMARY_FAN_IN {
         digests = digests.div_ceil(SUMMARY_FAN_IN);
-        stages.push(stage("summarize", digests, Edge::FanIn, vec![], SUMMARY_BYTES_MAX, Cover::NotaryRun));
+        stages.push(stage(
+            "summarize",
+            digests,
+            Edge::FanIn,
+            vec![],
+            SUMMARY_BYTES_MAX,
+            ProofMethod::NotaryRun,
+        ));
     }
     let result = vec![Extra::File(SPECTRUM_FILE.into()), Extra::File(SUMMARY_FILE.into()), Extra::Root];
-    stages.push(stage("summarize", 1, Edge::FanIn, result, SUMMARY_BYTES_MAX, Cover::NotaryRun));
+    stages.push(stage("summarize", 1, Edge::FanIn, result, SUMMARY_BYTES_MAX, ProofMethod::NotaryRun));
     Pipeline { program, parts, stages, risk }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use assay_commitment::NodeId;
-use assay_protocol::Ticket;
+use assay_protocol::FetchCapability;
 use assay_runner::TransferDirection;
 use serde::{Deserialize, Serialize};
 
@@ -101,9 +101,15 @@ impl Meter {
         Ok(meter)
     }
 
-    pub fn count(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
+    pub fn count(
+        &self,
+        capability: &FetchCapability,
+        peer: NodeId,
+        direction: TransferDirection,
+        bytes: u64,
+    ) {
         let mut moved = self.moved.lock().unwrap();
-        let stage = moved.stages.entry(ticket.task.stage).or_default();
+        let stage = moved.stages.entry(capability.task.stage).or_default();
         stage.pieces_fetched += u64::from(direction == TransferDirection::Fetched);
         match (direction, self.notaries.contains(&peer)) {
             (TransferDirection::Fetched, true) => stage.from_notaries += bytes,

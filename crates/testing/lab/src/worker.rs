@@ -15,7 +15,7 @@ use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::{JobId, TaskId};
 use assay_net::Limiter;
 use assay_program::Catalog;
-use assay_protocol::{Assignment, Duty, Report, Ticket};
+use assay_protocol::{Assignment, AttemptKind, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker, cli::Run};
 use futures::future::try_join_all;
@@ -161,7 +161,7 @@ impl Args {
 impl FaultHooks for Hooks {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let is_held = || self.audit_hold.as_ref().is_some_and(|file| file.exists());
-        while attempt.assignment().duty == Duty::Audit && is_held() {
+        while attempt.assignment().kind == AttemptKind::Audit && is_held() {
             sleep(POLL).await;
         }
         let Assignment { task, pipeline, .. } = attempt.assignment();
@@ -192,8 +192,8 @@ impl FaultHooks for Hooks {
         });
     }
 
-    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
-        self.meter.iter().for_each(|meter| meter.count(ticket, peer, direction, bytes));
+    fn moved(&self, capability: &FetchCapability, peer: NodeId, direction: TransferDirection, bytes: u64) {
+        self.meter.iter().for_each(|meter| meter.count(capability, peer, direction, bytes));
     }
 
     fn connected(&self, peer: NodeId, was_dialled: bool) {

@@ -2,7 +2,7 @@
 //!
 //! One pass sees one variant of each enum that it meets. Each enum is given its variants in turn, so repeated passes
 //! see them all. The idea is that of the `serde-reflection` crate, which cannot be used here because it tells types
-//! apart by their bare names, and so confuses `Signed<Ticket>` with `Signed<Commitment>`.
+//! apart by their bare names, and so confuses `Signed<FetchCapability>` with `Signed<Commitment>`.
 
 use std::{any::type_name, collections::BTreeMap};
 

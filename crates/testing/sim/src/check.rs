@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use assay_commitment::Hash;
-use assay_dataflow::{Cover, JobId, TaskId};
+use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::{Ending, Job, Phase, Progress, Taint};
-use assay_protocol::{Assignment, Duty};
+use assay_protocol::{Assignment, AttemptKind};
 
 use crate::{NodeIndex, Sim, node::index_of};
 
@@ -95,8 +95,8 @@ impl Sim {
 
     /// A full audit promises nothing if the liars are enough to fill every seat.
     fn is_sound(&self, job: &Job) -> bool {
-        job.pipeline.stages.iter().all(|stage| match stage.cover {
-            Cover::FullAudit(auditors) => {
+        job.pipeline.stages.iter().all(|stage| match stage.proof_method {
+            ProofMethod::FullAudit(auditors) => {
                 self.nodes.iter().filter(|node| node.has_lied).count() <= auditors.into()
             }
             _ => true,
@@ -104,7 +104,7 @@ impl Sim {
     }
 
     pub(crate) fn check_assignment(&self, to: NodeIndex, assignment: &Assignment) {
-        if assignment.duty == Duty::Audit {
+        if assignment.kind == AttemptKind::Audit {
             let task = self.job(assignment.job).task(assignment.task);
             let account = self.ledger().members().account_of(self.nodes[to].id).expect("it is enrolled");
             assert!(task.auditors.contains(&account), "an audit was handed out before its draw was logged");

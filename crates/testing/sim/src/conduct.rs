@@ -1,7 +1,7 @@
 //! How workers behave. All liars collude: one that audits a friend repeats the friend's lie.
 
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Assignment, Duty, Missing, Report};
+use assay_protocol::{Assignment, AttemptKind, Missing, Report};
 use rand::{RngExt, seq::index};
 
 use crate::{
@@ -170,7 +170,7 @@ impl Sim {
             }
             Conduct::Tires => {
                 let (job, stage) = (self.job(transfer.job), transfer.task.stage);
-                let done = f64::from(job.counts(stage).standing) / f64::from(job.pipeline.stage(stage).tasks);
+                let done = f64::from(job.counts(stage).current) / f64::from(job.pipeline.stage(stage).tasks);
                 (holder.machine.up_bytes_per_s() * (1.0 - done).powi(4)).max(100.0)
             }
             // The padding itself is left out: each second brings the same share of the true bytes.
@@ -191,7 +191,7 @@ impl Sim {
     pub(crate) fn confess_when_it_hurts(&mut self, who: NodeIndex, id: JobId) {
         let job = self.job(id);
         if self.nodes[who].conduct == Conduct::Confesses
-            && 2 * job.counts(1).standing >= job.pipeline.stage(1).tasks
+            && 2 * job.counts(1).current >= job.pipeline.stage(1).tasks
         {
             self.nodes[who].conduct = Conduct::Honest;
             for held in
@@ -210,13 +210,13 @@ impl Sim {
             return truth;
         }
         if let Some((_, lie)) =
-            self.told.get(&key).filter(|(about, _)| *about == truth && of.duty != Duty::Produce)
+            self.told.get(&key).filter(|(about, _)| *about == truth && of.kind != AttemptKind::Produce)
         {
             self.nodes[who].has_lied = true;
             return lie.clone();
         }
         let (flaws, pieces) = (truth.clone().unwrap_or_default(), of.pipeline.pieces(of.task));
-        let produces = |stage| (stage, Duty::Produce) == (of.task.stage, of.duty);
+        let produces = |stage| (stage, AttemptKind::Produce) == (of.task.stage, of.kind);
         let lie = match conduct {
             Conduct::Lies(chance, spread) if self.dice.random_bool(chance) => {
                 self.forge(pieces, flaws, spread)

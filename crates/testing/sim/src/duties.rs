@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use assay_commitment::{Hash, PieceRef, Root};
 use assay_protocol::{
-    Answer, Assignment, AttemptId, Commitment, Deposit, Duty, FailureKind, Finding, INLINE_PIECES_MAX,
-    Report, Table, manifest, spot_check_pieces,
+    Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX, Report,
+    Table, TableAck, manifest, spot_check_pieces,
 };
 use rand::seq::index;
 
@@ -14,15 +14,16 @@ use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, data::is_harmful, due::
 impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
         let node = &mut self.nodes[who];
-        let Assignment { job, task, duty, .. } = node.attempts[&id].assignment;
+        let Assignment { job, task, kind, .. } = node.attempts[&id].assignment;
         let stage = self.jobs[&job].model.stage(task);
-        let seconds = match duty {
-            Duty::Seal => stage.seal_cpu_s,
-            _ if duty.runs_kernel() => stage.run_cpu_s,
+        let seconds = match kind {
+            AttemptKind::Seal => stage.seal_cpu_s,
+            _ if kind.runs_kernel() => stage.run_cpu_s,
             _ => 0.0,
         } / f64::from(stage.tasks);
         self.totals.cpu_s += seconds;
-        self.totals.making_cpu_s += if matches!(duty, Duty::Produce | Duty::Restore) { seconds } else { 0.0 };
+        self.totals.making_cpu_s +=
+            if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };
         // Tasks share the cores, but none can use more than one.
         let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
         self.at(shared.max(self.now + Duration::from_secs_f64(seconds)), Due::Computed { who, attempt: id });
@@ -34,7 +35,7 @@ impl Sim {
         if node.conduct.stalls_at(assignment.task) {
             return;
         }
-        if assignment.duty == Duty::Prefetch {
+        if assignment.kind == AttemptKind::Prefetch {
             return self.finish_prefetch(who, id, Report::Prefetched(id));
         }
         let bytes = self.jobs[&assignment.job].model.output_bytes(assignment.task);
@@ -43,7 +44,7 @@ impl Sim {
         }
         let mut attempt = node.attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
-        let report = match attempt.assignment.duty {
+        let report = match attempt.assignment.kind {
             _ if self.nodes[who].conduct == Conduct::GivesUp => {
                 Report::GaveUp { attempt: id, error: FailureKind::DiskFull.because("disk full") }
             }
@@ -52,21 +53,23 @@ impl Sim {
                 let error = kind.unwrap_or(FailureKind::Unavailable).because("nothing can be saved");
                 Report::GaveUp { attempt: id, error }
             }
-            Duty::Produce | Duty::Audit | Duty::Restore => Report::Answer(self.run(who, &attempt).into()),
-            Duty::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
-            Duty::Prefetch => unreachable!("it has been finished above"),
-            Duty::Judge => finding(self.judge(who, &attempt)),
-            Duty::SpotCheck | Duty::Seal if self.chokes_on(&attempt) => {
+            AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => {
+                Report::Answer(self.run(who, &attempt).into())
+            }
+            AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
+            AttemptKind::Prefetch => unreachable!("it has been finished above"),
+            AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
+            AttemptKind::SpotCheck | AttemptKind::Seal if self.chokes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
             }
-            Duty::SpotCheck => finding(self.spot_check(&attempt)),
-            Duty::Seal => finding(self.seal(who, &attempt)),
-            Duty::Keep => {
+            AttemptKind::SpotCheck => finding(self.spot_check(&attempt)),
+            AttemptKind::Seal => finding(self.seal(who, &attempt)),
+            AttemptKind::Persist => {
                 let root = self.hold_fetched(who, &attempt);
                 self.stored.insert(root);
-                finding(Finding::Kept { root })
+                finding(Finding::Persisted { root })
             }
-            Duty::Publish => finding(self.publish(&attempt.assignment)),
+            AttemptKind::Publish => finding(self.publish(&attempt.assignment)),
         };
         attempt.report = Some(report.clone());
         self.nodes[who].attempts.insert(id, attempt);
@@ -92,16 +95,20 @@ impl Sim {
     }
 
     fn run(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Answer {
-        let Assignment { job, task, attempt, duty, replaces, .. } = *assignment;
+        let Assignment { job, task, attempt, kind, replaces, .. } = *assignment;
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
         let output = self.testify(who, assignment, truth);
         let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
         self.hold(who, assignment, root);
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
-        *self.totals.produced.entry(task.stage).or_default() += u64::from(duty == Duty::Produce);
+        *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
         let table = match inline {
             Some(table) => Table::Inline(table),
-            None if root == Root::REJECTED || !matches!(duty, Duty::Produce | Duty::Judge) => Table::Omitted,
+            None if root == Root::REJECTED
+                || !matches!(kind, AttemptKind::Produce | AttemptKind::Adjudicate) =>
+            {
+                Table::Omitted
+            }
             None => {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
@@ -111,7 +118,7 @@ impl Sim {
                 } else {
                     bytes * data.padding(root)
                 };
-                Table::Deposited(node.sign(Deposit { job, root, pieces, bytes, changed }).into())
+                Table::Stored(node.sign(TableAck { job, root, pieces, bytes, changed }).into())
             }
         };
         let commitment =
@@ -119,7 +126,7 @@ impl Sim {
         Answer { commitment: node.sign(commitment), table }
     }
 
-    fn judge(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+    fn adjudicate(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
         let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
         let can_blame = *diagnose && pipeline.is_sealed_against_input(task.stage);
         let blame = can_blame
@@ -162,7 +169,7 @@ impl Sim {
     /// The notary lists whatever the ledger has. The checker notes what that listing is worth.
     fn publish(&mut self, assignment: &Assignment) -> Finding {
         let job = self.leader.ledger.job(assignment.job).expect("it was submitted");
-        let roots: Vec<_> = job.kept_outputs(0).map(|output| output.root).collect();
+        let roots: Vec<_> = job.persisted_outputs(0).map(|output| output.root).collect();
         let root = Hash::of_value("listing", &roots);
         let is_right = roots.iter().all(|&root| self.jobs[&job.id].is_right(root));
         self.checker.note_listing(root, is_right, roots.iter().all(|root| self.stored.contains(root)));
@@ -175,11 +182,11 @@ impl Sim {
     }
 }
 
-/// Notaries save what they seal, keep and publish, and whoever makes an output deposits its table if that is long.
-fn writes_to_store(Assignment { task, duty, pipeline, .. }: &Assignment) -> bool {
-    match duty {
-        Duty::Seal | Duty::Keep | Duty::Publish => true,
-        Duty::Produce | Duty::Judge => pipeline.pieces(*task) > INLINE_PIECES_MAX,
+/// Notaries save what they seal, keep and publish, and whoever makes an output stores its table if that is long.
+fn writes_to_store(Assignment { task, kind, pipeline, .. }: &Assignment) -> bool {
+    match kind {
+        AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Publish => true,
+        AttemptKind::Produce | AttemptKind::Adjudicate => pipeline.pieces(*task) > INLINE_PIECES_MAX,
         _ => false,
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger};
-use assay_protocol::{Assignment, AttemptId, Build, Duty, FailureKind, Report, Welcome};
+use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report, Welcome};
 use assay_scheduler::Event;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -53,7 +53,7 @@ pub struct Assigned {
     pub who: NodeIndex,
     pub job: JobId,
     pub task: TaskId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
 }
 
 /// What has been counted since the simulation began.
@@ -89,7 +89,7 @@ impl Sim {
         Self {
             timing,
             now: Duration::ZERO,
-            leader: Leader::new(&mut dice, timing.beat),
+            leader: Leader::new(&mut dice, timing.heartbeat),
             dice,
             nodes: Vec::new(),
             notaries: Vec::new(),
@@ -147,7 +147,7 @@ impl Sim {
         if loses_disk {
             node.disk = Disk::default();
         }
-        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, Due::Missed(who));
     }
 
     pub fn restart(&mut self, who: NodeIndex) {
@@ -176,7 +176,7 @@ impl Sim {
     /// The runner loses its session for a while, and works on.
     pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;
-        self.at(self.now + self.timing.beat * Welcome::BEATS_MISSED_MAX, Due::Missed(who));
+        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, Due::Missed(who));
         self.at(self.now + span, Due::Connect(who));
     }
 

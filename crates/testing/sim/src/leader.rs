@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Assignment, Report, Ticket, ToRunner, Welcome};
+use assay_protocol::{Assignment, FetchCapability, Report, ToRunner, Welcome};
 use assay_scheduler::{Activity, Effect, Event, Proposal, Scheduler, Start};
 use rand::{RngExt, rngs::StdRng};
 
@@ -30,14 +30,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(dice: &mut StdRng, beat: Duration) -> Self {
+    pub fn new(dice: &mut StdRng, heartbeat: Duration) -> Self {
         let ledger = Ledger::default();
         Self {
             scheduler: scheduler(1, Duration::ZERO, dice, &ledger),
             ledger,
             term: 1,
             elected: Duration::ZERO,
-            inbox: vec![Event::Beat(beat)],
+            inbox: vec![Event::Heartbeat(heartbeat)],
             uncommitted: Vec::new(),
             longest_conviction: Duration::ZERO,
         }
@@ -74,11 +74,12 @@ impl Sim {
         leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
         (leader.term, leader.elected) = (leader.term + 1, self.now);
         leader.scheduler = scheduler(leader.term, self.now, &mut self.dice, &leader.ledger);
-        leader.inbox = vec![Event::Beat(self.timing.beat)];
+        leader.inbox = vec![Event::Heartbeat(self.timing.heartbeat)];
         for who in 0..self.nodes.len() {
             if std::mem::take(&mut self.nodes[who].is_connected) {
-                let beats = if self.dice.random_ratio(1, 3) { Welcome::BEATS_MISSED_MAX } else { 1 };
-                let delay = (self.timing.beat * beats).mul_f64(self.dice.random());
+                let heartbeats =
+                    if self.dice.random_ratio(1, 3) { Welcome::HEARTBEATS_MISSED_MAX } else { 1 };
+                let delay = (self.timing.heartbeat * heartbeats).mul_f64(self.dice.random());
                 self.at(self.now + delay, Due::Connect(who));
             }
         }
@@ -137,9 +138,9 @@ impl Sim {
             match effect {
                 Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
                 Effect::Assign { to, assignment } => {
-                    let Assignment { job, task, attempt, duty, .. } = assignment;
-                    self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, duty });
-                    self.trace(index_of(to), format_args!("is given {attempt:?}: {duty:?} {task:?}"));
+                    let Assignment { job, task, attempt, kind, .. } = assignment;
+                    self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, kind });
+                    self.trace(index_of(to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
                     self.check_assignment(index_of(to), &assignment);
                     if self.nodes[index_of(to)].is_connected {
                         self.begin(index_of(to), assignment);
@@ -150,7 +151,7 @@ impl Sim {
                         self.begin_prefetch(index_of(to), prefetch);
                     }
                 }
-                Effect::Renew(ticket) => self.renew(&ticket),
+                Effect::Renew(capability) => self.renew(&capability),
                 Effect::Send { to, message } => {
                     to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
                 }
@@ -167,10 +168,10 @@ impl Sim {
         }
     }
 
-    fn renew(&mut self, ticket: &Ticket) {
+    fn renew(&mut self, capability: &FetchCapability) {
         self.totals.messages_to_runners += 1;
-        let node = &mut self.nodes[index_of(ticket.bearer)];
-        if let Some(attempt) = node.attempts.get_mut(&ticket.attempt).filter(|_| node.is_connected) {
+        let node = &mut self.nodes[index_of(capability.bearer)];
+        if let Some(attempt) = node.attempts.get_mut(&capability.attempt).filter(|_| node.is_connected) {
             attempt.issued = self.now;
         }
     }

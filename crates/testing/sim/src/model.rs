@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::AuditPolicy;
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +37,7 @@ impl Machine {
 pub struct Timing {
     /// The step of the simulation, and the time that a message or a log entry takes.
     pub tick: Duration,
-    pub beat: Duration,
+    pub heartbeat: Duration,
     /// How long an uplink serves one request before it looks at the others. Longer is coarser, and faster to simulate.
     pub chunk: Duration,
     /// What a request for a piece costs besides its bytes.
@@ -66,7 +66,7 @@ impl Default for Timing {
         let millis = Duration::from_millis;
         Self {
             tick: millis(20),
-            beat: millis(400),
+            heartbeat: millis(400),
             chunk: millis(100),
             round_trip: millis(10),
             relayed_share: 0.0,
@@ -89,7 +89,7 @@ pub struct StageModel {
     pub name: &'static str,
     pub tasks: u32,
     pub edge: Edge,
-    pub cover: Cover,
+    pub proof_method: ProofMethod,
     pub forward_bytes: u64,
     /// A piece that only a notary reads, and its size.
     pub extra: Option<(Extra, u64)>,
@@ -105,7 +105,7 @@ impl JobModel {
             edge: of.edge,
             extras: of.extra.iter().map(|(extra, _)| extra.clone()).collect(),
             output_bytes_max: u64::MAX / 2,
-            cover: of.cover,
+            proof_method: of.proof_method,
         };
         Pipeline {
             program: ProgramRef {
@@ -122,8 +122,8 @@ impl JobModel {
     }
 
     /// The same job with one cover throughout, as under weakened assurance or with a kernel that has no tally.
-    pub fn with_cover(mut self, cover: Cover) -> Self {
-        self.stages.iter_mut().for_each(|stage| stage.cover = cover);
+    pub fn with_proof_method(mut self, proof_method: ProofMethod) -> Self {
+        self.stages.iter_mut().for_each(|stage| stage.proof_method = proof_method);
         self
     }
 

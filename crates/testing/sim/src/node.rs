@@ -40,7 +40,7 @@ pub(crate) struct Node {
 
 pub(crate) struct Attempt {
     pub assignment: Assignment,
-    /// When its latest ticket was issued.
+    /// When its latest fetch capability was issued.
     pub issued: Duration,
     pub fetch: Fetch,
     pub reporter: Reporter,
@@ -50,7 +50,7 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn is_background(&self) -> bool {
-        self.assignment.duty.is_background(&self.assignment.pipeline, self.assignment.task)
+        self.assignment.kind.is_background(&self.assignment.pipeline, self.assignment.task)
     }
 }
 
@@ -119,9 +119,9 @@ impl Node {
                 .attempts
                 .values()
                 .filter(|attempt| !self.prefetches.contains_key(&attempt.assignment.attempt))
-                .map(|attempt| attempt.assignment.ticket(self.id, attempt.issued.as_secs()))
-                .chain(self.prefetches.values().map(|prefetch| prefetch.ticket.clone()))
-                .map(|ticket| self.sign(ticket))
+                .map(|attempt| attempt.assignment.capability(self.id, attempt.issued.as_secs()))
+                .chain(self.prefetches.values().map(|prefetch| prefetch.capability.clone()))
+                .map(|capability| self.sign(capability))
                 .collect(),
             holding: self.disk.holdings(),
         }

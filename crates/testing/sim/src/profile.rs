@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use assay_dataflow::{Cover, Edge, Extra};
+use assay_dataflow::{Edge, Extra, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_tidewater::{
     Params,
@@ -77,7 +77,7 @@ impl Profile {
             costs: Costs::FULL_SIZE,
             timing: Timing {
                 tick: millis(500),
-                beat: millis(2500),
+                heartbeat: millis(2500),
                 chunk: millis(400),
                 round_trip: millis(60),
                 relayed_share: 0.2,
@@ -248,7 +248,7 @@ impl Profile {
 
     /// The same job on the same fleet, with no checks, liars or churn.
     pub fn unchecked(&self) -> Self {
-        let job = self.job.clone().with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+        let job = self.job.clone().with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
         Self { job, ..self.calm() }
     }
 
@@ -312,11 +312,11 @@ pub fn tidewater_job(bases: f64, mappers: u32, reducers: u32, graph_tasks: u32) 
 /// A summarizing task reads at most `fan_in` digests.
 fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], fan_in: u32) -> JobModel {
     let bytes = |per_base: f64| (per_base * bases) as u64;
-    let stage = |name, tasks, edge, cover, forward: f64, run_ns: f64| StageModel {
+    let stage = |name, tasks, edge, proof_method, forward: f64, run_ns: f64| StageModel {
         name,
         tasks,
         edge,
-        cover,
+        proof_method,
         forward_bytes: bytes(forward),
         extra: None,
         run_cpu_s: run_ns * 1e-9 * bases,
@@ -330,12 +330,12 @@ fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], 
     let digests = |tasks, of: StageModel| StageModel { forward_bytes: u64::from(tasks) * 1000, ..of };
     let shard = Extra::File("graph/{}".into());
     let mut stages = vec![
-        stage("count", mappers, Edge::FanIn, Cover::NextSeal, costs.shuffle, costs.run_ns[0]),
+        stage("count", mappers, Edge::FanIn, ProofMethod::NextSeal, costs.shuffle, costs.run_ns[0]),
         sealed(
             Extra::Witness,
             costs.witness,
             costs.seal_ns[0],
-            stage("shuffle", reducers, Edge::AllToAll, Cover::Seal, costs.solid, costs.run_ns[1]),
+            stage("shuffle", reducers, Edge::AllToAll, ProofMethod::Seal, costs.solid, costs.run_ns[1]),
         ),
         sealed(
             shard,
@@ -343,15 +343,18 @@ fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], 
             costs.seal_ns[1],
             digests(
                 graph_tasks,
-                stage("graph", graph_tasks, Edge::FanOut, Cover::Seal, 0.0, costs.run_ns[2]),
+                stage("graph", graph_tasks, Edge::FanOut, ProofMethod::Seal, 0.0, costs.run_ns[2]),
             ),
         ),
     ];
     let folders = graph_tasks.div_ceil(fan_in);
     if folders > 1 {
-        stages.push(digests(folders, stage("summarize", folders, Edge::FanIn, Cover::NotaryRun, 0.0, 0.0)));
+        stages.push(digests(
+            folders,
+            stage("summarize", folders, Edge::FanIn, ProofMethod::NotaryRun, 0.0, 0.0),
+        ));
     }
-    let last = stage("summarize", 1, Edge::FanIn, Cover::NotaryRun, 0.0, 0.0);
+    let last = stage("summarize", 1, Edge::FanIn, ProofMethod::NotaryRun, 0.0, 0.0);
     stages.push(StageModel { extra: Some((Extra::Root, 32)), ..last });
     JobModel {
         input_bytes: bytes(INPUT_BYTES_PER_BASE),

@@ -58,18 +58,18 @@ impl Sim {
         let attempt = self.nodes[who].attempts.get_mut(&id).expect("it is running");
         if attempt.reporter.has_changed && !attempt.reporter.is_planned && attempt.is_watched() {
             attempt.reporter.is_planned = true;
-            let due = attempt.reporter.timer.due(self.timing.beat);
+            let due = attempt.reporter.timer.due(self.timing.heartbeat);
             self.at(due.max(self.now), Due::Report { who, attempt: id });
         }
     }
 
     /// One attempt's report is due. The others that are nearly so go in the same message.
     pub(crate) fn on_report_due(&mut self, who: NodeIndex, id: AttemptId) {
-        let (now, beat) = (self.now, self.timing.beat);
+        let (now, heartbeat) = (self.now, self.timing.heartbeat);
         let Some(attempt) = self.nodes[who].attempts.get_mut(&id) else { return };
         attempt.reporter.is_planned = false;
-        if attempt.reporter.has_changed && attempt.reporter.timer.due(beat) <= now {
-            self.report_progress(who, |it| it.has_changed && it.timer.is_half_due(now, beat));
+        if attempt.reporter.has_changed && attempt.reporter.timer.due(heartbeat) <= now {
+            self.report_progress(who, |it| it.has_changed && it.timer.is_half_due(now, heartbeat));
         }
         self.plan_report(who, id);
     }

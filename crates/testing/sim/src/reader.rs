@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{Action, Downlink, Holder, Plan};
-use assay_protocol::{Assignment, AttemptId, DIAL_BYTES, Duty, FailureKind, Peer, Source, spot_check_pieces};
+use assay_protocol::{
+    Assignment, AttemptId, AttemptKind, DIAL_BYTES, FailureKind, Peer, Source, spot_check_pieces,
+};
 
 use crate::{
     NodeIndex, Sim,
@@ -66,7 +68,7 @@ impl Fetch {
         self.inputs.iter().filter_map(|input| input.root)
     }
 
-    /// For a duty that runs the kernel: each producer, and what is wrong with its piece.
+    /// For a kind of attempt that runs the kernel: each producer, and what is wrong with its piece.
     pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
         (self.first..).zip(self.inputs.iter().filter_map(|input| input.here))
     }
@@ -78,14 +80,14 @@ impl Fetch {
     /// What the attempt reads of one source, if that has this root.
     fn piece(&self, input: u32, root: Root, of: &Assignment, data: &JobData) -> Piece {
         let (model, pipeline) = (&data.model, &of.pipeline);
-        let bytes = match (self.stage, of.duty) {
+        let bytes = match (self.stage, of.kind) {
             (None, _) => model.input_bytes / u64::from(model.parts),
-            (_, Duty::SpotCheck) => {
+            (_, AttemptKind::SpotCheck) => {
                 let pieces = spot_check_pieces(pipeline.pieces(of.task));
                 model.piece_bytes(pipeline, of.task, 0) * u64::from(pieces)
             }
-            (_, Duty::Keep) => model.extra_bytes(of.task),
-            (_, duty) if !duty.runs_kernel() => model.output_bytes(of.task),
+            (_, AttemptKind::Persist) => model.extra_bytes(of.task),
+            (_, kind) if !kind.runs_kernel() => model.output_bytes(of.task),
             (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
         };
         Piece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
@@ -93,7 +95,7 @@ impl Fetch {
 }
 
 fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
-    if of.duty.runs_kernel() {
+    if of.kind.runs_kernel() {
         return data.flaw(root, of.pipeline.reads(of.task).piece);
     }
     u64::from_le_bytes(*root.0.0.first_chunk().expect("a hash is longer"))
@@ -102,15 +104,15 @@ fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
 /// Starting and ending attempts.
 impl Sim {
     pub(crate) fn begin(&mut self, who: NodeIndex, assignment: Assignment) {
-        let Assignment { job, task, attempt, duty, ref pipeline, .. } = assignment;
-        let (stage, read) = match duty {
-            Duty::Publish => (None, 0..0),
-            Duty::Prefetch => (None, assignment.sources[0].index..assignment.sources[0].index + 1),
-            _ if duty.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
+        let Assignment { job, task, attempt, kind, ref pipeline, .. } = assignment;
+        let (stage, read) = match kind {
+            AttemptKind::Publish => (None, 0..0),
+            AttemptKind::Prefetch => (None, assignment.sources[0].index..assignment.sources[0].index + 1),
+            _ if kind.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
             _ => (Some(task.stage), task.index..task.index + 1),
         };
         let node = &mut self.nodes[who];
-        let kept = duty.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
+        let kept = kind.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
         let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
         let (pieces, claimed_bytes) = kept.unwrap_or_else(|| (vec![None; read.len()], 0));
         let fetch = Fetch {
@@ -136,7 +138,7 @@ impl Sim {
         let node = &mut self.nodes[who];
         let Some(Attempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
         node.disk.release(fetch.claimed_bytes);
-        if assignment.duty.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
+        if assignment.kind.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
             let pieces = fetch.inputs.iter().map(|input| input.here).collect();
             node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
         }
@@ -228,7 +230,7 @@ impl Sim {
         let (node, at) = (&self.nodes[holder], piece.input as usize);
         let is_using_it = |of: &Attempt| {
             (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
-                && of.assignment.duty.runs_kernel()
+                && of.assignment.kind.runs_kernel()
                 && of.fetch.inputs[at].here.is_some()
         };
         self.has_output(holder, reader, id, piece)

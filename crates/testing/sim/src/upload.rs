@@ -5,13 +5,15 @@ use std::sync::Arc;
 use assay_commitment::{Hash, PieceRef, PieceTable};
 use assay_dataflow::JobId;
 use assay_ledger::{Command, Submission, Upload};
-use assay_protocol::{Assignment, AttemptId, Prefetch, PrefetchItem, Report, Saved, Source, Ticket};
+use assay_protocol::{
+    Assignment, AttemptId, FetchCapability, Prefetch, PrefetchItem, Report, Source, StorageAck,
+};
 
 use crate::{JobModel, NodeIndex, Sim, data::JobData};
 
 /// A prefetch that a worker has been given, and not yet told to end.
 pub(crate) struct Prefetching {
-    pub ticket: Ticket,
+    pub capability: FetchCapability,
     pub part: u32,
     /// How it ended, to be repeated after each inventory.
     pub report: Option<Report>,
@@ -44,7 +46,7 @@ impl Sim {
     /// A notary has saved one of an upload's parts, and says so.
     pub fn save_part(&mut self, job: JobId, part: u32) {
         let notary = self.notaries[part as usize % self.notaries.len()];
-        self.report(notary, Report::Saved(Saved { job, piece: self.part_name(job, part) }));
+        self.report(notary, Report::Saved(StorageAck { job, piece: self.part_name(job, part) }));
     }
 
     /// Turns an upload into a job.
@@ -85,28 +87,28 @@ impl Sim {
     pub(crate) fn begin_prefetch(&mut self, who: NodeIndex, prefetch: Prefetch) {
         let PrefetchItem::Part(name) = prefetch.item else { unreachable!("no model has attachments") };
         let part = u32::from_le_bytes(*name.hash.0.first_chunk().expect("a hash is longer"));
-        let ticket = prefetch.ticket(self.nodes[who].id, self.now.as_secs());
+        let capability = prefetch.capability(self.nodes[who].id, self.now.as_secs());
         let source = Source {
             index: part,
             root: PieceTable(vec![name]).root(),
             table: None,
             holders: prefetch.holders,
         };
-        let Ticket { job, task, attempt, duty, .. } = ticket;
+        let FetchCapability { job, task, attempt, kind, .. } = capability;
         let assignment = Assignment {
             job,
             task,
             attempt,
-            duty,
+            kind,
             pipeline: Arc::new(self.jobs[&job].pipeline.clone()),
             sources: Arc::new(vec![source]),
             replaces: None,
             tally_round: 0,
             diagnose: false,
-            is_judged: false,
+            is_adjudicated: false,
             attachment_holders: Vec::new(),
         };
-        self.nodes[who].prefetches.insert(attempt, Prefetching { ticket, part, report: None });
+        self.nodes[who].prefetches.insert(attempt, Prefetching { capability, part, report: None });
         self.begin(who, assignment);
     }
 
@@ -115,7 +117,7 @@ impl Sim {
         self.end(who, id);
         let node = &mut self.nodes[who];
         let prefetch = node.prefetches.get_mut(&id).expect("it has not been ended");
-        let (job, part) = (prefetch.ticket.job, prefetch.part);
+        let (job, part) = (prefetch.capability.job, prefetch.part);
         prefetch.report = Some(report.clone());
         if report == Report::Prefetched(id) {
             let bytes = self.part_name(job, part).bytes;
@@ -127,14 +129,14 @@ impl Sim {
     /// Deletes what this attempt prefetched, if it was a prefetch.
     pub(crate) fn end_prefetch(&mut self, who: NodeIndex, id: AttemptId) {
         let node = &mut self.nodes[who];
-        if let Some(Prefetching { ticket, part, .. }) = node.prefetches.remove(&id) {
-            node.disk.drop_prefetched((ticket.job, part));
+        if let Some(Prefetching { capability, part, .. }) = node.prefetches.remove(&id) {
+            node.disk.drop_prefetched((capability.job, part));
         }
     }
 
     /// The job is over, or its upload was abandoned.
     pub(crate) fn forget(&mut self, who: NodeIndex, job: JobId) {
-        let prefetches = self.nodes[who].prefetches.iter().filter(|(_, it)| it.ticket.job == job);
+        let prefetches = self.nodes[who].prefetches.iter().filter(|(_, it)| it.capability.job == job);
         for id in prefetches.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.end(who, id);
             self.end_prefetch(who, id);

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::{Hash, Root};
-use assay_dataflow::{Cover, JobId, TaskId};
-use assay_protocol::{Answer, AttemptId, Duty, Holding, Inventory, Report, Table, Ticket};
+use assay_dataflow::{JobId, ProofMethod, TaskId};
+use assay_protocol::{Answer, AttemptId, AttemptKind, FetchCapability, Holding, Inventory, Report, Table};
 use assay_sim::{Conduct, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -42,7 +42,7 @@ fn an_output_that_no_notary_can_read_does_not_fail_the_job() {
 #[test]
 fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
     let (mut grid, _) = grid(5, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_cover(Cover::FullAudit(1)));
+    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
     let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(1, 0)).auditors.clone();
     grid.run_until(HOUR, |grid| !auditors(grid).is_empty());
     let drawn = auditors(&grid);
@@ -57,17 +57,17 @@ fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
 fn a_withholder_cannot_call_off_restorations_by_rejoining() {
     let (mut grid, attacker) = grid(4, Conduct::Withholds);
     let job = grid.submit(tidewater_job(1e9, 5, 5, 5).with_audit_rate(0.0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 5);
     withstand(&mut grid, job, HOUR, |grid| grid.rejoin(attacker));
 }
 
 #[test]
-fn a_withholder_cannot_become_a_holder_again_with_a_spent_ticket() {
+fn a_withholder_cannot_become_a_holder_again_with_a_spent_capability() {
     let (mut grid, attacker) = grid(4, Conduct::Withholds);
     let job = grid.submit(tidewater_job(1e9, 5, 5, 5).with_audit_rate(0.0));
     grid.run_until(HOUR, |grid| !grid.inventory(attacker).running.is_empty());
     let running = grid.inventory(attacker).running;
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 5);
     let signers = grid.job(job).task(running[0].body.task).signers.clone();
     let answer = Answer { commitment: signers[0].commitment.clone(), table: Table::Omitted };
     withstand(&mut grid, job, HOUR, |grid| {
@@ -108,9 +108,9 @@ fn an_inventory_of_invented_jobs_gets_few_replies() {
 #[test]
 fn an_auditor_that_is_always_about_to_return_is_not_waited_for_for_ever() {
     let (mut grid, attacker) = grid(2, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e8, 6, 1, 1).with_cover(Cover::FullAudit(2)));
+    let job = grid.submit(tidewater_job(1e8, 6, 1, 1).with_proof_method(ProofMethod::FullAudit(2)));
     // The draws for the first commitments are made, but not yet logged.
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing > 0);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current > 0);
     withstand(&mut grid, job, HOUR, |grid| {
         grid.show(attacker, Inventory { cores: 0, ..grid.inventory(attacker) });
         grid.step_away(attacker);
@@ -137,7 +137,7 @@ fn a_mapper_whose_spot_check_comes_by_the_drop_is_made_anew_once_the_others_have
 fn claiming_a_huge_output_buys_no_patience() {
     let (mut grid, _) = grid(0, Conduct::Drips);
     let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).current == 1);
     grid.add_worker(Machine::HOME, Conduct::Honest);
     withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
@@ -147,7 +147,7 @@ fn claiming_a_huge_output_buys_no_patience() {
 fn a_dripper_that_was_struck_off_cannot_claim_its_table_again() {
     let (mut grid, attacker) = grid(0, Conduct::Drips);
     let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).current == 1);
     grid.add_worker(Machine::HOME, Conduct::Honest);
     withstand(&mut grid, job, 2 * HOUR, |grid| grid.show(attacker, grid.inventory(attacker)));
 }
@@ -158,7 +158,7 @@ fn a_dripper_that_was_struck_off_cannot_claim_its_table_again() {
 fn drippers_that_pass_a_table_on_get_no_longer_for_it() {
     let (mut grid, _) = grid(0, Conduct::Drips);
     let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(1).standing == 1);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).current == 1);
     (0..3).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Drips));
     grid.run_for(5 * HOUR);
     grid.add_worker(Machine::HOME, Conduct::Honest);
@@ -172,7 +172,7 @@ fn a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in() {
     let mut model = tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0);
     model.stages[1].forward_bytes = 100 * model.input_bytes;
     let job = grid.submit(model);
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 1);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 1);
     (0..2).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
     assert!(grid.run_until(100 * HOUR, |grid| grid.is_convicted(liar)));
     assert!(grid.totals().bytes_to_notaries < grid.job(job).counts(1).bytes / 10);
@@ -185,11 +185,11 @@ fn misuse_session(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: 
     papers
         .running
         .extend(now.running.iter().filter(|new| !papers.running.contains(new)).cloned().collect::<Vec<_>>());
-    let standing = grid.ledger().running_jobs().flat_map(|job| {
+    let current = grid.ledger().running_jobs().flat_map(|job| {
         job.tasks().filter_map(|(task, state)| Some(Holding { job: job.id, task, root: state.root()? }))
     });
-    (papers.holding, papers.cores) = (standing.collect(), *[0, 2, 64].choose(dice).unwrap());
-    let attempt = now.running.choose(dice).map_or(AttemptId(0), |ticket| ticket.body.attempt);
+    (papers.holding, papers.cores) = (current.collect(), *[0, 2, 64].choose(dice).unwrap());
+    let attempt = now.running.choose(dice).map_or(AttemptId(0), |capability| capability.body.attempt);
     let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
     match (dice.random_range(0..12), papers.holding.choose(dice).copied()) {
         (0, _) => grid.rejoin(who),
@@ -213,7 +213,11 @@ fn no_misuse_of_sessions_keeps_a_job_from_finalizing() {
         let others = [(); 2].map(|()| grid.add_worker(Machine::HOME, *conducts.choose(dice).unwrap()));
         let mut attackers = [first, others[0], others[1]].map(|who| (who, grid.inventory(who)));
         let model = tidewater_job(1e9, dice.random_range(1..8), 4, 8);
-        let job = grid.submit(if seed % 3 == 0 { model.with_cover(Cover::FullAudit(2)) } else { model });
+        let job = grid.submit(if seed % 3 == 0 {
+            model.with_proof_method(ProofMethod::FullAudit(2))
+        } else {
+            model
+        });
         let (zeal, mut failovers) = (*[0.01, 0.1, 1.0].choose(dice).unwrap(), 0..dice.random_range(0..3));
         withstand(&mut grid, job, 4 * HOUR, |grid| {
             if dice.random_ratio(1, 100) && failovers.next().is_some() {
@@ -235,7 +239,7 @@ fn a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers() {
         (0..1000).map(|_| grid.add_identity("sybil", Machine::HOME, Conduct::Honest)).collect();
     grid.step();
     let job = grid.submit(tidewater_job(1e9, 20, 1, 1).with_audit_rate(0.0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 20);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 20);
     let sybil = grid.ledger().members().account_of(grid.id_of(sybils[0])).unwrap();
     assert_eq!(grid.job(job).tasks().filter(|(_, task)| task.involves(sybil)).count(), 1);
 }
@@ -243,30 +247,32 @@ fn a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers() {
 #[test]
 fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
     let (mut grid, _) = grid(19, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e9, 60, 1, 1).with_cover(Cover::FullAudit(2)).with_audit_rate(0.0));
+    let job = grid.submit(
+        tidewater_job(1e9, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
     grid.fail_over();
     let drawn = |grid: &Sim| grid.job(job).tasks().filter(|(_, task)| task.promised.is_some()).count();
     let before = drawn(&grid);
-    // The slowest take four beats of 400 ms.
+    // The slowest take four heartbeats of 400 ms.
     grid.run_for(Duration::from_millis(1600));
     assert!(before < grid.job(job).counts(0).committed as usize, "nothing was left to draw");
     assert_eq!(drawn(&grid), before);
     withstand(&mut grid, job, HOUR, |_| {});
 }
 
-/// The workers that have this duty at a task, with their attempts, the oldest first.
-fn runners_of(grid: &Sim, task: TaskId, duty: Duty) -> Vec<(AttemptId, NodeIndex)> {
+/// The workers that have this kind of attempt at a task, with their attempts, the oldest first.
+fn runners_of(grid: &Sim, task: TaskId, kind: AttemptKind) -> Vec<(AttemptId, NodeIndex)> {
     let attempts = |who| {
-        let tickets = grid.inventory(who).running.into_iter().map(|ticket| ticket.body);
-        tickets.filter(|it| (it.task, it.duty) == (task, duty)).map(move |it| (it.attempt, who))
+        let capabilities = grid.inventory(who).running.into_iter().map(|capability| capability.body);
+        capabilities.filter(|it| (it.task, it.kind) == (task, kind)).map(move |it| (it.attempt, who))
     };
     BTreeSet::from_iter(grid.workers().into_iter().flat_map(attempts)).into_iter().collect()
 }
 
-/// The first `count` workers to get the duty stall. Once a minute, the first `loud` complain of every runner.
-fn stall_and_complain(grid: &mut Sim, task: TaskId, duty: Duty, count: usize, loud: usize) {
-    let plotters = runners_of(grid, task, duty);
+/// The first `count` workers to get the kind of attempt stall. Once a minute, the first `loud` complain of every runner.
+fn stall_and_complain(grid: &mut Sim, task: TaskId, kind: AttemptKind, count: usize, loud: usize) {
+    let plotters = runners_of(grid, task, kind);
     plotters.iter().take(count).for_each(|&(_, who)| grid.set_conduct(who, Conduct::Stalls));
     if grid.now().as_millis().is_multiple_of(60_000) {
         let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
@@ -280,9 +286,9 @@ fn stall_and_complain(grid: &mut Sim, task: TaskId, duty: Duty, count: usize, lo
 #[test]
 fn an_auditor_cannot_stop_its_own_clock_by_complaining() {
     let (mut grid, _) = grid(5, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e7, 1, 1, 1).with_cover(Cover::FullAudit(1)));
+    let job = grid.submit(tidewater_job(1e7, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
     withstand(&mut grid, job, 4 * HOUR, |grid| {
-        stall_and_complain(grid, TaskId::new(1, 0), Duty::Audit, 1, 1)
+        stall_and_complain(grid, TaskId::new(1, 0), AttemptKind::Audit, 1, 1)
     });
 }
 
@@ -292,7 +298,7 @@ fn friends_cannot_stop_a_stallers_clock_by_complaining() {
     let (mut grid, _) = grid(7, Conduct::Honest);
     let job = grid.submit(tidewater_job(1e7, 1, 1, 1));
     withstand(&mut grid, job, 4 * HOUR, |grid| {
-        stall_and_complain(grid, TaskId::new(1, 0), Duty::Produce, 3, 2)
+        stall_and_complain(grid, TaskId::new(1, 0), AttemptKind::Produce, 3, 2)
     });
 }
 
@@ -304,16 +310,17 @@ fn stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges() {
     let job = grid.submit(tidewater_job(1e10, 5, 2, 2).with_audit_rate(0.0));
     grid.step();
     let mut mappers: Vec<_> = (0..5).map(|index| TaskId::new(0, index)).collect();
-    let holders: Vec<_> = mappers.iter().map(|&task| runners_of(&grid, task, Duty::Produce)[0].1).collect();
+    let holders: Vec<_> =
+        mappers.iter().map(|&task| runners_of(&grid, task, AttemptKind::Produce)[0].1).collect();
     grid.set_conduct(holders[4], Conduct::Withholds);
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 5);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 5);
     for reducer in 0..2 {
-        let (attempt, who) = runners_of(&grid, TaskId::new(1, reducer), Duty::Produce)[0];
+        let (attempt, who) = runners_of(&grid, TaskId::new(1, reducer), AttemptKind::Produce)[0];
         grid.blame(who, attempt, &holders[..4]);
     }
     withstand(&mut grid, job, 4 * HOUR, |grid| {
         mappers.retain(|&task| {
-            let restorer = runners_of(grid, task, Duty::Restore).pop();
+            let restorer = runners_of(grid, task, AttemptKind::Restore).pop();
             restorer.inspect(|&(_, who)| grid.set_conduct(who, Conduct::Stalls)).is_none()
         });
     });
@@ -324,8 +331,8 @@ fn stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges() {
 fn churn_among_the_mappers_does_not_hide_a_stalling_reducer() {
     let (mut grid, _) = grid(39, Conduct::Honest);
     let (job, reducer) = (grid.submit(tidewater_job(1e10, 40, 8, 8)), TaskId::new(1, 0));
-    grid.run_until(HOUR, |grid| grid.job(job).counts(0).standing == 40);
-    grid.set_conduct(runners_of(&grid, reducer, Duty::Produce)[0].1, Conduct::Stalls);
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 40);
+    grid.set_conduct(runners_of(&grid, reducer, AttemptKind::Produce)[0].1, Conduct::Stalls);
     grid.run_until(HOUR, |grid| grid.job(job).counts(1).proven == 7);
     withstand(&mut grid, job, HOUR, |grid| {
         if grid.now().as_millis().is_multiple_of(20_000) {
@@ -346,21 +353,21 @@ fn churn_among_the_mappers_does_not_hide_a_stalling_reducer() {
 #[test]
 fn an_auditor_whose_peers_have_answered_is_not_waited_for_long() {
     let (mut grid, _) = grid(9, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e5, 1, 1, 1).with_cover(Cover::FullAudit(5)));
-    let audits = |grid: &Sim| runners_of(grid, TaskId::new(0, 0), Duty::Audit);
+    let job = grid.submit(tidewater_job(1e5, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(5)));
+    let audits = |grid: &Sim| runners_of(grid, TaskId::new(0, 0), AttemptKind::Audit);
     grid.run_until(HOUR, |grid| !audits(grid).is_empty());
     grid.set_conduct(audits(&grid)[0].1, Conduct::Stalls);
     withstand(&mut grid, job, Duration::from_secs(30), |_| {});
 }
 
 #[test]
-fn a_new_leader_does_not_revive_an_expired_ticket() {
+fn a_new_leader_does_not_revive_an_expired_capability() {
     let (mut grid, attacker) = grid(0, Conduct::Stalls);
     let job = grid.submit(tidewater_job(1e9, 1, 1, 1));
     grid.run_until(HOUR, |grid| !grid.inventory(attacker).running.is_empty());
     let hoarded = grid.inventory(attacker);
     grid.kill(attacker, true);
-    grid.run_for(Duration::from_secs(Ticket::LIFETIME_SECONDS + 2));
+    grid.run_for(Duration::from_secs(FetchCapability::LIFETIME_SECONDS + 2));
     grid.fail_over();
     // With no cores, it is given nothing new.
     grid.show(attacker, Inventory { cores: 0, ..hoarded });
@@ -379,11 +386,15 @@ fn lose_a_mapper_now_and_then(grid: &mut Sim, job: JobId, every_ms: u128) {
 /// With one of two stalling, most of the stage is never done.
 #[test]
 fn lost_inputs_do_not_hide_a_staller_that_has_no_peers_to_be_compared_with() {
-    let stalls = [(Cover::FullAudit(0), Duty::Produce), (Cover::FullAudit(1), Duty::Audit)];
-    for ((cover, duty), every_ms) in stalls.into_iter().flat_map(|stall| [(stall, 30_000), (stall, 4000)]) {
+    let stalls =
+        [(ProofMethod::FullAudit(0), AttemptKind::Produce), (ProofMethod::FullAudit(1), AttemptKind::Audit)];
+    for ((proof_method, kind), every_ms) in
+        stalls.into_iter().flat_map(|stall| [(stall, 30_000), (stall, 4000)])
+    {
         let (mut grid, _) = grid(19, Conduct::Honest);
-        let job = grid.submit(tidewater_job(1e7, 200, 2, 2).with_cover(cover).with_audit_rate(0.0));
-        let runners = |grid: &Sim| runners_of(grid, TaskId::new(1, 0), duty);
+        let job =
+            grid.submit(tidewater_job(1e7, 200, 2, 2).with_proof_method(proof_method).with_audit_rate(0.0));
+        let runners = |grid: &Sim| runners_of(grid, TaskId::new(1, 0), kind);
         grid.run_until(HOUR, |grid| !runners(grid).is_empty());
         let (attempt, staller) = runners(&grid)[0];
         grid.set_conduct(staller, Conduct::Stalls);
@@ -399,7 +410,9 @@ fn lost_inputs_do_not_hide_a_staller_that_has_no_peers_to_be_compared_with() {
 #[test]
 fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
     let (mut grid, _) = grid(19, Conduct::Honest);
-    let job = grid.submit(tidewater_job(1e9, 60, 1, 1).with_cover(Cover::FullAudit(2)).with_audit_rate(0.0));
+    let job = grid.submit(
+        tidewater_job(1e9, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
     let paced = grid.workers().split_off(10);
     paced.iter().for_each(|&who| grid.lose_coordinator(who, Duration::from_millis(1600)));
@@ -419,7 +432,7 @@ fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
 fn workers_that_are_always_between_coordinators_do_not_hold_up_the_draws() {
     let (mut grid, _) = grid(9, Conduct::Honest);
     let flappers = grid.workers().split_off(5);
-    let job = grid.submit(tidewater_job(1e8, 6, 2, 2).with_cover(Cover::FullAudit(2)));
+    let job = grid.submit(tidewater_job(1e8, 6, 2, 2).with_proof_method(ProofMethod::FullAudit(2)));
     withstand(&mut grid, job, HOUR / 30, |grid| {
         for &who in &flappers {
             grid.show(who, grid.inventory(who));
@@ -438,7 +451,7 @@ fn hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure() {
         first = first.or(grid.inventory(attacker).holding.first().map(|held| held.task));
         let Some(task) = first.filter(|&task| grid.job(job).task(task).root().is_some()) else { return };
         let mut commitment = grid.job(job).task(task).signers[0].commitment.clone();
-        for (attempt, who) in runners_of(grid, task, Duty::Restore) {
+        for (attempt, who) in runners_of(grid, task, AttemptKind::Restore) {
             // The attacker may never be asked to restore its own output, so the first who is asked is its friend.
             if attackers.len() == 1 && who != attacker {
                 grid.set_conduct(who, Conduct::Withholds);
@@ -465,10 +478,10 @@ fn a_notary_goes_on_making_an_output_anew_though_its_holder_is_forgiven() {
     let mut model = tidewater_job(1e8, 1, 5, 5).with_audit_rate(0.0);
     model.stages[0].run_cpu_s = (4 * HOUR).as_secs_f64();
     let (job, mapper) = (grid.submit(model), TaskId::new(0, 0));
-    grid.run_until(5 * HOUR, |grid| grid.job(job).counts(0).standing == 1);
+    grid.run_until(5 * HOUR, |grid| grid.job(job).counts(0).current == 1);
     (0..2).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
     withstand(&mut grid, job, 12 * HOUR, |grid| {
-        runners_of(grid, mapper, Duty::Restore).into_iter().for_each(|(_, who)| grid.kill(who, true));
+        runners_of(grid, mapper, AttemptKind::Restore).into_iter().for_each(|(_, who)| grid.kill(who, true));
         if grid.workers().len() < 3 {
             grid.add_worker(Machine::HOME, Conduct::Honest);
         }
@@ -521,8 +534,11 @@ mod two_accounts {
             let (seconds, progress) = ((grid.now() - began).as_secs_f64(), grid.job(job).progress);
             let mut given = BTreeMap::<String, (u32, u32)>::new();
             for it in grid.assigned().iter().filter(|it| it.job == job) {
-                if matches!(it.duty, Duty::Produce | Duty::Restore | Duty::Copy | Duty::Judge) {
-                    let count = given.entry(format!("{:?}{}", it.duty, it.task.stage)).or_default();
+                if matches!(
+                    it.kind,
+                    AttemptKind::Produce | AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Adjudicate
+                ) {
+                    let count = given.entry(format!("{:?}{}", it.kind, it.task.stage)).or_default();
                     *count = (count.0 + u32::from(hostile.contains(&it.who)), count.1 + 1);
                 }
             }
@@ -618,7 +634,7 @@ mod two_accounts {
         let mut seen = BTreeMap::new();
         move |grid, hostile| {
             for &who in hostile {
-                for Ticket { job, task, attempt, .. } in
+                for FetchCapability { job, task, attempt, .. } in
                     grid.inventory(who).running.into_iter().map(|it| it.body)
                 {
                     let is_clocked = task.stage != 1
@@ -704,7 +720,7 @@ mod two_accounts {
                 let tries = |task| {
                     grid.assigned()
                         .iter()
-                        .filter(|it| (it.who, it.task, it.duty) == (who, task, Duty::Produce))
+                        .filter(|it| (it.who, it.task, it.kind) == (who, task, AttemptKind::Produce))
                         .count()
                 };
                 let earliest = grid.inventory(who).running.iter().map(|it| it.body.task).min();
@@ -765,7 +781,7 @@ mod two_accounts {
             }
         });
         let reducers =
-            plot.grid.assigned().iter().filter(|it| it.task.stage == 1 && it.duty == Duty::Produce);
+            plot.grid.assigned().iter().filter(|it| it.task.stage == 1 && it.kind == AttemptKind::Produce);
         let hostile = reducers.filter(|it| plot.hostile.contains(&it.who)).count();
         assert!(hostile <= 20, "{hostile} reducers against 20");
     }
@@ -802,7 +818,11 @@ mod two_accounts {
             let widths = [1, 3, 20, 70];
             let [mappers, reducers] = [(); 2].map(|()| *widths.choose(dice).unwrap());
             let model = tidewater_job(1e8, mappers, reducers, reducers * dice.random_range(1..3));
-            let job = grid.submit(if seed % 3 == 0 { model.with_cover(Cover::FullAudit(1)) } else { model });
+            let job = grid.submit(if seed % 3 == 0 {
+                model.with_proof_method(ProofMethod::FullAudit(1))
+            } else {
+                model
+            });
             let zeal = *[0.02, 0.2, 1.0].choose(dice).unwrap();
             let mut failovers = 0..dice.random_range(0..3);
             withstand(&mut grid, job, 4 * HOUR, |grid| {
@@ -820,7 +840,7 @@ mod two_accounts {
     }
 
     fn say_anything(grid: &mut Sim, who: NodeIndex, papers: &mut Inventory, dice: &mut StdRng) {
-        let Some(Ticket { job, task, attempt, .. }) =
+        let Some(FetchCapability { job, task, attempt, .. }) =
             grid.inventory(who).running.choose(dice).map(|it| it.body.clone())
         else {
             return misuse_session(grid, who, papers, dice);

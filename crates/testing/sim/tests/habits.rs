@@ -5,7 +5,7 @@ mod common;
 
 use std::time::Duration;
 
-use assay_dataflow::Cover;
+use assay_dataflow::ProofMethod;
 use assay_protocol::{Holding, Inventory, Report};
 use assay_sim::{Conduct, Machine, NodeIndex, Sim, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -58,14 +58,18 @@ fn a_notarys_wait_of_hours_is_not_multiplied() {
 
 fn run(seed: u64) {
     let dice = &mut StdRng::seed_from_u64(seed);
-    let mut grid = Sim::new(seed, Timing { tick: TICK, beat: 2 * TICK, ..Timing::default() });
+    let mut grid = Sim::new(seed, Timing { tick: TICK, heartbeat: 2 * TICK, ..Timing::default() });
     (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
     (0..dice.random_range(1..8)).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
     let habits = add_colluders(&mut grid, dice);
     let bases = *[1e7, 1e8, 1e9].choose(dice).unwrap();
     let reducers = dice.random_range(1..6);
     let model = tidewater_job(bases, dice.random_range(1..20), reducers, 2 * reducers);
-    let job = grid.submit(if seed.is_multiple_of(3) { model.with_cover(Cover::FullAudit(2)) } else { model });
+    let job = grid.submit(if seed.is_multiple_of(3) {
+        model.with_proof_method(ProofMethod::FullAudit(2))
+    } else {
+        model
+    });
     for tick in (1..).take_while(|&tick| TICK * tick < LIMIT) {
         if grid.job(job).ending.is_some() {
             break;
@@ -104,8 +108,8 @@ fn pause(grid: &mut Sim, who: NodeIndex) {
 
 fn complain_of_all(grid: &mut Sim, who: NodeIndex) {
     let holders: Vec<_> = (0..3).chain(grid.workers()).collect();
-    for ticket in grid.inventory(who).running {
-        grid.blame(who, ticket.body.attempt, &holders);
+    for capability in grid.inventory(who).running {
+        grid.blame(who, capability.body.attempt, &holders);
     }
 }
 

@@ -6,8 +6,8 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_dataflow::{Cover, Edge, JobId, TaskId};
-use assay_protocol::{Duty, FailureKind, Holding, Inventory};
+use assay_dataflow::{Edge, JobId, ProofMethod, TaskId};
+use assay_protocol::{AttemptKind, FailureKind, Holding, Inventory};
 use assay_sim::{
     Assigned, Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job,
 };
@@ -57,22 +57,23 @@ fn run(grid: &mut Sim, model: JobModel) -> JobId {
     job
 }
 
-fn attempts(grid: &Sim, job: JobId, stage: u8, duty: Duty) -> Vec<Assigned> {
+fn attempts(grid: &Sim, job: JobId, stage: u8, kind: AttemptKind) -> Vec<Assigned> {
     grid.assigned()
         .iter()
         .copied()
-        .filter(|it| (it.job, it.task.stage, it.duty) == (job, stage, duty))
+        .filter(|it| (it.job, it.task.stage, it.kind) == (job, stage, kind))
         .collect()
 }
 
 fn mappers_given_to(grid: &Sim, job: JobId, workers: &[NodeIndex]) -> usize {
-    attempts(grid, job, 0, Duty::Produce).iter().filter(|it| workers.contains(&it.who)).count()
+    attempts(grid, job, 0, AttemptKind::Produce).iter().filter(|it| workers.contains(&it.who)).count()
 }
 
 /// Waits until somebody has been given the task, and says who.
 fn producer(grid: &mut Sim, job: JobId, task: TaskId) -> NodeIndex {
-    let first =
-        |grid: &Sim| attempts(grid, job, task.stage, Duty::Produce).into_iter().find(|it| it.task == task);
+    let first = |grid: &Sim| {
+        attempts(grid, job, task.stage, AttemptKind::Produce).into_iter().find(|it| it.task == task)
+    };
     wait(grid, |grid| first(grid).is_some());
     first(grid).unwrap().who
 }
@@ -129,22 +130,22 @@ mod placement {
     #[test]
     fn a_claim_of_a_million_cores_does_not_buy_the_whole_job() {
         let mut grid = grid_of(1, Machine { cores: 1_000_000, ..Machine::HOME });
-        let mut model = job(1e11, 1000, 1).with_cover(Cover::FullAudit(0));
+        let mut model = job(1e11, 1000, 1).with_proof_method(ProofMethod::FullAudit(0));
         model.stages[1].edge = Edge::FanIn;
         let job = grid.submit(model);
         grid.step();
-        assert!((1..=256).contains(&attempts(&grid, job, 0, Duty::Produce).len()));
+        assert!((1..=256).contains(&attempts(&grid, job, 0, AttemptKind::Produce).len()));
     }
 
     #[test]
     fn a_graph_task_runs_where_its_table_is() {
         let mut grid = grid(20);
         let job = run(&mut grid, job(1e9, 20, 20));
-        let reducers = attempts(&grid, job, 1, Duty::Produce);
+        let reducers = attempts(&grid, job, 1, AttemptKind::Produce);
         let is_local = |graph: &&Assigned| {
             reducers.iter().any(|it| (it.task.index, it.who) == (graph.task.index, graph.who))
         };
-        assert!(attempts(&grid, job, 2, Duty::Produce).iter().filter(is_local).count() >= 18);
+        assert!(attempts(&grid, job, 2, AttemptKind::Produce).iter().filter(is_local).count() >= 18);
     }
 
     #[test]
@@ -152,7 +153,9 @@ mod placement {
         let mut grid = grid(20);
         let job = run(&mut grid, tidewater_job(1e9, 20, 1, 40).with_audit_rate(0.0));
         let reducer = producer(&mut grid, job, FIRST_REDUCER);
-        assert!(attempts(&grid, job, 2, Duty::Produce).iter().filter(|it| it.who == reducer).count() > 30);
+        assert!(
+            attempts(&grid, job, 2, AttemptKind::Produce).iter().filter(|it| it.who == reducer).count() > 30
+        );
     }
 
     #[test]
@@ -160,7 +163,7 @@ mod placement {
         let (mut grid, mut model) = (grid(100), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
         model.stages[2].run_cpu_s = 500.0;
         let job = run(&mut grid, model);
-        let tasks = attempts(&grid, job, 2, Duty::Produce);
+        let tasks = attempts(&grid, job, 2, AttemptKind::Produce);
         let connections: BTreeSet<_> = tasks.iter().map(|it| (it.who, it.task.index / 250)).collect();
         assert!(connections.len() < 400, "{}", connections.len());
     }
@@ -172,7 +175,7 @@ mod placement {
         let liar = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::Pieces(4)));
         finish(&mut grid, job);
-        let reducers = attempts(&grid, job, 1, Duty::Produce);
+        let reducers = attempts(&grid, job, 1, AttemptKind::Produce);
         let (first, again) = reducers.split_at(10);
         let is_in_place =
             |it: &Assigned| first.iter().any(|was| was.task == it.task && [it.who, liar].contains(&was.who));
@@ -213,7 +216,7 @@ mod placement {
         let idle = grid.add_worker(Machine::HOME, Conduct::GivesUp);
         grid.step();
         let job = grid.submit(job(1e6, 1, 1));
-        wait(&mut grid, |grid| attempts(grid, job, 0, Duty::Produce).len() == 2);
+        wait(&mut grid, |grid| attempts(grid, job, 0, AttemptKind::Produce).len() == 2);
         assert_eq!([idle, busy].map(|who| mappers_given_to(&grid, job, &[who])), [1, 1]);
     }
 
@@ -230,16 +233,16 @@ mod placement {
     fn a_lost_output_does_not_wait_for_a_slot_behind_first_tries() {
         let mut grid = grid_of(3, Machine { cores: 1, ..Machine::HOME });
         let job = grid.submit(job(1e10, 3, 3));
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 3);
-        let mut long = super::job(1e6, 100, 1).with_cover(Cover::FullAudit(0));
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
+        let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
         (long.stages[0].run_cpu_s, long.stages[1].edge) = (1e6, Edge::FanIn);
         grid.submit(long);
         grid.step();
         let holder = producer(&mut grid, job, FIRST_MAPPER);
         grid.kill(holder, true);
-        assert!(
-            grid.run_until(Duration::from_secs(5), |grid| !attempts(grid, job, 0, Duty::Restore).is_empty())
-        );
+        assert!(grid.run_until(Duration::from_secs(5), |grid| {
+            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+        }));
     }
 }
 
@@ -251,7 +254,7 @@ mod shuffle {
         let mut grid = grid(20);
         let job = grid.submit(job(4e9, 20, 160));
         wait(&mut grid, |grid| grid.job(job).counts(1).committed > 0);
-        assert!(attempts(&grid, job, 1, Duty::Produce).len() < 80);
+        assert!(attempts(&grid, job, 1, AttemptKind::Produce).len() < 80);
     }
 
     #[test]
@@ -260,7 +263,7 @@ mod shuffle {
         model.stages[0].run_cpu_s = 2000.0;
         let job = grid.submit(model);
         wait(&mut grid, |grid| grid.job(job).counts(0).committed >= 10);
-        assert!(attempts(&grid, job, 1, Duty::Produce).len() < 120);
+        assert!(attempts(&grid, job, 1, AttemptKind::Produce).len() < 120);
     }
 
     fn reducers_start_before_the_last_mapper(bases: f64) -> bool {
@@ -280,11 +283,11 @@ mod shuffle {
 mod sources {
     use super::*;
 
-    /// Runs a job, and returns the holders that each attempt at a stage's duty was first told of.
-    fn holders_listed(grid: &mut Sim, model: JobModel, stage: u8, duty: Duty) -> Vec<Vec<NodeId>> {
+    /// Runs a job, and returns the holders that each attempt at a stage's kind of attempt was first told of.
+    fn holders_listed(grid: &mut Sim, model: JobModel, stage: u8, kind: AttemptKind) -> Vec<Vec<NodeId>> {
         let (job, mut listed) = (grid.submit(model), BTreeMap::new());
         wait(grid, |grid| {
-            for it in grid.assignments().filter(|it| (it.task.stage, it.duty) == (stage, duty)) {
+            for it in grid.assignments().filter(|it| (it.task.stage, it.kind) == (stage, kind)) {
                 let holders = it.sources.iter().flat_map(|source| &source.holders);
                 listed.entry(it.attempt).or_insert_with(|| holders.map(|holder| holder.id).collect());
             }
@@ -299,7 +302,7 @@ mod sources {
             let mut grid = grid(40);
             let mut model = tidewater_job(bases, 80, 80, 160).with_audit_rate(0.3);
             model.stages[2].run_cpu_s = 160.0;
-            let listed = holders_listed(&mut grid, model, 2, Duty::Audit);
+            let listed = holders_listed(&mut grid, model, 2, AttemptKind::Audit);
             let is_notary = |id: &NodeId| (0..3).any(|notary| grid.id_of(notary) == *id);
             let with_notary: Vec<_> = listed.iter().filter(|holders| holders.iter().any(is_notary)).collect();
             with_notary.iter().filter(|holders| is_notary(&holders[0])).count() as f64
@@ -313,21 +316,22 @@ mod sources {
     fn readers_of_tiny_pieces_are_not_told_of_auditors_outside_the_shuffle() {
         let mut model = tidewater_job(2e7, 300, 300, 300).with_audit_rate(1.0);
         model.stages[0].run_cpu_s = 100.0;
-        let listed = holders_listed(&mut grid(1000), model, 1, Duty::Produce);
+        let listed = holders_listed(&mut grid(1000), model, 1, AttemptKind::Produce);
         let holders: BTreeSet<_> = listed.into_iter().flatten().collect();
         assert!(holders.len() < 80, "{}", holders.len());
     }
 
     #[test]
     fn workers_serve_no_input_while_the_shuffle_needs_their_uplinks() {
-        let listed = holders_listed(&mut grid(4), job(4e9, 40, 20).with_audit_rate(1.0), 0, Duty::Audit);
+        let listed =
+            holders_listed(&mut grid(4), job(4e9, 40, 20).with_audit_rate(1.0), 0, AttemptKind::Audit);
         assert!(listed.iter().filter(|holders| holders.is_empty()).count() >= 30, "{listed:?}");
     }
 
     #[test]
     fn an_auditor_gets_its_input_from_the_producer_when_that_is_idle() {
         let mut grid = grid(40);
-        let mut model = job(1e9, 10, 1).with_cover(Cover::FullAudit(1));
+        let mut model = job(1e9, 10, 1).with_proof_method(ProofMethod::FullAudit(1));
         (model.stages[0].forward_bytes, model.stages[1].edge) = (10_000, Edge::FanIn);
         let input_bytes = model.input_bytes;
         run(&mut grid, model);
@@ -375,34 +379,34 @@ mod disks {
         grid.workers().into_iter().for_each(|who| grid.set_conduct(who, Conduct::StallsIn(1)));
         let mut model = job(1e6, 6, 1);
         model.stages[0].forward_bytes = 720_000_000;
-        let large = grid.submit(model.with_cover(Cover::FullAudit(0)));
-        wait(&mut grid, |grid| grid.job(large).counts(0).standing == 6);
+        let large = grid.submit(model.with_proof_method(ProofMethod::FullAudit(0)));
+        wait(&mut grid, |grid| grid.job(large).counts(0).current == 6);
         grid.workers().into_iter().for_each(|who| grid.set_conduct(who, Conduct::GivesUp));
         let small = grid.submit(job(1e6, 1, 1));
         grid.run_for(MINUTE / 2);
         assert!(
-            attempts(&grid, small, 0, Duty::Produce).len() > 5
-                && attempts(&grid, small, 0, Duty::Judge).is_empty()
+            attempts(&grid, small, 0, AttemptKind::Produce).len() > 5
+                && attempts(&grid, small, 0, AttemptKind::Adjudicate).is_empty()
         );
     }
 
     #[test]
     fn an_output_that_fills_the_notaries_disks_is_doubted_only_if_it_is_far_larger_than_its_input() {
-        let is_judged = |times_the_input: u64| {
+        let is_adjudicated = |times_the_input: u64| {
             let (mut grid, mut model) = (grid_of(3, Machine::NOTARY), job(2e7, 1, 1));
             model.stages[1].forward_bytes = times_the_input * model.input_bytes;
             let job = grid.submit(model);
             grid.set_store_fault(Some(FailureKind::DiskFull));
-            grid.run_until(HOUR / 2, |grid| !attempts(grid, job, 1, Duty::Judge).is_empty())
+            grid.run_until(HOUR / 2, |grid| !attempts(grid, job, 1, AttemptKind::Adjudicate).is_empty())
         };
-        assert!(is_judged(20) && !is_judged(2));
+        assert!(is_adjudicated(20) && !is_adjudicated(2));
     }
 
     #[test]
     fn a_task_that_fits_on_no_worker_is_run_by_a_notary() {
         let mut grid = grid_of(3, Machine { disk_bytes: 1_000_000, ..Machine::HOME });
         let job = run(&mut grid, job(1e8, 1, 1));
-        assert_eq!(attempts(&grid, job, 0, Duty::Judge).len(), 1);
+        assert_eq!(attempts(&grid, job, 0, AttemptKind::Adjudicate).len(), 1);
     }
 }
 
@@ -415,12 +419,12 @@ mod speculation {
         model.stages[0].run_cpu_s = 600.0;
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 10);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
         grid.set_conduct(holder, Conduct::Trickles(1.0));
         grid.run_for(pause);
         grid.set_conduct(holder, Conduct::Honest);
         finish(&mut grid, job);
-        attempts(&grid, job, 0, Duty::Restore).len() as u64
+        attempts(&grid, job, 0, AttemptKind::Restore).len() as u64
     }
 
     #[test]
@@ -432,7 +436,7 @@ mod speculation {
     fn copies_for_slow_readers(reducers: u32, down_mbit: f64) -> usize {
         let mut grid = grid_of(100, Machine { down_mbit, ..Machine::HOME });
         let job = run(&mut grid, job(2e9, 40, reducers));
-        attempts(&grid, job, 0, Duty::Restore).len()
+        attempts(&grid, job, 0, AttemptKind::Restore).len()
     }
 
     #[test]
@@ -450,14 +454,14 @@ mod speculation {
     fn shards_that_queue_at_their_holder_are_not_copied_while_the_shuffle_goes_on() {
         let mut grid = grid(200);
         let job = run(&mut grid, tidewater_job(4e10, 10, 20, 1000).with_audit_rate(0.0));
-        assert!(attempts(&grid, job, 2, Duty::Restore).len() < 50);
+        assert!(attempts(&grid, job, 2, AttemptKind::Restore).len() < 50);
     }
 
     #[test]
     fn reducers_that_wait_for_a_flowing_shuffle_get_no_rivals() {
         let mut grid = grid_of(40, Machine { up_mbit: 2.0, ..Machine::HOME });
         let job = run(&mut grid, job(2e9, 40, 16));
-        assert_eq!(attempts(&grid, job, 1, Duty::Produce).len(), 16);
+        assert_eq!(attempts(&grid, job, 1, AttemptKind::Produce).len(), 16);
     }
 
     #[test]
@@ -466,10 +470,12 @@ mod speculation {
         model.stages[0].run_cpu_s = 4.0 * 600.0;
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 4);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
         grid.kill(holder, true);
         finish(&mut grid, job);
-        assert!(attempts(&grid, job, 1, Duty::Produce).iter().filter(|it| it.who != holder).count() <= 8);
+        assert!(
+            attempts(&grid, job, 1, AttemptKind::Produce).iter().filter(|it| it.who != holder).count() <= 8
+        );
     }
 
     #[test]
@@ -477,7 +483,7 @@ mod speculation {
         let (mut grid, mut model) = (grid(100), job(1e8, 40, 1));
         model.stages[0].run_cpu_s = 40.0 * 900.0;
         let job = run(&mut grid, model);
-        let rivals = attempts(&grid, job, 0, Duty::Produce).len() - 40;
+        let rivals = attempts(&grid, job, 0, AttemptKind::Produce).len() - 40;
         assert!(rivals <= 10, "{rivals}");
     }
 
@@ -486,9 +492,9 @@ mod speculation {
         let mut grid = grid(20);
         let job = grid.submit(tidewater_job(1e8, 10, 1, 20).with_audit_rate(0.0));
         let liar = producer(&mut grid, job, FIRST_REDUCER);
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 10);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
         grid.set_conduct(liar, Conduct::Inflates);
-        wait(&mut grid, |grid| grid.job(job).counts(1).standing == 1);
+        wait(&mut grid, |grid| grid.job(job).counts(1).current == 1);
         grid.set_conduct(liar, Conduct::Stalls);
         assert!(grid.run_until(20 * MINUTE, |grid| grid.is_right(job)));
     }
@@ -498,25 +504,25 @@ mod speculation {
         let mut grid = grid(200);
         let job = grid.submit(job(1e8, 100, 1));
         grid.step();
-        attempts(&grid, job, 0, Duty::Produce)[40..]
+        attempts(&grid, job, 0, AttemptKind::Produce)[40..]
             .iter()
             .for_each(|it| grid.set_conduct(it.who, Conduct::Stalls));
         grid.run_for(Duration::from_secs(10));
-        let rivals = attempts(&grid, job, 0, Duty::Produce).len() - 100;
+        let rivals = attempts(&grid, job, 0, AttemptKind::Produce).len() - 100;
         assert!((1..30).contains(&rivals), "{rivals}");
         finish(&mut grid, job);
     }
 
     #[test]
     fn a_staller_gets_no_rival_while_first_tries_wait_for_every_worker() {
-        let (mut grid, mut model) = (grid(2), job(1e6, 2000, 1).with_cover(Cover::FullAudit(0)));
+        let (mut grid, mut model) = (grid(2), job(1e6, 2000, 1).with_proof_method(ProofMethod::FullAudit(0)));
         (model.stages[0].run_cpu_s, model.stages[1].edge) = (1000.0, Edge::FanIn);
         let job = grid.submit(model);
         let staller = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(staller, Conduct::Stalls);
         grid.run_for(MINUTE);
         assert_eq!(
-            attempts(&grid, job, 0, Duty::Produce).iter().filter(|it| it.task == FIRST_MAPPER).count(),
+            attempts(&grid, job, 0, AttemptKind::Produce).iter().filter(|it| it.task == FIRST_MAPPER).count(),
             1
         );
         finish(&mut grid, job);
@@ -529,8 +535,8 @@ mod speculation {
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(holder, Conduct::Withholds);
-        wait(&mut grid, |grid| attempts(grid, job, 0, Duty::Produce).len() > 380);
-        assert!(attempts(&grid, job, 0, Duty::Restore).is_empty());
+        wait(&mut grid, |grid| attempts(grid, job, 0, AttemptKind::Produce).len() > 380);
+        assert!(attempts(&grid, job, 0, AttemptKind::Restore).is_empty());
         finish(&mut grid, job);
     }
 
@@ -548,7 +554,7 @@ mod speculation {
         let mut grid = grid(20);
         let job = grid.submit(tidewater_job(2e8, 10, 10, 100).with_audit_rate(0.0));
         let holder = producer(&mut grid, job, FIRST_REDUCER);
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 10);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
         grid.set_conduct(holder, Conduct::Inflates);
         assert!(grid.run_until(2 * MINUTE, |grid| grid.is_right(job)));
     }
@@ -561,7 +567,7 @@ mod speculation {
         let job = grid.submit(job(1e7, 4, 4));
         grid.run_for(10 * MINUTE);
         (0..3).for_each(|notary| grid.restart(notary));
-        assert_eq!(attempts(&grid, job, 0, Duty::Produce).len(), 4);
+        assert_eq!(attempts(&grid, job, 0, AttemptKind::Produce).len(), 4);
         finish(&mut grid, job);
     }
 
@@ -574,7 +580,7 @@ mod speculation {
             grid.set_conduct(liar, Conduct::Blames(2));
         }
         finish(&mut grid, job);
-        assert_eq!(attempts(&grid, job, 0, Duty::Restore).len(), 0);
+        assert_eq!(attempts(&grid, job, 0, AttemptKind::Restore).len(), 0);
     }
 
     #[test]
@@ -584,9 +590,11 @@ mod speculation {
         let holder = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(holder, Conduct::Starves(64));
         finish(&mut grid, job);
-        let starved =
-            attempts(&grid, job, 1, Duty::Produce).iter().filter(|it| it.task == FIRST_REDUCER).count();
-        assert_eq!((starved, attempts(&grid, job, 0, Duty::Restore).len()), (2, 1));
+        let starved = attempts(&grid, job, 1, AttemptKind::Produce)
+            .iter()
+            .filter(|it| it.task == FIRST_REDUCER)
+            .count();
+        assert_eq!((starved, attempts(&grid, job, 0, AttemptKind::Restore).len()), (2, 1));
     }
 
     #[test]
@@ -594,11 +602,11 @@ mod speculation {
         let mut grid = grid(100);
         let job = grid.submit(job(1e9, 16, 64));
         grid.step();
-        attempts(&grid, job, 0, Duty::Produce)[..8]
+        attempts(&grid, job, 0, AttemptKind::Produce)[..8]
             .iter()
             .for_each(|it| grid.set_conduct(it.who, Conduct::Starves(64)));
         finish(&mut grid, job);
-        assert!(attempts(&grid, job, 1, Duty::Judge).is_empty());
+        assert!(attempts(&grid, job, 1, AttemptKind::Adjudicate).is_empty());
     }
 
     #[test]
@@ -618,11 +626,11 @@ mod audits {
     #[test]
     fn a_newcomers_first_cheap_commitment_is_audited_more_often_than_the_rest() {
         let mut grid = grid(400);
-        let mut model = tidewater_job(1e9, 2000, 1, 1).with_cover(Cover::FullAudit(0));
+        let mut model = tidewater_job(1e9, 2000, 1, 1).with_proof_method(ProofMethod::FullAudit(0));
         model.stages[1].edge = Edge::FanIn;
         let job = run(&mut grid, model);
         // A quarter of 400, and 3% of 1,600.
-        let audits = attempts(&grid, job, 0, Duty::Audit).len();
+        let audits = attempts(&grid, job, 0, AttemptKind::Audit).len();
         assert!((115..185).contains(&audits), "{audits}");
     }
 
@@ -630,8 +638,8 @@ mod audits {
     fn a_sealed_job_does_not_wait_for_a_sampled_audit() {
         let mut grid = grid(10);
         let job = grid.submit(job(1e8, 2, 2).with_audit_rate(1.0));
-        wait(&mut grid, |grid| !attempts(grid, job, 1, Duty::Audit).is_empty());
-        let auditor = attempts(&grid, job, 1, Duty::Audit)[0].who;
+        wait(&mut grid, |grid| !attempts(grid, job, 1, AttemptKind::Audit).is_empty());
+        let auditor = attempts(&grid, job, 1, AttemptKind::Audit)[0].who;
         grid.set_conduct(auditor, Conduct::StallsIn(1));
         assert!(grid.run_until(MINUTE, |grid| grid.is_right(job)));
     }
@@ -640,7 +648,7 @@ mod audits {
     fn a_newcomers_mapper_is_audited_no_more_often() {
         let mut grid = grid(200);
         let job = run(&mut grid, tidewater_job(1e10, 200, 20, 20));
-        let audits = attempts(&grid, job, 0, Duty::Audit).len();
+        let audits = attempts(&grid, job, 0, AttemptKind::Audit).len();
         assert!((1..20).contains(&audits), "{audits}");
     }
 }
@@ -658,38 +666,39 @@ mod repairs {
         let liar = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::EveryPiece));
         finish(&mut grid, job);
-        let diagnosed = attempts(&grid, job, 1, Duty::Judge).len();
+        let diagnosed = attempts(&grid, job, 1, AttemptKind::Adjudicate).len();
         assert!(diagnosed <= 12, "{diagnosed}");
     }
 
     #[test]
     fn a_task_in_which_the_branches_of_a_lie_meet_is_redone_once() {
         let mut grid = grid(20);
-        let mut model = tidewater_job(1e9, 20, 20, 20).with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+        let mut model =
+            tidewater_job(1e9, 20, 20, 20).with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
         let last = model.stages[3].clone();
         model.stages.insert(3, assay_sim::StageModel { extra: None, forward_bytes: 1000, ..last });
         model.stages[4].run_cpu_s = 300.0;
         let job = grid.submit(model);
         let liar = producer(&mut grid, job, FIRST_MAPPER);
         grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::EveryPiece));
-        wait(&mut grid, |grid| grid.job(job).counts(3).standing == 1);
+        wait(&mut grid, |grid| grid.job(job).counts(3).current == 1);
         grid.set_conduct(liar, Conduct::Lies(1.0, Spread::Pieces(1)));
         while !grid.is_convicted(liar) {
             run(&mut grid, tidewater_job(1e5, 20, 20, 20).with_audit_rate(1.0));
         }
         finish(&mut grid, job);
-        assert_eq!(attempts(&grid, job, 3, Duty::Produce).len(), 2);
+        assert_eq!(attempts(&grid, job, 3, AttemptKind::Produce).len(), 2);
     }
 
     #[test]
     fn a_job_does_not_fail_at_a_task_whose_input_may_yet_prove_to_be_a_lie() {
-        let (mut grid, mut model) = (grid(20), job(1e6, 1, 1).with_cover(Cover::FullAudit(1)));
+        let (mut grid, mut model) = (grid(20), job(1e6, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
         // The reducer's audit takes an hour, and meanwhile no notary can store what was derived from it.
         model.stages[1].run_cpu_s = 3600.0;
         let job = grid.submit(model);
         grid.set_store_fault(Some(FailureKind::Program));
         wait(&mut grid, |grid| {
-            attempts(grid, job, 2, Duty::Keep).len() > 30 || grid.job(job).ending.is_some()
+            attempts(grid, job, 2, AttemptKind::Persist).len() > 30 || grid.job(job).ending.is_some()
         });
         grid.set_store_fault(None);
         finish(&mut grid, job);
@@ -701,7 +710,7 @@ mod repairs {
         grid.set_store_fault(Some(FailureKind::Unavailable));
         let job = grid.submit(job(1e6, 1, 1));
         grid.run_for(10 * MINUTE);
-        assert!((10..40).contains(&attempts(&grid, job, 1, Duty::Seal).len()));
+        assert!((10..40).contains(&attempts(&grid, job, 1, AttemptKind::Seal).len()));
     }
 
     #[test]
@@ -709,28 +718,31 @@ mod repairs {
         let mut grid = grid(10);
         let job = grid.submit(job(1e10, 4, 4));
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 4);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
         let stranger = add(&mut grid, 1, Machine::HOME)[0];
         let holding =
             vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
         grid.show(stranger, Inventory { holding, ..grid.inventory(stranger) });
         grid.kill(holder, true);
-        assert!(
-            grid.run_until(Duration::from_secs(3), |grid| !attempts(grid, job, 0, Duty::Restore).is_empty())
-        );
+        assert!(grid.run_until(Duration::from_secs(3), |grid| {
+            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+        }));
     }
 
     #[test]
     fn a_new_leader_restores_nothing_that_a_slow_returner_holds() {
         let mut grid = grid(10);
         let job = grid.submit(job(1e10, 10, 10));
-        wait(&mut grid, |grid| grid.job(job).counts(0).standing == 10);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
         let late: BTreeSet<_> = grid.workers().into_iter().take(3).collect();
         late.into_iter().for_each(|who| grid.cut_off(who, Duration::from_millis(1550)));
         grid.fail_over();
         finish(&mut grid, job);
         assert_eq!(
-            (attempts(&grid, job, 0, Duty::Restore).len(), attempts(&grid, job, 1, Duty::Produce).len()),
+            (
+                attempts(&grid, job, 0, AttemptKind::Restore).len(),
+                attempts(&grid, job, 1, AttemptKind::Produce).len()
+            ),
             (0, 10)
         );
     }

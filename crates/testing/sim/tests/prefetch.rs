@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
 
-use assay_dataflow::{Cover, JobId};
+use assay_dataflow::{JobId, ProofMethod};
 use assay_ledger::AuditPolicy;
-use assay_protocol::{Duty, Report};
+use assay_protocol::{AttemptKind, Report};
 use assay_sim::{
     ATTACKS, Conduct, JobModel, Machine, NodeIndex, Sim, Timing,
     profile::{Liars, Profile, tidewater_job},
@@ -76,7 +76,10 @@ fn a_large_fleet_gives_each_prefetched_mapper_a_second_holder_without_the_notari
     let mut grid = grid(200, Machine::HOME);
     let job = upload(&mut grid, JobModel { audits: AuditPolicy::Weighted, ..model(10, 4) });
     assert!(run(&mut grid, job) <= 10);
-    assert_eq!(grid.assigned().iter().filter(|it| (it.task.stage, it.duty) == (0, Duty::Audit)).count(), 10);
+    assert_eq!(
+        grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Audit)).count(),
+        10
+    );
 }
 
 #[test]
@@ -137,9 +140,11 @@ fn a_worker_cannot_claim_or_end_the_prefetches_of_others() {
     let job = upload(&mut grid, model(10, 4));
     let liar = grid.add_worker(Machine::HOME, Conduct::Honest);
     grid.step();
-    for ticket in holders(&grid).into_iter().flat_map(|who| grid.inventory(who).running).collect::<Vec<_>>() {
+    for capability in
+        holders(&grid).into_iter().flat_map(|who| grid.inventory(who).running).collect::<Vec<_>>()
+    {
         let (attempt, error) =
-            (ticket.body.attempt, assay_protocol::FailureKind::DiskFull.because("it says so"));
+            (capability.body.attempt, assay_protocol::FailureKind::DiskFull.because("it says so"));
         grid.say(liar, Report::Prefetched(attempt));
         grid.say(liar, Report::GaveUp { attempt, error });
     }
@@ -150,15 +155,15 @@ fn a_worker_cannot_claim_or_end_the_prefetches_of_others() {
 #[test]
 fn a_holder_that_starves_an_auditor_of_its_parts_causes_no_new_draw() {
     let mut grid = grid(200, Machine::HOME);
-    let job = upload(&mut grid, model(10, 1).with_cover(Cover::FullAudit(2)));
+    let job = upload(&mut grid, model(10, 1).with_proof_method(ProofMethod::FullAudit(2)));
     grid.acknowledge(job);
     assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 5));
     grid.workers().into_iter().for_each(|who| grid.set_conduct(who, TRICKLE));
     assert!(grid.run_until(4 * HOUR, |grid| grid.job(job).ending.is_some()) && grid.is_right(job));
 
-    let of_mappers = |duty| grid.assigned().iter().filter(move |it| (it.task.stage, it.duty) == (0, duty));
-    assert!(of_mappers(Duty::Judge).count() > 0, "no auditor was starved");
-    let auditors: BTreeSet<_> = of_mappers(Duty::Audit).map(|it| (it.task, it.who)).collect();
+    let of_mappers = |kind| grid.assigned().iter().filter(move |it| (it.task.stage, it.kind) == (0, kind));
+    assert!(of_mappers(AttemptKind::Adjudicate).count() > 0, "no auditor was starved");
+    let auditors: BTreeSet<_> = of_mappers(AttemptKind::Audit).map(|it| (it.task, it.who)).collect();
     assert_eq!(auditors.len(), 10 * 2);
 }
 

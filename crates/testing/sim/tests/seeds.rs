@@ -5,7 +5,7 @@ mod common;
 
 use std::time::Duration;
 
-use assay_dataflow::{Cover, Edge, Extra, JobId, TaskId};
+use assay_dataflow::{Edge, Extra, JobId, ProofMethod, TaskId};
 use assay_sim::{Conduct, JobModel, Machine, Sim, Spread, StageModel, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -147,8 +147,8 @@ fn model(dice: &mut StdRng, hostile: u8) -> JobModel {
     let reducers = dice.random_range(1..14);
     let model = tidewater_job(4e7, dice.random_range(1..9), reducers, reducers * dice.random_range(1..6));
     match dice.random_range(0..5) {
-        0 => model.with_cover(Cover::FullAudit(hostile.max(1))),
-        1 => two_shuffles(model, dice).with_cover(Cover::FullAudit(hostile.max(1))),
+        0 => model.with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
+        1 => two_shuffles(model, dice).with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
         2 => model.with_audit_rate(0.0),
         3 => model.with_audit_rate(0.5),
         _ => model,

@@ -5,13 +5,13 @@ use std::{
     time::Duration,
 };
 
-use assay_dataflow::{Cover, Edge, JobId, TaskId};
+use assay_dataflow::{Edge, JobId, ProofMethod, TaskId};
 use assay_ledger::{CaughtBy, Ending};
-use assay_protocol::{AttemptId, Duty, FailureKind, Report, Ticket};
+use assay_protocol::{AttemptId, AttemptKind, FailureKind, FetchCapability, Report};
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
-const TICKET_LIFETIME: Duration = Duration::from_secs(Ticket::LIFETIME_SECONDS);
+const CAPABILITY_LIFETIME: Duration = Duration::from_secs(FetchCapability::LIFETIME_SECONDS);
 
 fn grid(seed: u64, honest: usize) -> Sim {
     let mut grid = Sim::new(seed, Timing::default());
@@ -45,7 +45,7 @@ fn a_single_lie_gets_past_sampling() {
     let spoiled = (0..100).filter(|&seed| {
         let mut grid = grid(seed, 20);
         grid.step();
-        let job = grid.submit(job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.03));
+        let job = grid.submit(job().with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.03));
         let has_a_reducer =
             |grid: &Sim, who| grid.inventory(who).running.iter().any(|it| it.body.task.stage == 1);
         let liar = |grid: &Sim| grid.workers().into_iter().find(|&who| has_a_reducer(grid, who));
@@ -59,7 +59,7 @@ fn a_single_lie_gets_past_sampling() {
 }
 
 #[test]
-fn cover_catches_a_single_lie_in_any_stage_without_any_audit() {
+fn proofs_catch_a_single_lie_in_any_stage_without_any_audit() {
     for stage in 0..4 {
         let mut grid = grid(1, 0);
         let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(stage, Spread::Pieces(1)));
@@ -81,11 +81,11 @@ fn convict_late(spread: Spread) -> (Sim, JobId, [(u32, u32); 3]) {
     let mut grid = grid(3, 19);
     let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
     grid.step();
-    let mut model = job().with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+    let mut model = job().with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
     model.stages[3].run_cpu_s = 8.0;
     let job = grid.submit(model);
     grid.run_until(LONG_ENOUGH, |grid| grid.totals().lies == 1);
-    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(2).standing == 60);
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(2).current == 60);
     let account = grid.ledger().members().account_of(grid.id_of(liar)).unwrap();
     let tainted = [0, 1, 2].map(|stage| {
         let wrong: BTreeSet<_> = grid.wrong_tasks(job, stage).collect();
@@ -226,25 +226,25 @@ fn running_tasks_survive_a_failover() {
     let mut grid = grid(6, 20);
     grid.step();
     let job = grid.submit(tidewater_job(1e10, 20, 20, 20));
-    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 20);
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).current == 20);
     grid.fail_over();
     finish(&mut grid, job);
     assert_eq!((grid.totals().produced[&1], grid.job(job).progress.regenerated), (20, 0));
 }
 
-/// A job whose four mappers take hours, well after their first tickets have run out.
+/// A job whose four mappers take hours, well after their first fetch capabilities have run out.
 fn long_mappers_under_way() -> (Sim, JobId) {
     let mut grid = grid(6, 4);
     grid.step();
     let job = grid.submit(tidewater_job(1e12, 4, 4, 4).with_audit_rate(0.0));
-    grid.run_for(2 * TICKET_LIFETIME);
+    grid.run_for(2 * CAPABILITY_LIFETIME);
     assert_eq!(grid.activity().jobs[&job].stages[0].running, 4);
     (grid, job)
 }
 
 fn attempts(grid: &Sim) -> BTreeSet<AttemptId> {
-    let tickets = grid.workers().into_iter().flat_map(|who| grid.inventory(who).running);
-    tickets.map(|ticket| ticket.body.attempt).collect()
+    let capabilities = grid.workers().into_iter().flat_map(|who| grid.inventory(who).running);
+    capabilities.map(|capability| capability.body.attempt).collect()
 }
 
 /// No worker hears from any coordinator for this long, and then there is a new leader.
@@ -256,7 +256,7 @@ fn outage(grid: &mut Sim, span: Duration) {
 }
 
 #[test]
-fn a_task_older_than_its_first_ticket_survives_nine_minutes_without_coordinators() {
+fn a_task_older_than_its_first_capability_survives_nine_minutes_without_coordinators() {
     let (mut grid, _) = long_mappers_under_way();
     let before = attempts(&grid);
     outage(&mut grid, Duration::from_secs(9 * 60));
@@ -264,10 +264,10 @@ fn a_task_older_than_its_first_ticket_survives_nine_minutes_without_coordinators
 }
 
 #[test]
-fn a_job_goes_on_after_an_outage_that_outlasts_every_ticket() {
+fn a_job_goes_on_after_an_outage_that_outlasts_every_capability() {
     let (mut grid, job) = long_mappers_under_way();
     let before = attempts(&grid);
-    outage(&mut grid, 2 * TICKET_LIFETIME);
+    outage(&mut grid, 2 * CAPABILITY_LIFETIME);
     assert!(attempts(&grid).is_disjoint(&before));
     grid.run_until(100 * LONG_ENOUGH, |grid| grid.job(job).ending.is_some());
     assert!(grid.is_right(job));
@@ -280,7 +280,8 @@ fn a_new_leader_hands_out_work_at_a_measured_pace_until_all_have_had_time_to_ret
     (0..200).for_each(|_| _ = grid.add_worker(Machine { cores: 64, ..Machine::HOME }, Conduct::Honest));
     grid.step();
     // Without a shuffle, whose mappers are dealt only as uplinks drain, nothing else sets the pace.
-    let mut model = tidewater_job(1e13, 6000, 1, 1).with_cover(Cover::FullAudit(0)).with_audit_rate(0.0);
+    let mut model =
+        tidewater_job(1e13, 6000, 1, 1).with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
     model.stages[1].edge = Edge::FanIn;
     let job = grid.submit(model);
     grid.fail_over();
@@ -296,7 +297,7 @@ fn a_lost_output_is_regenerated_once_however_many_miss_it() {
     let mut grid = grid(7, 50);
     grid.step();
     let job = grid.submit(tidewater_job(1e10, 50, 50, 50).with_audit_rate(0.0));
-    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 50);
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).current == 50);
     let lost: Vec<NodeIndex> = grid.workers().into_iter().take(20).collect();
     lost.iter().for_each(|&who| grid.kill(who, true));
     finish(&mut grid, job);
@@ -309,7 +310,7 @@ fn a_worker_that_leaves_politely_hands_over_what_it_holds() {
     let mut grid = grid(7, 10);
     grid.step();
     let job = grid.submit(tidewater_job(1e9, 10, 10, 10).with_audit_rate(0.0));
-    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).standing == 10);
+    grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).current == 10);
     let leaver = grid.workers()[0];
     grid.ask_to_leave(leaver);
     finish(&mut grid, job);
@@ -330,10 +331,14 @@ fn a_draining_worker_keeps_its_tasks_and_gets_no_more_but_draining_does_not_shie
         finish(&mut grid, job);
 
         let given = grid.assigned().iter().filter(|it| it.who == drainer).count();
-        let runs_of =
-            |task| grid.assigned().iter().filter(|it| it.task == task && it.duty == Duty::Produce).count();
+        let runs_of = |task| {
+            grid.assigned().iter().filter(|it| it.task == task && it.kind == AttemptKind::Produce).count()
+        };
         assert_eq!(given, begun.len());
-        assert!(begun.iter().all(|ticket| (runs_of(ticket.body.task) > 1) == is_redone), "{conduct:?}");
+        assert!(
+            begun.iter().all(|capability| (runs_of(capability.body.task) > 1) == is_redone),
+            "{conduct:?}"
+        );
     }
 }
 
@@ -343,7 +348,7 @@ fn a_slow_honest_stage_is_neither_timed_out_nor_left_to_the_notaries() {
     model.stages[0].run_cpu_s = 20.0 * 900.0;
     let mut grid = grid(8, 40);
     let job = run(&mut grid, model.with_audit_rate(0.0));
-    assert!(grid.is_right(job) && grid.job(job).counts(0).judged <= 4, "{:?}", grid.job(job).stages);
+    assert!(grid.is_right(job) && grid.job(job).counts(0).adjudicated <= 4, "{:?}", grid.job(job).stages);
 }
 
 #[test]
@@ -402,7 +407,7 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
         let mut grid = grid(14, 1000);
         grid.step();
         let job = grid.submit(tidewater_job(bases, 300, 300, 300).with_audit_rate(0.0));
-        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).standing == 300);
+        grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).current == 300);
         let producers = grid.job(job).tasks().take(600).map(|(_, task)| task.signers[0].account);
         producers.collect::<BTreeSet<_>>().len()
     };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use assay_dataflow::{Cover, JobId};
-use assay_protocol::Duty;
+use assay_dataflow::{JobId, ProofMethod};
+use assay_protocol::AttemptKind;
 use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -47,7 +47,7 @@ fn a_runner_gets_no_task_once_it_has_another_version_of_the_program() {
         let since = grid.assigned().len();
         finish(&mut grid, job);
         let later = &grid.assigned()[since..];
-        assert!(later.iter().any(|it| it.duty == Duty::Audit));
+        assert!(later.iter().any(|it| it.kind == AttemptKind::Audit));
         assert!(later.iter().all(|it| !upgraded.contains(&it.who)), "seed {seed}");
     }
 }
@@ -71,7 +71,7 @@ fn colluders_who_alone_keep_an_old_version_do_not_audit_each_other() {
     for seed in 0..4 {
         let mut grid = grid(seed, [LIAR; 6].into_iter().chain([Conduct::Honest; 294]));
         grid.workers().into_iter().skip(6).for_each(|who| grid.install_program_version(who, 2));
-        let job = grid.submit(small_job().with_cover(Cover::FullAudit(4)));
+        let job = grid.submit(small_job().with_proof_method(ProofMethod::FullAudit(4)));
         grid.run_until(HOUR, |grid| {
             grid.job(job).ending.is_some() || (3..9).all(|who| grid.is_convicted(who))
         });

@@ -4,7 +4,7 @@
 //! then on the task is owed that many vouchers: an auditor who is silent or convicted is replaced, never waived.
 
 use assay_commitment::Root;
-use assay_dataflow::{Cover, Risk, TaskId};
+use assay_dataflow::{ProofMethod, Risk, TaskId};
 
 use super::Work;
 use crate::{AccountId, Job, Outcome, Silence};
@@ -17,7 +17,7 @@ impl Job {
     /// The least number of auditors to draw now, or `None` if no draw is due.
     pub fn auditors_owed(&self, id: TaskId) -> Option<usize> {
         let task = self.task(id);
-        if !task.is_readable() || task.disputed || task.judged || self.is_sealed(id) {
+        if !task.is_readable() || task.disputed || task.adjudicated || self.is_sealed(id) {
             return None;
         }
         let promised = usize::from(task.promised.unwrap_or(0)).max(self.vouchers_needed(id));
@@ -27,9 +27,9 @@ impl Job {
 
     /// How many accounts must vouch for a task's output for that to prove it.
     pub(super) fn vouchers_needed(&self, id: TaskId) -> usize {
-        match self.pipeline.stage(id.stage).cover {
-            Cover::FullAudit(0) => 1,
-            Cover::FullAudit(auditors) => {
+        match self.pipeline.stage(id.stage).proof_method {
+            ProofMethod::FullAudit(0) => 1,
+            ProofMethod::FullAudit(auditors) => {
                 1 + usize::from(auditors) + usize::from(Risk::extra_auditors(self.task(id).retries))
             }
             _ => 0,

@@ -2,7 +2,7 @@
 //! of a task that has none standing, it agrees with the standing one, or it dissents and opens a dispute.
 
 use assay_dataflow::TaskId;
-use assay_protocol::{Answer, Commitment, Duty};
+use assay_protocol::{Answer, AttemptKind, Commitment};
 
 use super::{Work, replace::Unfit};
 use crate::{AccountId, Outcome, Signer, Task};
@@ -11,7 +11,7 @@ use crate::{AccountId, Outcome, Signer, Task};
 const BYSTANDERS_MAX: usize = 8;
 
 impl Work<'_> {
-    pub fn answer(&mut self, account: AccountId, answer: Answer, duty: Duty) -> Outcome {
+    pub fn answer(&mut self, account: AccountId, answer: Answer, kind: AttemptKind) -> Outcome {
         let Commitment { task: id, attempt, root, .. } = answer.commitment.body;
         let task = self.job.task(id);
         if task.signers.iter().chain(&task.dissenters).any(|seen| seen.commitment.body.attempt == attempt) {
@@ -23,7 +23,7 @@ impl Work<'_> {
         let is_auditor = task.auditors.contains(&account);
         let signer = Signer { account, vouches: is_auditor, commitment: answer.commitment.clone() };
         match task.root() {
-            Some(standing) if standing == root => self.update(id, |task| task.hear(signer, true)),
+            Some(current) if current == root => self.update(id, |task| task.hear(signer, true)),
             Some(_) => self.update(id, |task| task.hear(signer, false)),
             None => match self.replacement(id, &answer) {
                 Ok(replacement) => {
@@ -37,7 +37,7 @@ impl Work<'_> {
         let progress = &mut self.job.progress;
         progress.runs += 1;
         progress.audits += u64::from(is_auditor);
-        progress.regenerated += u64::from(duty == Duty::Restore);
+        progress.regenerated += u64::from(kind == AttemptKind::Restore);
         Outcome::Done
     }
 

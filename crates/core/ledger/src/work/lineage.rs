@@ -8,7 +8,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 
 use super::Work;
-use crate::{AccountId, Job, SealState, Standing, Taint};
+use crate::{AccountId, Job, OutputStatus, SealState, Taint};
 
 impl Job {
     /// Whether one lie in this stage can reach every task of the next.
@@ -25,12 +25,12 @@ impl Work<'_> {
             // A seal that was held against audited outputs is worth nothing once one of those is overturned.
             let is_spared =
                 task.seal == SealState::Holds && !self.job.pipeline.descends_from_audits(reader.stage);
-            let is_tainted = task.standing == Standing::Good && !is_spared;
+            let is_tainted = task.status == OutputStatus::Current && !is_spared;
             if task.output.is_some() || task.disputed {
                 self.update(reader, |task| task.forget_testimony());
             }
             if is_tainted {
-                self.discredit(reader, Standing::Stale, taint);
+                self.discredit(reader, OutputStatus::Stale, taint);
             }
         }
     }
@@ -51,8 +51,8 @@ impl Work<'_> {
             });
             if had_signed {
                 let (taint, task) = (self.taint_for(worker, conviction), self.job.task(id));
-                if task.signers.is_empty() && !task.judged && !self.job.is_sealed(id) {
-                    self.discredit(id, Standing::Void, Some(taint));
+                if task.signers.is_empty() && !task.adjudicated && !self.job.is_sealed(id) {
+                    self.discredit(id, OutputStatus::Void, Some(taint));
                 } else {
                     self.job.taints[taint as usize].spared += 1;
                 }
@@ -60,9 +60,9 @@ impl Work<'_> {
         }
     }
 
-    fn discredit(&mut self, id: TaskId, standing: Standing, taint: Option<u32>) {
+    fn discredit(&mut self, id: TaskId, status: OutputStatus, taint: Option<u32>) {
         self.update(id, |task| {
-            (task.standing, task.seal) = (standing, SealState::Unchecked);
+            (task.status, task.seal) = (status, SealState::Unchecked);
             task.auditors.clear();
         });
         taint.into_iter().for_each(|taint| self.blame_on(id, taint));

@@ -4,11 +4,11 @@
 //! compares the new table with the one that stands now.
 
 use assay_commitment::Root;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_protocol::{Answer, INLINE_PIECES_MAX, Table};
 
 use super::Work;
-use crate::{Output, Phase, SealState, Standing, Task};
+use crate::{Output, OutputStatus, Phase, SealState, Task};
 
 /// An output ready to be installed, and how it differs from the one before.
 pub(super) struct Replacement {
@@ -41,21 +41,18 @@ impl Work<'_> {
                     changed.unwrap_or_default(),
                 )
             }
-            (Table::Deposited(deposit), _) => {
-                let deposit = &deposit.body;
-                let is_long = deposit.pieces > INLINE_PIECES_MAX;
-                check_table(
-                    is_long && (deposit.job, deposit.root) == (self.job.id, root),
-                    deposit.pieces == pieces,
-                )?;
-                let changed = match (earlier, &deposit.changed) {
+            (Table::Stored(ack), _) => {
+                let ack = &ack.body;
+                let is_long = ack.pieces > INLINE_PIECES_MAX;
+                check_table(is_long && (ack.job, ack.root) == (self.job.id, root), ack.pieces == pieces)?;
+                let changed = match (earlier, &ack.changed) {
                     (None, _) => Vec::new(),
                     (Some(earlier), Some((compared, changed))) if *compared == earlier.root => {
                         changed.clone()
                     }
                     (Some(_), _) => return Err(Unfit::Outdated),
                 };
-                (Output { root, table: None, bytes: deposit.bytes }, changed)
+                (Output { root, table: None, bytes: ack.bytes }, changed)
             }
         };
         if output.bytes > self.job.pipeline.stage(id.stage).output_bytes_max {
@@ -70,13 +67,13 @@ impl Work<'_> {
         let (earlier, taint) = (task.output.as_ref().map(|earlier| earlier.root), task.taint);
         let is_same = earlier == Some(output.root);
         // A rejection conserves nothing, so its seal is broken without anybody having to look.
-        let is_broken = stage.cover == Cover::Seal && output.root == Root::REJECTED;
+        let is_broken = stage.proof_method == ProofMethod::Seal && output.root == Root::REJECTED;
         self.job.revision += u64::from(stage.is_kept() && !is_same);
         self.count_commitment(id, earlier.is_some());
         self.update(id, |task| {
             *task = Task {
                 output: Some(output),
-                standing: Standing::Good,
+                status: OutputStatus::Current,
                 seal: if is_broken { SealState::Broken } else { SealState::Unchecked },
                 stored: task.stored && is_same,
                 dissenters: std::mem::take(&mut task.dissenters),

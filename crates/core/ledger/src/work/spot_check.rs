@@ -6,7 +6,7 @@
 //! passes costs only its own few reducers. Like an audit, a pass proves nothing.
 
 use assay_commitment::Root;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 
 use super::Work;
 use crate::{AuditPolicy, Job, Outcome, SpotCheck};
@@ -15,9 +15,9 @@ impl Job {
     /// Whether the task's readers may be told of its output.
     pub fn is_cleared(&self, id: TaskId) -> bool {
         let task = self.task(id);
-        let is_checked =
-            self.audits == AuditPolicy::Weighted && self.pipeline.stage(id.stage).cover == Cover::NextSeal;
-        !is_checked || task.judged || task.spot_check == SpotCheck::Passed
+        let is_checked = self.audits == AuditPolicy::Weighted
+            && self.pipeline.stage(id.stage).proof_method == ProofMethod::NextSeal;
+        !is_checked || task.adjudicated || task.spot_check == SpotCheck::Passed
     }
 
     pub fn awaits_spot_check(&self, id: TaskId) -> bool {

@@ -1,7 +1,7 @@
 //! A notary's run of a task. Nobody votes: whoever signed another root for the same inputs is convicted.
 
 use assay_commitment::Root;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_protocol::Answer;
 
 use super::{Work, replace::Unfit};
@@ -59,10 +59,10 @@ impl Work<'_> {
             self.install(id, replacement);
         }
         // A rejection of unproven inputs may be the producers' fault. It is judged again once they are proven.
-        let judged = truth.body.root != Root::REJECTED;
+        let adjudicated = truth.body.root != Root::REJECTED;
         self.update(id, |task| {
             task.forget_testimony();
-            (task.signers, task.judged) = (honest, judged);
+            (task.signers, task.adjudicated) = (honest, adjudicated);
             task.has_displaced_sealed |= displaces_sealed;
             if failed_its_own {
                 task.spot_check = SpotCheck::NotMade;
@@ -72,7 +72,7 @@ impl Work<'_> {
             }
         });
         self.job.progress.notary_runs += 1;
-        if !judged || self.job.task(id).seal == SealState::Broken {
+        if !adjudicated || self.job.task(id).seal == SealState::Broken {
             self.look_upstream(id, &verdict);
         } else if failed_its_own {
             self.doubt_the_seal(id, verdict.at);
@@ -82,7 +82,7 @@ impl Work<'_> {
 
     fn caught_by(&self, id: TaskId) -> CaughtBy {
         let (task, pipeline) = (self.job.task(id), &self.job.pipeline);
-        let broke_next = pipeline.stage(id.stage).cover == Cover::NextSeal
+        let broke_next = pipeline.stage(id.stage).proof_method == ProofMethod::NextSeal
             && pipeline.consumer_stage(id.stage).is_some_and(|next| self.job.counts(next).broken > 0);
         match task.dissenters.is_empty() {
             false => CaughtBy::Audit,
@@ -106,10 +106,10 @@ impl Work<'_> {
     fn look_upstream(&mut self, id: TaskId, verdict: &Verdict) {
         if !self.job.inputs_proven(id) {
             // Producers with a cover of their own will meet it in time. Those without are named by the diagnosis.
-            let is_uncovered = self.job.pipeline.is_sealed_against_input(id.stage);
-            let Some(blame) = verdict.blame.as_ref().filter(|_| is_uncovered) else { return };
+            let rests_on_this_seal = self.job.pipeline.is_sealed_against_input(id.stage);
+            let Some(blame) = verdict.blame.as_ref().filter(|_| rests_on_this_seal) else { return };
             let is_suspect =
-                |producer: &TaskId| blame.contains(&producer.index) && !self.job.task(*producer).judged;
+                |producer: &TaskId| blame.contains(&producer.index) && !self.job.task(*producer).adjudicated;
             let suspects: Vec<_> = self.job.pipeline.producers(id).filter(is_suspect).collect();
             for &suspect in &suspects {
                 self.update(suspect, |task| task.disputed = true);

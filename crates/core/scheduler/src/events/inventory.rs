@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::NodeId;
 use assay_ledger::{Ledger, Refusal};
-use assay_protocol::{Build, Duty, Holding, Inventory, Ticket, ToRunner};
+use assay_protocol::{AttemptKind, Build, FetchCapability, Holding, Inventory, ToRunner};
 use rand::{Rng, RngExt};
 
 use crate::{
@@ -41,8 +41,9 @@ pub(super) fn take(
         (runner.away_until, runner.leaving) = (None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
-    let tickets = inventory.running.into_iter().map(|ticket| ticket.body);
-    let (prefetches, attempts): (Vec<_>, _) = tickets.partition(|ticket| ticket.duty == Duty::Prefetch);
+    let capabilities = inventory.running.into_iter().map(|capability| capability.body);
+    let (prefetches, attempts): (Vec<_>, _) =
+        capabilities.partition(|capability| capability.kind == AttemptKind::Prefetch);
     prefetch::take_inventory(state, ledger, id, &prefetches);
     take_attempts(state, ledger, id, attempts.into_iter());
 }
@@ -72,24 +73,33 @@ fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: V
     ended.into_iter().for_each(|job| state.send(vec![runner], ToRunner::Forget(job)));
 }
 
-fn take_attempts(state: &mut State, ledger: &Ledger, runner: NodeId, tickets: impl Iterator<Item = Ticket>) {
+fn take_attempts(
+    state: &mut State,
+    ledger: &Ledger,
+    runner: NodeId,
+    capabilities: impl Iterator<Item = FetchCapability>,
+) {
     let mut forgotten = state.attempts_of(runner);
-    for ticket in tickets {
-        let is_open = forgotten.remove(&ticket.attempt) || state.attempts.contains_key(&ticket.attempt);
-        if !is_open && !adopt(state, ledger, runner, &ticket) {
-            state.send(vec![runner], ToRunner::End(ticket.attempt));
+    for capability in capabilities {
+        let is_open =
+            forgotten.remove(&capability.attempt) || state.attempts.contains_key(&capability.attempt);
+        if !is_open && !adopt(state, ledger, runner, &capability) {
+            state.send(vec![runner], ToRunner::End(capability.attempt));
             continue;
         }
-        state.attempts.entry(ticket.attempt).and_modify(|attempt| attempt.ticket_expires = ticket.expires);
-        state.uninformed.insert(ticket.attempt);
-        state.dirty.insert((ticket.job, ticket.task));
+        state
+            .attempts
+            .entry(capability.attempt)
+            .and_modify(|attempt| attempt.capability_expires = capability.expires);
+        state.uninformed.insert(capability.attempt);
+        state.dirty.insert((capability.job, capability.task));
     }
     forgotten.into_iter().for_each(|attempt| attempts::fail(state, ledger, attempt));
 }
 
 /// Takes on an earlier leader's attempt, if it may be.
-fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, ticket: &Ticket) -> bool {
-    let Ticket { job, task, attempt, duty, expires, .. } = *ticket;
+fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, capability: &FetchCapability) -> bool {
+    let FetchCapability { job, task, attempt, kind, expires, .. } = *capability;
     let Some(job) = state.running_job(ledger, job) else { return false };
     // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.
     let has_expired = expires < state.date();
@@ -98,7 +108,7 @@ fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, ticket: &Ticket) ->
     if !state.takeover.adopt(attempt) || has_expired || has_failed {
         return false;
     }
-    attempts::begin(state, job, task, duty, runner, attempt);
+    attempts::begin(state, job, task, kind, runner, attempt);
     if let Some(reading) = state.attempts.get_mut(&attempt).and_then(|attempt| attempt.reading.as_mut()) {
         reading.is_inherited = true;
     }

@@ -2,7 +2,7 @@
 
 use assay_commitment::NodeId;
 use assay_ledger::{Command, Job, Ledger, Outcome};
-use assay_protocol::{AttemptError, AttemptId, Duty, FailureKind};
+use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
 use crate::{
     Outage, Proposal,
@@ -24,7 +24,7 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: Proposal, ou
 fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: Option<Outcome>) {
     let Some(attempt) = state.attempts.get_mut(&id) else { return };
     attempt.is_reported = false;
-    let Attempt { job, task, duty, runner, pool, recomputed, started, .. } = *attempt;
+    let Attempt { job, task, kind, runner, pool, recomputed, started, .. } = *attempt;
     let was_overtaken = ledger.job(job).is_some_and(|job| job.progress.recomputed > recomputed);
     let stale_answers = &mut state.task_mut(job, task).stale_answers;
     match outcome {
@@ -32,7 +32,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).outage = None;
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // An output that is lost again and again ends up on a notary.
-            if duty == Duty::Restore {
+            if kind == AttemptKind::Restore {
                 state.count_failure(job, task, runner);
             }
         }
@@ -65,13 +65,17 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     // A notary may be much faster than any PC, so its time is taken only for want of another.
     let is_typical =
         attempt.pool != Pool::Notary || state.stage(job.id, attempt.task.stage).run_time.get().is_none();
-    if !attempt.duty.runs_kernel() || attempt.duty.is_background(&job.pipeline, attempt.task) || !is_typical {
+    if !attempt.kind.runs_kernel() || attempt.kind.is_background(&job.pipeline, attempt.task) || !is_typical {
         return;
     }
     let since = attempt.fetched.or_else(|| speculation::unhindered_since(state, job, attempt));
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
-    let bytes =
-        job.task(task).output.as_ref().filter(|_| attempt.duty == Duty::Produce).map(|output| output.bytes);
+    let bytes = job
+        .task(task)
+        .output
+        .as_ref()
+        .filter(|_| attempt.kind == AttemptKind::Produce)
+        .map(|output| output.bytes);
     let (started, account, stage) = (attempt.started, attempt.account, state.stage_mut(job.id, task.stage));
     stage.finishers_started.push(account, started);
     stage.run_time.push(account, took);
@@ -86,7 +90,7 @@ pub(super) fn gave_up(
     id: AttemptId,
     error: AttemptError,
 ) {
-    let Some(&Attempt { job, task, duty, pool, started, .. }) = attempts::open(state, runner, id) else {
+    let Some(&Attempt { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
         return;
     };
     if !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
@@ -96,7 +100,7 @@ pub(super) fn gave_up(
     state.avoid(job, task, runner);
     state.end_attempt(id);
     let Some(job) = ledger.running_job(job) else { return };
-    let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, duty, error.kind);
+    let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, kind, error.kind);
     let (now, failures_max, soft) = (state.now, state.notary_failures_max, state.task_mut(job.id, task));
     soft.retry_at = now + retry::delay(soft.retries);
     soft.retries = soft.retries.saturating_add(1);

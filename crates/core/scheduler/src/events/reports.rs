@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commitment::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
-use assay_protocol::{Answer, AttemptId, Duty, Finding, Missing, Progress, Report, Saved, Table};
+use assay_protocol::{Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, Table};
 
 use super::outcomes;
 use crate::{
@@ -21,14 +21,16 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::Answer(answer) => take_answer(state, ledger, runner, answer),
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
-            if let Some(&Attempt { job, task, duty: Duty::Copy, .. }) = attempts::open(state, runner, id) {
+            if let Some(&Attempt { job, task, kind: AttemptKind::Copy, .. }) =
+                attempts::open(state, runner, id)
+            {
                 add_holder(state, ledger, id, root, None);
                 // An output that is handed on again and again ends up on a notary.
                 state.count_failure(job, task, runner);
                 state.end_attempt(id);
             }
         }
-        Report::Saved(Saved { job, piece }) => prefetch::note_saved(state, ledger, job, piece),
+        Report::Saved(StorageAck { job, piece }) => prefetch::note_saved(state, ledger, job, piece),
         Report::Prefetched(id) if prefetch::is_of(state, id, runner) => state.prefetches.complete(id),
         Report::Prefetched(id) => _ = attempts::open(state, runner, id),
         Report::GaveUp { attempt, .. } if prefetch::is_of(state, attempt, runner) => {
@@ -72,19 +74,19 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
 
 fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {
     let (said, id) = (&answer.commitment.body, answer.commitment.body.attempt);
-    let Some(&Attempt { job, task, duty, pool, .. }) = attempts::open(state, runner, id) else { return };
-    if (said.job, said.task) != (job, task) || !duty.runs_kernel() || pool == Pool::Notary {
+    let Some(&Attempt { job, task, kind, pool, .. }) = attempts::open(state, runner, id) else { return };
+    if (said.job, said.task) != (job, task) || !kind.runs_kernel() || pool == Pool::Notary {
         return attempts::fail(state, ledger, id);
     }
     let bytes = match &answer.table {
         Table::Inline(table) => Some(table.bytes()),
-        Table::Deposited(deposit) => Some(deposit.body.bytes),
+        Table::Stored(ack) => Some(ack.body.bytes),
         Table::Omitted => None,
     };
     add_holder(state, ledger, id, said.root, bytes);
     state.task_mut(job, task).last_worker = Some(runner);
     ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
-    propose_outcome(state, id, Command::Answer { answer, duty });
+    propose_outcome(state, id, Command::Answer { answer, kind });
 }
 
 fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {
@@ -93,7 +95,7 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
     };
     match &finding {
         Finding::Ran { answer, .. } => add_holder(state, ledger, id, answer.commitment.body.root, None),
-        Finding::Sealed { root, holds: true, .. } | Finding::Kept { root } => {
+        Finding::Sealed { root, holds: true, .. } | Finding::Persisted { root } => {
             add_holder(state, ledger, id, *root, None)
         }
         _ => {}

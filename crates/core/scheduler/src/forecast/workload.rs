@@ -1,6 +1,6 @@
 //! What a job needs of each resource, and how much of that it has had.
 
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
 use crate::{
@@ -86,14 +86,14 @@ impl Workload {
         };
         match stage.job.pipeline.producer_stage(stage.stage) {
             None => {
-                transfer(&[Resource::NotaryLinks], read, stage.share(stage.job.counts(stage.stage).standing))
+                transfer(&[Resource::NotaryLinks], read, stage.share(stage.job.counts(stage.stage).current))
             }
             Some(producers) => transfer(&[Resource::WorkerUplinks], read, stage.share_fetched(producers)),
         }
-        let to_notaries = match plan.cover {
-            Cover::Seal => written,
+        let to_notaries = match plan.proof_method {
+            ProofMethod::Seal => written,
             // A notary makes its own copy of such an output.
-            Cover::NotaryRun => 0.0,
+            ProofMethod::NotaryRun => 0.0,
             _ if plan.is_kept() => written - forwarded,
             _ => 0.0,
         };
@@ -106,8 +106,8 @@ impl Workload {
         let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
         let all_s =
             f64::from(plan.tasks) * state.stage(job.id, at).shortest_time.unwrap_or_default().as_secs_f64();
-        self.add(Resource::WorkerCores, all_s, stage.share(counts.standing));
-        if let Cover::FullAudit(auditors) = plan.cover {
+        self.add(Resource::WorkerCores, all_s, stage.share(counts.current));
+        if let ProofMethod::FullAudit(auditors) = plan.proof_method {
             self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven));
         }
     }
@@ -134,10 +134,10 @@ impl StageProgress<'_> {
     /// Sizes come from the outputs so far. While there is none, they are the scheduler's own assumption.
     fn bytes(&self, read: f64) -> StageBytes {
         let (counts, tasks) = (self.job.counts(self.stage), self.job.pipeline.stage(self.stage).tasks);
-        let written = match counts.standing {
+        let written = match counts.current {
             0 if self.job.pipeline.producer_stage(self.stage).is_none() => read * GROWTH_ASSUMED as f64,
             0 => read / GROWTH_ASSUMED as f64,
-            standing => counts.bytes as f64 / f64::from(standing) * f64::from(tasks),
+            current => counts.bytes as f64 / f64::from(current) * f64::from(tasks),
         };
         StageBytes { read, written, forwarded: written * self.share_forwarded() }
     }
@@ -174,7 +174,7 @@ impl StageProgress<'_> {
             f64::from(demand.readers) * job.pipeline.reads(TaskId::new(stage, 0)).producers.len() as f64;
         let arrived = if pieces > 0.0 { (1.0 - demand.pieces_lacking as f64 / pieces).max(0.0) } else { 0.0 };
         self.share(
-            f64::from(job.counts(stage).standing) + f64::from(state.stage(job.id, stage).making) * arrived,
+            f64::from(job.counts(stage).current) + f64::from(state.stage(job.id, stage).making) * arrived,
         )
     }
 
@@ -182,10 +182,13 @@ impl StageProgress<'_> {
     fn share_at_notaries(&self) -> f64 {
         let Self { state, job, stage } = *self;
         let (counts, soft) = (job.counts(stage), state.stage(job.id, stage));
-        let finished =
-            if job.pipeline.stage(stage).cover == Cover::Seal { counts.proven } else { counts.stored };
+        let finished = if job.pipeline.stage(stage).proof_method == ProofMethod::Seal {
+            counts.proven
+        } else {
+            counts.stored
+        };
         let being_read =
-            soft.running.saturating_sub(soft.making).min(counts.standing.saturating_sub(finished));
+            soft.running.saturating_sub(soft.making).min(counts.current.saturating_sub(finished));
         let awaited: f64 = soft.demand.active().map(|output| soft.demand.of(output).claimed()).sum();
         self.share(f64::from(finished) + (f64::from(being_read) - awaited).max(0.0))
     }
@@ -196,8 +199,8 @@ impl StageProgress<'_> {
         let Self { state, job, stage } = *self;
         let (plan, is_first) = (job.pipeline.stage(stage), job.pipeline.producer_stage(stage).is_none());
         if is_first
-            || plan.cover == Cover::NotaryRun
-            || job.counts(stage).standing == 0
+            || plan.proof_method == ProofMethod::NotaryRun
+            || job.counts(stage).current == 0
             || job.stage_proven(stage)
         {
             return 0.0;

@@ -4,9 +4,9 @@
 //! timing buy nothing. Nobody hears of a draw before it is logged too.
 
 use assay_commitment::NodeId;
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use super::{estimate, needs, prefetch, shuffle};
@@ -89,7 +89,7 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
 }
 
 fn is_proof(job: &Job, id: TaskId) -> bool {
-    matches!(job.pipeline.stage(id.stage).cover, Cover::FullAudit(1..))
+    matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(1..))
 }
 
 /// Whether the account has workers here, and none of them has the job's version of its program.
@@ -100,21 +100,21 @@ fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
 
 pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> Step {
     let attempt =
-        state.attempts_at(job.id, id).find(|it| it.duty == Duty::Audit && it.account == Some(auditor));
+        state.attempts_at(job.id, id).find(|it| it.kind == AttemptKind::Audit && it.account == Some(auditor));
     if attempt.is_some_and(|it| it.is_reported)
         || state.proposed.contains(&Proposal::EndAudit(job.id, id, auditor))
     {
         return Step::Nothing;
     }
     // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
-    if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, Duty::Audit)) {
+    if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, AttemptKind::Audit)) {
         return Step::End(Silence::Overdue);
     }
     // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
-    if attempt.is_some() || !needs::is_ready(state, job, id, Duty::Audit) {
+    if attempt.is_some() || !needs::is_ready(state, job, id, AttemptKind::Audit) {
         return Step::Nothing;
     }
-    let pool = Pool::of(job, id, Duty::Audit);
+    let pool = Pool::of(job, id, AttemptKind::Audit);
     let workers = state
         .fleet
         .of_account(auditor)
@@ -123,7 +123,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
     let lacks_room =
-        |worker: &Runner| worker.free_disk_bytes() < estimate::cost(state, job, id, Duty::Audit).disk;
+        |worker: &Runner| worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk;
     match workers.min_by_key(|worker| Rank::of(worker, pool)) {
         // An audit that is given up goes to a notary, so one that a seal will make needless is better not begun.
         Some(worker) if lacks_room(worker) && job.is_sealed(id) => Step::End(Silence::Overdue),
@@ -137,7 +137,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
 
 /// Whether a seal will prove the output without waiting for its audits.
 fn is_dispensable(job: &Job, id: TaskId) -> bool {
-    matches!(job.pipeline.stage(id.stage).cover, Cover::NextSeal | Cover::Seal)
+    matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::NextSeal | ProofMethod::Seal)
         && !job.pipeline.has_user_seals()
         && !is_outsized(job, id)
 }
@@ -152,6 +152,6 @@ pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
 pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
     let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);
-    matches!(stage.cover, Cover::NextSeal | Cover::Seal)
+    matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal)
         && job.task(id).output.as_ref().is_some_and(|output| output.bytes > limit)
 }

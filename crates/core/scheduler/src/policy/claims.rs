@@ -3,7 +3,7 @@
 use assay_commitment::Root;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::{Duty, spot_check_pieces};
+use assay_protocol::{AttemptKind, spot_check_pieces};
 
 use crate::{
     params::CLAIMS_MAX,
@@ -33,18 +33,18 @@ pub(crate) fn reading(
     state: &State,
     job: &Job,
     task: TaskId,
-    duty: Duty,
+    kind: AttemptKind,
     runner: &Runner,
 ) -> Option<Reading> {
-    if duty == Duty::Publish || duty.is_background(&job.pipeline, task) {
+    if kind == AttemptKind::Publish || kind.is_background(&job.pipeline, task) {
         return None;
     }
-    let (first, sources, share) = if duty.runs_kernel() {
+    let (first, sources, share) = if kind.runs_kernel() {
         let (first, reads) = (job.pipeline.producers(task).next()?, job.pipeline.reads(task));
         (first, reads.producers, share_of_piece(job, first, reads.piece))
     } else {
         let pieces = job.pipeline.pieces(task);
-        let read = if duty == Duty::SpotCheck { spot_check_pieces(pieces) } else { pieces };
+        let read = if kind == AttemptKind::SpotCheck { spot_check_pieces(pieces) } else { pieces };
         (task, task.index..task.index + 1, f64::from(read) / f64::from(pieces))
     };
     let credence = match state.task(job.id, task).late_attempts {
@@ -56,7 +56,7 @@ pub(crate) fn reading(
     // A worker that cannot read its own copy after all runs late. A notary never does, so it always reports.
     let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
     let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
-    (!is_local).then(|| Reading::new(first.stage, sources, share, duty.runs_kernel(), credence))
+    (!is_local).then(|| Reading::new(first.stage, sources, share, kind.runs_kernel(), credence))
 }
 
 /// The share of a task's output that one piece is. Only short piece tables are in the ledger.

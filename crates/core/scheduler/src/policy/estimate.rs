@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 
 use crate::{
     params::{
@@ -37,7 +37,7 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
 pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     let (task, sizes) = (job.task(id), &state.stage(job.id, id.stage).output_bytes);
     let claimed = task.output.as_ref().map_or(0, |output| output.bytes);
-    if task.judged || task.signers.len() > 1 {
+    if task.adjudicated || task.signers.len() > 1 {
         return claimed;
     }
     let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
@@ -63,15 +63,15 @@ pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool 
 }
 
 /// What an attempt would take of a worker.
-pub(crate) fn cost(state: &State, job: &Job, task: TaskId, duty: Duty) -> Cost {
+pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> Cost {
     // Bounded, so that the costs of a worker's attempts can be added up.
     let [read, written] =
         [input_bytes, output_bytes].map(|bytes| bytes(state, job, task.stage).min(u64::MAX >> 24));
-    match duty {
+    match kind {
         // A kernel that sorts on disk may write its input once more.
-        Duty::Produce | Duty::Restore => Cost { uplink: written, disk: 2 * read + written },
-        Duty::Audit => Cost { uplink: 0, disk: 2 * read + written },
-        Duty::Copy => Cost { uplink: written, disk: written },
+        AttemptKind::Produce | AttemptKind::Restore => Cost { uplink: written, disk: 2 * read + written },
+        AttemptKind::Audit => Cost { uplink: 0, disk: 2 * read + written },
+        AttemptKind::Copy => Cost { uplink: written, disk: written },
         _ => Cost::default(),
     }
 }

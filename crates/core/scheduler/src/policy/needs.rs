@@ -1,8 +1,8 @@
 //! What a task needs, worked out afresh from the ledger and the soft state whenever either changes.
 
-use assay_dataflow::{Cover, TaskId};
-use assay_ledger::{Job, SealState, Standing};
-use assay_protocol::Duty;
+use assay_dataflow::{ProofMethod, TaskId};
+use assay_ledger::{Job, OutputStatus, SealState};
+use assay_protocol::AttemptKind;
 
 use super::audits;
 use crate::{
@@ -10,15 +10,15 @@ use crate::{
     state::{Attempt, Pool, State},
 };
 
-/// The duties that a task is waiting for. Audits are apart, as the ledger says whose they are.
+/// The kinds of attempt that a task is waiting for. Audits are apart, as the ledger says whose they are.
 #[derive(Clone, Copy)]
 pub(crate) struct Needs {
     /// Somebody has to run the task.
-    pub run: Option<Duty>,
+    pub run: Option<AttemptKind>,
     /// A notary has to read its output.
-    read: Option<Duty>,
+    read: Option<AttemptKind>,
     /// Somebody has to take over its output, or the result has to be published.
-    other: Option<Duty>,
+    other: Option<AttemptKind>,
 }
 
 /// Whether an attempt can be started now.
@@ -35,30 +35,33 @@ impl Needs {
     pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
         let read = need_to_read(job, id);
         let (task, soft) = (job.task(id), state.task(job.id, id));
-        let by_worker = |duty| if soft.failures < WORKER_FAILURES_MAX { duty } else { Duty::Judge };
+        let by_worker =
+            |kind| if soft.failures < WORKER_FAILURES_MAX { kind } else { AttemptKind::Adjudicate };
         // The output itself may be why notaries cannot read it. One is replaced long before the job would fail.
-        let is_unreadable = read.is_some() && !task.judged && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
+        let is_unreadable =
+            read.is_some() && !task.adjudicated && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
         let read = read.filter(|_| !is_unreadable);
-        let run = if needs_judging(job, id) || is_unreadable {
-            Some(Duty::Judge)
-        } else if task.standing != Standing::Good {
-            Some(by_worker(Duty::Produce))
+        let run = if needs_adjudication(job, id) || is_unreadable {
+            Some(AttemptKind::Adjudicate)
+        } else if task.status != OutputStatus::Current {
+            Some(by_worker(AttemptKind::Produce))
         } else {
             let lacks_holder =
                 task.is_readable() && task.seal != SealState::Broken && (!soft.is_held || soft.wants_copy);
-            (lacks_holder && (read.is_some() || is_wanted(state, job, id))).then(|| by_worker(Duty::Restore))
+            (lacks_holder && (read.is_some() || is_wanted(state, job, id)))
+                .then(|| by_worker(AttemptKind::Restore))
         };
         let is_last = job.pipeline.consumer_stage(id.stage).is_none() && id.index == 0;
         let is_settled = || job.stages.iter().all(|stage| stage.auditing == 0 && stage.disputed == 0);
         let other = if is_last && job.is_complete() && is_settled() {
-            Some(Duty::Publish)
+            Some(AttemptKind::Publish)
         } else {
-            needs_handing_over(state, job, id).then_some(Duty::Copy)
+            needs_handing_over(state, job, id).then_some(AttemptKind::Copy)
         };
         Self { run, read, other }
     }
 
-    pub fn duties(self) -> impl Iterator<Item = Duty> {
+    pub fn duties(self) -> impl Iterator<Item = AttemptKind> {
         [self.run, self.read, self.other].into_iter().flatten()
     }
 
@@ -67,63 +70,65 @@ impl Needs {
         let task = job.task(attempt.task);
         let is_same_output = attempt.root == task.root();
         attempt.is_reported
-            || match attempt.duty {
+            || match attempt.kind {
                 // A slow worker may still beat those who came after it, the notary included.
-                Duty::Produce => task.standing != Standing::Good,
-                Duty::Restore => is_same_output && self.run.is_some(),
-                Duty::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
-                Duty::Judge => self.run == Some(Duty::Judge),
-                duty => is_same_output && self.duties().any(|needed| needed == duty),
+                AttemptKind::Produce => task.status != OutputStatus::Current,
+                AttemptKind::Restore => is_same_output && self.run.is_some(),
+                AttemptKind::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
+                AttemptKind::Adjudicate => self.run == Some(AttemptKind::Adjudicate),
+                kind => is_same_output && self.duties().any(|needed| needed == kind),
             }
     }
 }
 
-/// Whether to start an attempt at a duty that the task needs.
-pub(crate) fn start(state: &State, job: &Job, id: TaskId, duty: Duty) -> Start {
-    let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.duty == duty && !attempt.is_late);
-    if is_met || !is_ready(state, job, id, duty) {
+/// Whether to start an attempt at a kind of attempt that the task needs.
+pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Start {
+    let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.kind == kind && !attempt.is_late);
+    if is_met || !is_ready(state, job, id, kind) {
         return Start::No;
     }
     // Cheap work resumes at once after a takeover. Work that moves many bytes may be under way on a runner yet to return.
-    let is_costly = duty == Duty::Restore || Pool::of(job, id, duty) == Pool::Gather;
+    let is_costly = kind == AttemptKind::Restore || Pool::of(job, id, kind) == Pool::Gather;
     let must_wait = state.now < state.task(job.id, id).retry_at
         || is_costly && state.is_expecting_runners()
-        || awaits_diagnosis(state, job, id, duty)
-        || awaits_repairs(job, id, duty)
-        || matches!(duty, Duty::SpotCheck | Duty::Seal) && audits::must_come_first(job, id);
+        || awaits_diagnosis(state, job, id, kind)
+        || awaits_repairs(job, id, kind)
+        || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && audits::must_come_first(job, id);
     if must_wait { Start::Later } else { Start::Now }
 }
 
 /// A task behind a shuffle may start before it can fetch everything, so that pieces travel as they are made.
-pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
-    let Some(mappers) = job.pipeline.shuffled_from(id.stage).filter(|_| duty.runs_kernel()) else {
-        return can_fetch(state, job, id, duty);
+pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    let Some(mappers) = job.pipeline.shuffled_from(id.stage).filter(|_| kind.runs_kernel()) else {
+        return can_fetch(state, job, id, kind);
     };
     let mappers = state.stage(job.id, mappers).summary;
     match job.task(id) {
-        task if task.standing == Standing::Uncommitted && duty == Duty::Produce => mappers.is_worth_reading,
-        task if task.seal == SealState::Broken => mappers.all_standing && mappers.is_undisputed,
-        _ => mappers.all_standing,
+        task if task.status == OutputStatus::Uncommitted && kind == AttemptKind::Produce => {
+            mappers.is_worth_reading
+        }
+        task if task.seal == SealState::Broken => mappers.all_current && mappers.is_undisputed,
+        _ => mappers.all_current,
     }
 }
 
 /// Whether everything that such an attempt reads has a holder.
-pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     match job.pipeline.shuffled_from(id.stage) {
-        _ if duty == Duty::Publish => true,
-        _ if !duty.runs_kernel() => state.task(job.id, id).is_held,
+        _ if kind == AttemptKind::Publish => true,
+        _ if !kind.runs_kernel() => state.task(job.id, id).is_held,
         Some(mappers) => state.stage(job.id, mappers).summary.all_available,
         None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
     }
 }
 
 /// First tries wait for a free slot. Repairs do not, as the attempts that fill the fleet may be waiting for them.
-pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
-    match duty {
-        Duty::Produce => job.task(id).output.is_none() && !state.task(job.id, id).was_tried,
-        Duty::Judge => job.pipeline.stage(id.stage).cover == Cover::NotaryRun,
-        Duty::Seal | Duty::Keep | Duty::Copy | Duty::Prefetch => true,
-        Duty::Audit | Duty::Restore | Duty::SpotCheck | Duty::Publish => false,
+pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    match kind {
+        AttemptKind::Produce => job.task(id).output.is_none() && !state.task(job.id, id).was_tried,
+        AttemptKind::Adjudicate => job.pipeline.stage(id.stage).proof_method == ProofMethod::NotaryRun,
+        AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Copy | AttemptKind::Prefetch => true,
+        AttemptKind::Audit | AttemptKind::Restore | AttemptKind::SpotCheck | AttemptKind::Publish => false,
     }
 }
 
@@ -137,57 +142,59 @@ pub(crate) fn is_wanted(state: &State, job: &Job, id: TaskId) -> bool {
 
 /// Whether the output may still be read, and all its holders are about to leave.
 pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
-    let awaits_seal = job.pipeline.stage(id.stage).cover == Cover::Seal && !job.is_sealed(id);
+    let awaits_seal = job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal && !job.is_sealed(id);
     state.task(job.id, id).is_held
         && state.holders(job, id).all(|holder| holder.leaving)
         && (awaits_seal || need_to_read(job, id).is_some() || is_wanted(state, job, id))
 }
 
 /// Broken seals are diagnosed one at a time, and more at once as convictions show the causes to be separate.
-fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, duty: Duty) -> bool {
+fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     let counts = job.counts(id.stage);
     let is_widespread = counts.broken > BROKEN_SEALS_TOLERATED && counts.broken > counts.proven;
     if !is_widespread || job.pipeline.shuffled_from(id.stage).is_none() {
         return false;
     }
-    match duty {
-        Duty::Seal => true,
-        Duty::Judge if job.task(id).seal == SealState::Broken => {
-            state.stage(job.id, id.stage).judging > counts.convictions
+    match kind {
+        AttemptKind::Seal => true,
+        AttemptKind::Adjudicate if job.task(id).seal == SealState::Broken => {
+            state.stage(job.id, id.stage).adjudicating > counts.convictions
         }
         _ => false,
     }
 }
 
 /// Several branches of one lie may meet in a task with several inputs. Redone after each, it would be redone many times.
-fn awaits_repairs(job: &Job, id: TaskId, duty: Duty) -> bool {
-    let is_under_repair = |stage| job.counts(stage).standing < job.counts(stage).committed;
+fn awaits_repairs(job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    let is_under_repair = |stage| job.counts(stage).current < job.counts(stage).committed;
     let earlier = |&stage: &u8| job.pipeline.producer_stage(stage);
-    duty == Duty::Produce
-        && job.task(id).standing == Standing::Stale
+    kind == AttemptKind::Produce
+        && job.task(id).status == OutputStatus::Stale
         && job.pipeline.shuffled_from(id.stage).is_none()
         && job.pipeline.producers(id).nth(1).is_some()
         && std::iter::successors(earlier(&id.stage), earlier).any(is_under_repair)
 }
 
-fn needs_judging(job: &Job, id: TaskId) -> bool {
+fn needs_adjudication(job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
     task.disputed
-        || match job.pipeline.stage(id.stage).cover {
-            _ if task.standing != Standing::Good => false,
-            Cover::Seal => task.seal == SealState::Broken && job.is_anchored(id),
-            Cover::NotaryRun => !task.judged && job.inputs_proven(id),
-            Cover::NextSeal | Cover::FullAudit(_) => task.is_rejection() && job.inputs_proven(id),
+        || match job.pipeline.stage(id.stage).proof_method {
+            _ if task.status != OutputStatus::Current => false,
+            ProofMethod::Seal => task.seal == SealState::Broken && job.is_anchored(id),
+            ProofMethod::NotaryRun => !task.adjudicated && job.inputs_proven(id),
+            ProofMethod::NextSeal | ProofMethod::FullAudit(_) => task.is_rejection() && job.inputs_proven(id),
         }
 }
 
-/// The duty for which a notary has yet to read the task's output.
-pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<Duty> {
+/// The kind of attempt for which a notary has yet to read the task's output.
+pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<AttemptKind> {
     let (task, stage) = (job.task(id), job.pipeline.stage(id.stage));
-    match stage.cover {
+    match stage.proof_method {
         _ if !task.is_readable() => None,
-        Cover::NextSeal => job.awaits_spot_check(id).then_some(Duty::SpotCheck),
-        Cover::Seal => (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(Duty::Seal),
-        _ => (job.pipeline.must_store(id.stage) && !task.stored).then_some(Duty::Keep),
+        ProofMethod::NextSeal => job.awaits_spot_check(id).then_some(AttemptKind::SpotCheck),
+        ProofMethod::Seal => {
+            (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(AttemptKind::Seal)
+        }
+        _ => (job.pipeline.must_store(id.stage) && !task.stored).then_some(AttemptKind::Persist),
     }
 }

@@ -8,7 +8,7 @@
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::{DIAL_BYTES, Duty};
+use assay_protocol::{AttemptKind, DIAL_BYTES};
 
 use super::{estimate, shuffle};
 use crate::{
@@ -34,26 +34,26 @@ struct Search<'a> {
     state: &'a State,
     job: &'a Job,
     task: TaskId,
-    duty: Duty,
+    kind: AttemptKind,
     pool: Pool,
     is_routine: bool,
     cost: Cost,
 }
 
 pub(crate) fn choose(state: &State, job: &Job, pool: Pool, queued: Queued) -> Choice {
-    let Queued { task, duty, is_routine, .. } = queued;
+    let Queued { task, kind, is_routine, .. } = queued;
     if is_routine && pool == Pool::Gather && shuffle::has_enough_reducers(state, job, task.stage) {
         return Choice::Wait;
     }
     let search =
-        Search { state, job, task, duty, pool, is_routine, cost: estimate::cost(state, job, task, duty) };
+        Search { state, job, task, kind, pool, is_routine, cost: estimate::cost(state, job, task, kind) };
     if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
         return Choice::Assign(runner.id());
     }
     let mut here = state.fleet.ranked(job.id, pool);
     if here.len() == 0 || here.any(|runner| search.may_take(runner)) {
         Choice::Wait
-    } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.duty == duty) {
+    } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind) {
         Choice::Escalate
     } else {
         Choice::Skip
@@ -66,11 +66,11 @@ impl<'a> Search<'a> {
     }
 
     fn may_take(&self, runner: &Runner) -> bool {
-        let Self { state, job, task, duty, .. } = *self;
+        let Self { state, job, task, kind, .. } = *self;
         let is_at_it =
-            state.attempts_at(job.id, task).any(|other| (other.runner, other.duty) == (runner.id(), duty));
-        // These duties exist to add a holder.
-        let adds_nothing = matches!(duty, Duty::Restore | Duty::Copy)
+            state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
+        // These kinds of attempt exist to add a holder.
+        let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy)
             && state.holders(job, task).any(|holder| holder.id() == runner.id());
         !is_at_it && !adds_nothing
     }
@@ -86,7 +86,7 @@ impl<'a> Search<'a> {
     /// A runner that has what the attempt reads, because it ran the task before or holds its only source. Or else one
     /// that is connected to the holders.
     fn nearest(&self) -> Option<&'a Runner> {
-        let Self { state, job, task, duty, pool, .. } = *self;
+        let Self { state, job, task, kind, pool, .. } = *self;
         let is_fit = |runner: &Runner, stretch: u32| {
             let is_free = runner.serves(pool) && runner.has_slot(pool, stretch.max(self.stretch()));
             is_free
@@ -100,7 +100,7 @@ impl<'a> Search<'a> {
             let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate;
             if send_s > estimate::compute_s(state, job, task.stage) { STRETCH_FOR_LOCALITY } else { 1 }
         };
-        let last = state.task(job.id, task).last_worker.filter(|_| duty.runs_kernel());
+        let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
         (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
             .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, stretch_at(holder))))
             .or_else(|| self.neighbour().filter(|neighbour| is_fit(neighbour, STRETCH_FOR_GROUP)))
@@ -111,9 +111,9 @@ impl<'a> Search<'a> {
 
     fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a Runner> + use<'a> {
         let mut producers = self.job.pipeline.producers(task);
-        let source = match self.duty {
-            Duty::Seal | Duty::Keep => Some(task),
-            duty if !duty.runs_kernel() || self.job.pipeline.shuffled_from(task.stage).is_some() => None,
+        let source = match self.kind {
+            AttemptKind::Seal | AttemptKind::Persist => Some(task),
+            kind if !kind.runs_kernel() || self.job.pipeline.shuffled_from(task.stage).is_some() => None,
             _ => producers.next().filter(|_| producers.next().is_none()),
         };
         source.map(|source| self.state.holders(self.job, source)).into_iter().flatten()
@@ -121,7 +121,7 @@ impl<'a> Search<'a> {
 
     /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder. That saves a dial.
     fn neighbour(&self) -> Option<&'a Runner> {
-        let Self { state, job, task, duty, .. } = *self;
+        let Self { state, job, task, kind, .. } = *self;
         let tasks = job.pipeline.stage(task.stage).tasks as usize;
         let are_many =
             tasks >= RUNS_FROM_TASKS.max(RUNS_FROM_TASKS_PER_ACCOUNT * state.fleet.answering().len());
@@ -129,7 +129,7 @@ impl<'a> Search<'a> {
             return None;
         }
         let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
-        let attempt = state.attempts_at(job.id, before).find(|attempt| attempt.duty == duty)?;
+        let attempt = state.attempts_at(job.id, before).find(|attempt| attempt.kind == kind)?;
         let holder = |task| self.holders_of_only_source(task).next().map(Runner::id);
         let has_same_holder = holder(task)? == holder(before)?;
         state.fleet.get(attempt.runner).filter(|_| has_same_holder)

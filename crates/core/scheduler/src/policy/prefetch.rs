@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Bound};
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_ledger::{Job, Upload};
-use assay_protocol::{Duty, PrefetchItem, is_shared_attachment};
+use assay_protocol::{AttemptKind, PrefetchItem, is_shared_attachment};
 
 use crate::{
     params::{
@@ -133,7 +133,7 @@ pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
 /// failing that, one that it does not take away from a holder. Hadoop picks a map task for a free node in the same way.
 pub(crate) fn most_local(state: &State, job: &Job, head: Queued, worker: NodeId) -> Queued {
     let is_like_head = |it: &Queued| {
-        it.is_routine && it.duty == Duty::Produce && it.task.stage == job.pipeline.input_stage()
+        it.is_routine && it.kind == AttemptKind::Produce && it.task.stage == job.pipeline.input_stage()
     };
     let input = state.prefetches.inputs.get(&job.id).filter(|it| is_like_head(&head) && !it.parts.is_empty());
     let Some(input) = input else { return head };

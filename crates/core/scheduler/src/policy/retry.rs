@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
-use assay_protocol::{Duty, FailureKind};
+use assay_protocol::{AttemptKind, FailureKind};
 
 use super::estimate;
 use crate::{
@@ -26,7 +26,7 @@ pub(crate) fn is_waited_out(state: &State, attempt: &Attempt, kind: FailureKind)
     };
     match kind {
         _ if attempt.pool == Pool::Notary => true,
-        _ if attempt.duty == Duty::Audit => false,
+        _ if attempt.kind == AttemptKind::Audit => false,
         FailureKind::Unavailable => true,
         // Room will come. A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
         FailureKind::DiskFull => is_disk_crowded(),
@@ -39,10 +39,16 @@ pub(crate) fn delay(retries: u8) -> Duration {
 }
 
 /// Whether a notary may have run out of room because the output that it read is a lie, and far too large.
-pub(crate) fn may_be_padded(state: &State, job: &Job, task: TaskId, duty: Duty, kind: FailureKind) -> bool {
+pub(crate) fn may_be_padded(
+    state: &State,
+    job: &Job,
+    task: TaskId,
+    kind: AttemptKind,
+    failure: FailureKind,
+) -> bool {
     let credible = OUTSIZED_BYTES_MIN.max(estimate::credible_bytes(state, job, task));
-    matches!(kind, FailureKind::DiskFull | FailureKind::OutOfMemory)
-        && !duty.runs_kernel()
+    matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory)
+        && !kind.runs_kernel()
         && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
 }
 

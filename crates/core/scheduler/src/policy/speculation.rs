@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 
 use super::{audits, estimate};
 use crate::{
@@ -41,8 +41,8 @@ fn reluctance(state: &State, job: &Job, stage: u8) -> f64 {
 
 /// If the attempt should get a rival, how long it has been waited for.
 pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Duration> {
-    let is_awaited = !attempt.duty.is_background(&job.pipeline, attempt.task)
-        || attempt.duty == Duty::Copy
+    let is_awaited = !attempt.kind.is_background(&job.pipeline, attempt.task)
+        || attempt.kind == AttemptKind::Copy
         || audits::is_outsized(job, attempt.task);
     if attempt.is_late || attempt.is_reported || attempt.pool == Pool::Notary || !is_awaited {
         return None;
@@ -64,7 +64,7 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Du
 /// one of MapReduce's backup tasks (Dean and Ghemawat 2004). The bytes that it fetches still count in full.
 fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
-    let unfinished = tasks - job.counts(stage).standing;
+    let unfinished = tasks - job.counts(stage).current;
     if unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
         return 0.0;
     }

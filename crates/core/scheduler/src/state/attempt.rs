@@ -1,11 +1,11 @@
-//! One runner's try at one duty.
+//! One runner's try at one kind of attempt.
 
 use std::time::Duration;
 
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, UnixTime};
-use assay_protocol::{AttemptId, Duty};
+use assay_protocol::{AttemptId, AttemptKind};
 
 use super::{Pool, Reading};
 
@@ -13,19 +13,19 @@ pub(crate) struct Attempt {
     pub id: AttemptId,
     pub job: JobId,
     pub task: TaskId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
     pub pool: Pool,
     pub runner: NodeId,
     /// `None` for a notary.
     pub account: Option<AccountId>,
-    /// The task's standing output when the attempt began.
+    /// The task's current output when the attempt began.
     pub root: Option<Root>,
     /// How many of the job's outputs had been replaced by then.
     pub recomputed: u64,
     pub started: Duration,
     /// Since when it has had all its inputs, by its own word. It says how long tasks compute, and buys the attempt nothing.
     pub fetched: Option<Duration>,
-    pub ticket_expires: UnixTime,
+    pub capability_expires: UnixTime,
     pub cost: Cost,
     /// What it lacks of other runners' outputs. `None` if it reads none, or if what it says is not to count.
     pub reading: Option<Reading>,
@@ -53,6 +53,6 @@ pub(crate) struct Cost {
 impl Attempt {
     /// Whether a worker is counted on to make the task's output by it.
     pub fn is_making(&self) -> bool {
-        matches!(self.duty, Duty::Produce | Duty::Restore) && !self.is_late
+        matches!(self.kind, AttemptKind::Produce | AttemptKind::Restore) && !self.is_late
     }
 }

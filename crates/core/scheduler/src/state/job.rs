@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duratio
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, Duty, Source};
+use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
     Attempt, Demand, POOLS, Party, Pool,
@@ -79,7 +79,7 @@ pub(crate) struct Queued {
     /// For a notary's first read of an output, its place in the [`ReadOrder`]. Zero for everything else.
     tag: Duration,
     pub task: TaskId,
-    pub duty: Duty,
+    pub kind: AttemptKind,
 }
 
 impl Queued {
@@ -100,7 +100,7 @@ pub(crate) struct StageState {
     /// Attempts of every kind; those counted on to make an output; and notaries' own runs.
     pub running: u32,
     pub making: u32,
-    pub judging: u32,
+    pub adjudicating: u32,
     /// How many of its attempts and outputs have been redone for slowness.
     pub speculated: u32,
     /// How long its workers' attempts have taken, once they had what they read from other workers.
@@ -142,7 +142,7 @@ pub(crate) struct Traffic {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct StageSummary {
     pub is_worth_reading: bool,
-    pub all_standing: bool,
+    pub all_current: bool,
     pub all_available: bool,
     pub all_proven: bool,
     pub is_undisputed: bool,
@@ -228,15 +228,15 @@ impl JobState {
         &mut self.stage_mut(task.stage).tasks[task.index as usize]
     }
 
-    pub fn enqueue(&mut self, pool: Pool, task: TaskId, duty: Duty, is_routine: bool) {
-        let tag = self.task(task).read_tag.filter(|_| is_ordered_read(duty)).unwrap_or_default();
-        let queued = Queued { is_routine, stage: task.stage, tag, task, duty };
+    pub fn enqueue(&mut self, pool: Pool, task: TaskId, kind: AttemptKind, is_routine: bool) {
+        let tag = self.task(task).read_tag.filter(|_| is_ordered_read(kind)).unwrap_or_default();
+        let queued = Queued { is_routine, stage: task.stage, tag, task, kind };
         let is_new = self.queues[pool as usize].insert(queued);
-        self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && duty == Duty::Produce);
+        self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && kind == AttemptKind::Produce);
     }
 
     pub fn dequeue(&mut self, pool: Pool, queued: Queued) {
-        let was_first_try = queued.is_routine && queued.duty == Duty::Produce;
+        let was_first_try = queued.is_routine && queued.kind == AttemptKind::Produce;
         let was_there = self.queues[pool as usize].remove(&queued);
         let stage = self.stage_mut(queued.task.stage);
         stage.queued -= u32::from(was_there && was_first_try);
@@ -267,6 +267,6 @@ impl JobState {
         let stage = self.stage_mut(attempt.task.stage);
         add(&mut stage.running, true);
         add(&mut stage.making, attempt.is_making());
-        add(&mut stage.judging, attempt.duty == Duty::Judge);
+        add(&mut stage.adjudicating, attempt.kind == AttemptKind::Adjudicate);
     }
 }

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 
 use crate::params::READ_TURN;
 
@@ -38,9 +38,9 @@ impl ReadOrder {
     }
 }
 
-/// Whether the duty is a notary's routine read of a whole output.
-pub(crate) fn is_ordered_read(duty: Duty) -> bool {
-    matches!(duty, Duty::Seal | Duty::Keep)
+/// Whether the kind of attempt is a notary's routine read of a whole output.
+pub(crate) fn is_ordered_read(kind: AttemptKind) -> bool {
+    matches!(kind, AttemptKind::Seal | AttemptKind::Persist)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, Build, Duty, Peer};
+use assay_protocol::{AttemptId, AttemptKind, Build, Peer};
 
 use super::{attempt::Cost, meter::RateMeter};
 use crate::params::{
@@ -30,14 +30,16 @@ pub(crate) enum Pool {
 pub(crate) const POOLS: [Pool; 3] = [Pool::Narrow, Pool::Gather, Pool::Notary];
 
 impl Pool {
-    pub fn of(job: &Job, task: TaskId, duty: Duty) -> Self {
-        match duty {
-            Duty::Produce | Duty::Audit | Duty::Restore
+    pub fn of(job: &Job, task: TaskId, kind: AttemptKind) -> Self {
+        match kind {
+            AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore
                 if job.pipeline.shuffled_from(task.stage).is_some() =>
             {
                 Self::Gather
             }
-            Duty::Produce | Duty::Audit | Duty::Restore | Duty::Copy => Self::Narrow,
+            AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore | AttemptKind::Copy => {
+                Self::Narrow
+            }
             _ => Self::Notary,
         }
     }

@@ -37,7 +37,7 @@ impl Takeover {
         }
     }
 
-    /// Whether an attempt that is not open may be adopted. A ticket is good for one try, so one that this leader
+    /// Whether an attempt that is not open may be adopted. A fetch capability is good for one try, so one that this leader
     /// issued, or has adopted before, is spent.
     pub fn adopt(&mut self, attempt: AttemptId) -> bool {
         attempt < self.first_attempt && self.adopted.insert(attempt)

@@ -8,15 +8,15 @@ use std::{collections::BTreeSet, sync::Arc};
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{Duty, Source, ToRunner};
+use assay_protocol::{AttemptKind, Source, ToRunner};
 
 use crate::{params::UPDATE_GAP_PER_READER, policy::sources, state::State};
 
 /// All that an attempt reads, as far as it is known.
-pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, duty: Duty) -> Arc<Vec<Source>> {
+pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) -> Arc<Vec<Source>> {
     let producers = match job.pipeline.producer_stage(id.stage) {
-        _ if duty == Duty::Publish => return Arc::default(),
-        _ if !duty.runs_kernel() => return Arc::new(sources::output(state, job, id).into_iter().collect()),
+        _ if kind == AttemptKind::Publish => return Arc::default(),
+        _ if !kind.runs_kernel() => return Arc::new(sources::output(state, job, id).into_iter().collect()),
         None => return Arc::new(sources::parts(state, job, id)),
         Some(producers) => producers,
     };
@@ -54,14 +54,14 @@ fn changed_in_stage(state: &mut State, job: &Job, stage: u8) {
     }
     for id in changed {
         let mut to = if reducers.is_some() { BTreeSet::new() } else { runners_of_consumers(state, job, id) };
-        to.extend(state.attempts_at(job.id, id).filter(|it| !it.duty.runs_kernel()).map(|it| it.runner));
+        to.extend(state.attempts_at(job.id, id).filter(|it| !it.kind.runs_kernel()).map(|it| it.runner));
         update(state, job, &[id], to);
     }
 }
 
 fn runners_of_consumers(state: &State, job: &Job, id: TaskId) -> BTreeSet<NodeId> {
     let attempts = job.pipeline.consumers(id).flat_map(|reader| state.attempts_at(job.id, reader));
-    attempts.filter(|it| it.duty.runs_kernel() && !it.is_reported).map(|it| it.runner).collect()
+    attempts.filter(|it| it.kind.runs_kernel() && !it.is_reported).map(|it| it.runner).collect()
 }
 
 fn update(state: &mut State, job: &Job, about: &[TaskId], to: BTreeSet<NodeId>) {
@@ -79,14 +79,14 @@ pub(super) fn to_returned_attempts(state: &mut State, ledger: &Ledger) {
     let mut updates: Vec<(Vec<NodeId>, _, _, _)> = Vec::new();
     let uninformed = std::mem::take(&mut state.uninformed);
     let attempts = uninformed.iter().filter_map(|id| state.attempts.get(id));
-    let mut readers: Vec<_> = attempts.map(|it| (it.job, it.pool, it.task, it.duty, it.runner)).collect();
+    let mut readers: Vec<_> = attempts.map(|it| (it.job, it.pool, it.task, it.kind, it.runner)).collect();
     readers.sort();
-    for (job, _, task, duty, runner) in readers {
+    for (job, _, task, kind, runner) in readers {
         let Some(job) = ledger.running_job(job) else { continue };
         let stage =
-            if duty.runs_kernel() { job.pipeline.producer_stage(task.stage) } else { Some(task.stage) };
+            if kind.runs_kernel() { job.pipeline.producer_stage(task.stage) } else { Some(task.stage) };
         let Some(stage) = stage else { continue };
-        let sources = sources_for(state, job, task, duty);
+        let sources = sources_for(state, job, task, kind);
         match updates.last_mut() {
             Some((to, _, _, last)) if Arc::ptr_eq(last, &sources) => to.push(runner),
             _ => updates.push((vec![runner], job.id, stage, sources)),

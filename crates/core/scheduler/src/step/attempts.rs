@@ -3,7 +3,7 @@
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{AccountId, Command, Job, Ledger, SealState, Silence};
-use assay_protocol::{Assignment, AttemptId, Duty, Ticket, ToRunner};
+use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunner};
 
 use super::announce;
 use crate::{
@@ -40,7 +40,7 @@ pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
 /// Deals with the head of a queue. Returns false if there is none, or it has to wait for capacity.
 fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
     let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
-    let Queued { task, duty, .. } = queued;
+    let Queued { task, kind, .. } = queued;
     let choice = match start(state, job, queued) {
         Start::Now => Some(placement::choose(state, job, pool, queued)),
         Start::Later => Some(Choice::Skip),
@@ -53,7 +53,7 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
             if local != queued && start(state, job, local) == Start::Now {
                 queued = local;
             }
-            assign(state, job, queued.task, duty, runner);
+            assign(state, job, queued.task, kind, runner);
             state.takeover.assignments += u64::from(pool != Pool::Notary);
         }
         Some(Choice::Escalate) => {
@@ -68,30 +68,30 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
 }
 
 /// A queue is not kept up to date, so each entry is checked again when its turn comes.
-fn start(state: &State, job: &Job, Queued { task, duty, .. }: Queued) -> Start {
-    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == duty);
-    if is_needed { needs::start(state, job, task, duty) } else { Start::No }
+fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Start {
+    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == kind);
+    if is_needed { needs::start(state, job, task, kind) } else { Start::No }
 }
 
-pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to: NodeId) {
+pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) {
     debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.build.runs(&job.pipeline.program)));
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
-    begin(state, job, task, duty, to, attempt);
+    begin(state, job, task, kind, to, attempt);
     let logged = job.task(task);
     // An auditor must not learn the root that it is checking.
-    let may_replace = matches!(duty, Duty::Produce | Duty::Judge);
+    let may_replace = matches!(kind, AttemptKind::Produce | AttemptKind::Adjudicate);
     let assignment = Assignment {
         job: job.id,
         task,
         attempt,
-        duty,
+        kind,
         pipeline: job.pipeline.clone(),
-        sources: announce::sources_for(state, job, task, duty),
+        sources: announce::sources_for(state, job, task, kind),
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
-        diagnose: duty == Duty::Judge && logged.seal == SealState::Broken,
-        is_judged: logged.judged,
+        diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
+        is_adjudicated: logged.adjudicated,
         attachment_holders: sources::attachments(state, job, task, to),
     };
     let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
@@ -102,23 +102,30 @@ pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, duty: Duty, to:
 }
 
 /// Records an attempt of a runner that is here: a new one, or one that it brings from an earlier leader.
-pub(crate) fn begin(state: &mut State, job: &Job, task: TaskId, duty: Duty, runner: NodeId, id: AttemptId) {
+pub(crate) fn begin(
+    state: &mut State,
+    job: &Job,
+    task: TaskId,
+    kind: AttemptKind,
+    runner: NodeId,
+    id: AttemptId,
+) {
     let on = state.fleet.get(runner).expect("only a runner that is here has attempts");
     let attempt = Attempt {
         id,
         job: job.id,
         task,
-        duty,
-        pool: Pool::of(job, task, duty),
+        kind,
+        pool: Pool::of(job, task, kind),
         runner,
         account: on.account,
         root: job.task(task).root(),
         recomputed: job.progress.recomputed,
         started: state.now,
         fetched: None,
-        ticket_expires: state.date() + Ticket::LIFETIME_SECONDS,
-        cost: estimate::cost(state, job, task, duty),
-        reading: claims::reading(state, job, task, duty, on),
+        capability_expires: state.date() + FetchCapability::LIFETIME_SECONDS,
+        cost: estimate::cost(state, job, task, kind),
+        reading: claims::reading(state, job, task, kind, on),
         reads_from_workers: true,
         has_waited_for_repair: false,
         overtaken_at: None,
@@ -163,8 +170,8 @@ pub(crate) fn recall(state: &mut State, ledger: &Ledger, runner: NodeId) {
 fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Silence) {
     let Some(attempt) = state.attempts.get(&id).filter(|attempt| !attempt.is_reported) else { return };
     let Attempt { task, runner, started, is_late, .. } = *attempt;
-    match (ledger.running_job(attempt.job), attempt.account, attempt.duty) {
-        (Some(job), Some(account), Duty::Audit) => end_audit(state, job, task, account, silence),
+    match (ledger.running_job(attempt.job), attempt.account, attempt.kind) {
+        (Some(job), Some(account), AttemptKind::Audit) => end_audit(state, job, task, account, silence),
         (Some(job), Some(_), _) if !is_late => state.count_failure(job.id, task, runner),
         _ => {}
     }

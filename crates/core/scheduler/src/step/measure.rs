@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 
 use crate::{
     params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
@@ -195,7 +195,11 @@ fn summarize_uplinks(state: &State) -> Uplinks {
         *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
     };
     let is_copying = |worker: &Runner| {
-        worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.duty == Duty::Restore && !it.is_late)
+        worker
+            .attempts
+            .iter()
+            .map(|id| &state.attempts[id])
+            .any(|it| it.kind == AttemptKind::Restore && !it.is_late)
     };
     let load_s = |worker: &Runner| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger, Upload};
-use assay_protocol::{AttemptId, Grant, Prefetch, PrefetchItem, Ticket, ToRunner};
+use assay_protocol::{AttemptId, FetchCapability, Grant, Prefetch, PrefetchItem, ToRunner};
 
 use crate::{
     Effect,
@@ -15,7 +15,8 @@ use crate::{
 };
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
-    let has_expired = |lease: &Lease| (state.now - lease.started).as_secs() > Ticket::LIFETIME_SECONDS;
+    let has_expired =
+        |lease: &Lease| (state.now - lease.started).as_secs() > FetchCapability::LIFETIME_SECONDS;
     let expired = state.prefetches.under_way().filter(|(_, lease)| has_expired(lease));
     expired.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| fail(state, id));
 
@@ -110,34 +111,39 @@ pub(crate) fn is_of(state: &State, id: AttemptId, worker: NodeId) -> bool {
     state.prefetches.get(id).is_some_and(|lease| lease.worker == worker)
 }
 
-/// Compares the prefetches in a worker's inventory with those on record. It takes on an earlier leader's, whose tickets
+/// Compares the prefetches in a worker's inventory with those on record. It takes on an earlier leader's, whose fetch capabilities
 /// prove that they were ordered. Whether each is complete follows in a report.
-pub(crate) fn take_inventory(state: &mut State, ledger: &Ledger, worker: NodeId, tickets: &[Ticket]) {
+pub(crate) fn take_inventory(
+    state: &mut State,
+    ledger: &Ledger,
+    worker: NodeId,
+    capabilities: &[FetchCapability],
+) {
     let recorded: Vec<_> = state.prefetches.of_worker(worker).map(|(id, _)| id).collect();
-    let is_lost = |id: &AttemptId| tickets.iter().all(|ticket| ticket.attempt != *id);
+    let is_lost = |id: &AttemptId| capabilities.iter().all(|capability| capability.attempt != *id);
     recorded.iter().copied().filter(is_lost).for_each(|id| fail(state, id));
-    for ticket in tickets.iter().filter(|ticket| !recorded.contains(&ticket.attempt)) {
-        if adopt(state, ledger, worker, ticket).is_none() {
-            state.send(vec![worker], ToRunner::End(ticket.attempt));
+    for capability in capabilities.iter().filter(|capability| !recorded.contains(&capability.attempt)) {
+        if adopt(state, ledger, worker, capability).is_none() {
+            state.send(vec![worker], ToRunner::End(capability.attempt));
         }
     }
 }
 
-fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, ticket: &Ticket) -> Option<()> {
-    let (Grant::Prefetch(item), running) = (&ticket.grant, ledger.running_job(ticket.job)) else {
+fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, capability: &FetchCapability) -> Option<()> {
+    let (Grant::Prefetch(item), running) = (&capability.grant, ledger.running_job(capability.job)) else {
         return None;
     };
     let pipeline =
-        running.map(|job| &job.pipeline).or(ledger.upload(ticket.job).map(|upload| &upload.draft))?;
+        running.map(|job| &job.pipeline).or(ledger.upload(capability.job).map(|upload| &upload.draft))?;
     let has_room = state.prefetches.of_worker(worker).count() < PREFETCHES_PER_WORKER;
-    (has_room && state.takeover.adopt(ticket.attempt)).then_some(())?;
+    (has_room && state.takeover.adopt(capability.attempt)).then_some(())?;
     let bytes = match item {
         PrefetchItem::Part(part) => part.bytes,
         PrefetchItem::Attachments => prefetch::total_bytes(&prefetch::shared_attachments(pipeline)),
     };
-    let lease = Lease { job: ticket.job, item: *item, bytes, worker, source: None, started: state.now };
-    state.prefetches.begin(ticket.attempt, lease);
-    let input = state.prefetches.input_mut(ticket.job, state.now);
+    let lease = Lease { job: capability.job, item: *item, bytes, worker, source: None, started: state.now };
+    state.prefetches.begin(capability.attempt, lease);
+    let input = state.prefetches.input_mut(capability.job, state.now);
     // The accounts' turns go on from about where the earlier leader left them.
     input.next_account += 1;
     running.into_iter().for_each(|job| input.learn_readers(job));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, SealState};
-use assay_protocol::Duty;
+use assay_protocol::AttemptKind;
 use rand::Rng;
 
 use super::attempts;
@@ -52,12 +52,12 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     set_wants_inputs(state, job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());
     draw_auditors(state, rng, ledger, job, id);
     pursue_audits(state, job, id);
-    for duty in needs.duties() {
-        match needs::start(state, job, id, duty) {
+    for kind in needs.duties() {
+        match needs::start(state, job, id, kind) {
             Start::Now => {
-                let is_routine = needs::is_routine(state, job, id, duty);
-                tag_read(state, job, id, duty);
-                state.job_mut(job.id).enqueue(Pool::of(job, id, duty), id, duty, is_routine);
+                let is_routine = needs::is_routine(state, job, id, kind);
+                tag_read(state, job, id, kind);
+                state.job_mut(job.id).enqueue(Pool::of(job, id, kind), id, kind, is_routine);
             }
             Start::Later => _ = state.parked.insert((job.id, id)),
             Start::No => {}
@@ -66,8 +66,8 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
 }
 
 /// Gives an output that a notary is to read its place in the stage's order, unless it has one.
-fn tag_read(state: &mut State, job: &Job, id: TaskId, duty: Duty) {
-    if !is_ordered_read(duty) || state.task(job.id, id).read_tag.is_some() {
+fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
+    if !is_ordered_read(kind) || state.task(job.id, id).read_tag.is_some() {
         return;
     }
     let first = state.holders(job, id).next().map(|holder| (holder.id(), holder.uplink.rate));
@@ -129,7 +129,7 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
         count = count.max(audits::sample(state, rng, job, id, newcomer.is_some()));
         newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
     }
-    let root = task.root().expect("only a standing output is owed a draw");
+    let root = task.root().expect("only a current output is owed a draw");
     let auditors = audits::draw(state, rng, job, id, count);
     state.propose_once(proposal, Command::Draw { job: job.id, task: id, root, auditors });
 }
@@ -148,7 +148,7 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
                 state.parked.insert((job.id, id));
                 continue;
             }
-            Step::Assign(worker) => attempts::assign(state, job, id, Duty::Audit, worker),
+            Step::Assign(worker) => attempts::assign(state, job, id, AttemptKind::Audit, worker),
             Step::End(why) => attempts::end_audit(state, job, id, auditor, why),
         }
         state.task_mut(job.id, id).auditor_due = None;
@@ -164,7 +164,7 @@ fn review_shuffles(state: &mut State, job: &Job) {
         soft.all_committed = soft.all_committed.or((counts.committed == stage.tasks).then_some(now));
         let summary = StageSummary {
             is_worth_reading: is_worth_reading || soft.summary.is_worth_reading,
-            all_standing: counts.standing == stage.tasks,
+            all_current: counts.current == stage.tasks,
             all_available: soft.available == stage.tasks,
             all_proven: counts.proven == stage.tasks,
             is_undisputed: counts.disputed == 0,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{AttemptId, Duty, Ticket, ToRunner};
+use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
 use super::{attempts, measure, presence};
 use crate::{
@@ -101,7 +101,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     // A notary that gets nowhere may be the one that is cut off, so another tries, and measures the holders afresh.
     let is_starved = |it: &&Attempt| {
         it.pool == Pool::Notary
-            && !it.duty.runs_kernel()
+            && !it.kind.runs_kernel()
             && it.reading.as_ref().is_some_and(Reading::is_getting_nowhere)
     };
     for (attempt, notary) in
@@ -119,23 +119,23 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
 fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let Some(job) = ledger.running_job(attempt.job) else { return };
-    let Attempt { task, duty, runner, ticket_expires, .. } = *attempt;
+    let Attempt { task, kind, runner, capability_expires, .. } = *attempt;
     let has_waited_for_repair = attempt.has_waited_for_repair
         || speculation::unhindered_since(state, job, attempt).is_some()
-            && !needs::can_fetch(state, job, task, duty);
+            && !needs::can_fetch(state, job, task, kind);
     let overtaken_at =
         attempt.overtaken_at.or_else(|| speculation::is_overtaken(state, attempt).then_some(state.now));
     state.attempts.entry(id).and_modify(|attempt| {
         (attempt.has_waited_for_repair, attempt.overtaken_at) = (has_waited_for_repair, overtaken_at);
     });
-    if ticket_expires < state.date() + Ticket::LIFETIME_SECONDS * 2 / 3 {
-        let ticket = Ticket::new(&job.pipeline, (job.id, task), id, duty, runner, state.date());
-        state.attempts.entry(id).and_modify(|attempt| attempt.ticket_expires = ticket.expires);
-        state.effects.push(Effect::Renew(ticket));
+    if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
+        let capability = FetchCapability::new(&job.pipeline, (job.id, task), id, kind, runner, state.date());
+        state.attempts.entry(id).and_modify(|attempt| attempt.capability_expires = capability.expires);
+        state.effects.push(Effect::Renew(capability));
     }
     let Some(waited) = speculation::lateness(state, job, &state.attempts[&id]) else { return };
     state.stage_mut(job.id, task.stage).speculated += 1;
-    if duty == Duty::Audit {
+    if kind == AttemptKind::Audit {
         // An auditor can have no rival, because only the ledger's draw may name one.
         return attempts::break_off(state, ledger, id);
     }

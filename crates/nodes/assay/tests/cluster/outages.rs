@@ -103,7 +103,7 @@ fn an_upload_outlasts_the_loss_of_every_notary() {
         Ok((Metrics::scrape(&url)?.get("assay_notary_input_bytes_total")? > 0.0).then_some(()))
     })
     .unwrap();
-    // The metric rises just before the slip is sent.
+    // The metric rises just before the storage acknowledgement is sent.
     std::thread::sleep(Duration::from_secs(1));
     cluster.kill("notary-0");
     pipe.write_all(rest).unwrap();

@@ -58,7 +58,7 @@ fn deleting_frees_every_copy_even_on_an_old_disk_and_is_no_loss_and_spares_a_twi
     reads.expect_result(&cluster, twin);
     fetch(&cluster, job);
     await_healthy_store(&cluster);
-    let pass = block_on(cluster.client().download_pass(job)).unwrap();
+    let capability = block_on(cluster.client().download_capability(job)).unwrap();
     let listing = block_on(cluster.client().receipt(job)).unwrap().receipt.listing;
 
     let backup = cluster.dir().join("backup");
@@ -87,7 +87,9 @@ fn deleting_frees_every_copy_even_on_an_old_disk_and_is_no_loss_and_spares_a_twi
 
     // A download that began before the deletion.
     let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
-    let request = http.get(format!("{}{}", pass.notaries[0], file_path(job, listing))).bearer_auth(pass.pass);
+    let request = http
+        .get(format!("{}{}", capability.notaries[0], file_path(job, listing)))
+        .bearer_auth(capability.capability);
     let told = block_on(async { request.send().await?.text().await }).unwrap();
     assert!(told.contains("was deleted"), "{told}");
 

@@ -3,7 +3,7 @@
 use std::{num::NonZero, path::PathBuf, thread};
 
 use anyhow::bail;
-use assay_dataflow::{Cover, Risk};
+use assay_dataflow::{ProofMethod, Risk};
 use assay_sandbox::{Sandbox, StageReport, UserPipeline};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -125,7 +125,8 @@ impl Terms {
 
 /// What proof will cost, said before anything is uploaded. `accounts` are online now.
 pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
-    let audited = user.draft.stages.iter().filter(|stage| matches!(stage.cover, Cover::FullAudit(_)));
+    let audited =
+        user.draft.stages.iter().filter(|stage| matches!(stage.proof_method, ProofMethod::FullAudit(_)));
     let audited: u64 = audited.map(|stage| u64::from(stage.tasks)).sum();
     let by_seal = format!(
         "{} sealed tasks will cost one run each, and a few random audits. They are right even if every worker lies, \

@@ -19,7 +19,7 @@ use tokio_util::{
     io::StreamReader,
 };
 
-use super::{Slip, Uploader};
+use super::{SignedAck, Uploader};
 use crate::{
     error::{Error, Miss, send},
     input::warn,
@@ -29,7 +29,7 @@ use crate::{
 /// The last line of an import describes every file.
 const NEWS_BYTES_MAX: usize = 64 << 20;
 
-type Saved = (Vec<Slip>, Vec<InputSummary>);
+type Saved = (Vec<SignedAck>, Vec<InputSummary>);
 
 impl Uploader {
     /// The size of objects in a bucket.
@@ -63,17 +63,17 @@ impl Uploader {
 
         // Shares fit together only if every notary saw the same objects.
         let changed = "the objects in the bucket changed while they were imported";
-        let (mut slips, mut files) = shares.next().expect("there is a share");
-        for (more_slips, more_of_files) in shares {
+        let (mut acks, mut files) = shares.next().expect("there is a share");
+        for (more_acks, more_of_files) in shares {
             ensure!(
                 files.iter().map(|file| &file.name).eq(more_of_files.iter().map(|file| &file.name)),
                 changed
             );
             files.iter_mut().zip(&more_of_files).for_each(|(file, more)| file.add(more));
-            slips.extend(more_slips);
+            acks.extend(more_acks);
         }
         ensure!(measured == Some(files.iter().map(|file| file.bytes).sum()), changed);
-        Ok((slips, files))
+        Ok((acks, files))
     }
 
     async fn import_share(
@@ -91,7 +91,7 @@ impl Uploader {
     }
 
     async fn follow(&self, notary: Notary, import: &Import, shown_bytes: &mut u64) -> Result<Saved, Miss> {
-        let (mut news, mut slips) = (self.start_import(notary, import).await?, BTreeMap::new());
+        let (mut news, mut acks) = (self.start_import(notary, import).await?, BTreeMap::new());
         loop {
             match next_news(&mut news).await? {
                 Imported::Warning(warning) => warn(&self.progress, &warning),
@@ -99,11 +99,11 @@ impl Uploader {
                     self.progress.inc(read_bytes.saturating_sub(*shown_bytes));
                     *shown_bytes = read_bytes;
                 }
-                Imported::Part(place, slip) => {
+                Imported::Part(place, ack) => {
                     self.has_begun.store(true, Relaxed);
-                    slips.insert(place, slip);
+                    acks.insert(place, ack);
                 }
-                Imported::Done(inputs) => return Ok((slips.into_values().collect(), inputs)),
+                Imported::Done(inputs) => return Ok((acks.into_values().collect(), inputs)),
                 Imported::Failed { error, retry } => {
                     let cause = if retry { Cause::Unavailable } else { Cause::Invalid };
                     return Err(Miss::Problem(cause.because(error)));

@@ -13,11 +13,13 @@ use assay_api::{
 };
 use assay_client::{Client, Plan, Sample, Settings};
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ResultFile, Stage, TaskId};
+use assay_dataflow::{
+    Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Stage, TaskId,
+};
 use assay_program::{
     Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink, in_order,
 };
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use axum::{
     Json, Router,
     body::Bytes,
@@ -56,19 +58,19 @@ pub struct Record {
     pub submissions: Vec<Submission>,
     pub abandoned: bool,
     /// Passes with a lower number have expired.
-    pub pass: u32,
+    pub capability: u32,
     /// The first pass expires as soon as it is issued.
-    pub short_pass: bool,
+    pub short_capability: bool,
     notaries: Vec<String>,
 }
 
 impl Record {
     fn admission(&mut self) -> Admission {
-        let pass = self.pass.to_string();
-        self.pass += u32::from(std::mem::take(&mut self.short_pass));
+        let capability = self.capability.to_string();
+        self.capability += u32::from(std::mem::take(&mut self.short_capability));
         let notary_ids =
             (0..self.notaries.len()).map(|at| assay_commitment::NodeId::from_bytes([at as u8; 32]));
-        Admission { notaries: self.notaries.clone(), notary_ids: notary_ids.collect(), pass }
+        Admission { notaries: self.notaries.clone(), notary_ids: notary_ids.collect(), capability }
     }
 }
 
@@ -107,7 +109,7 @@ async fn serve(router: Router) -> String {
 fn coordinator(record: Shared) -> Router {
     let open = async |State(record): State<Shared>, Json(new): Json<NewUpload>| {
         let mut record = record.lock().unwrap();
-        let parts = |job: &Submission| PieceTable(job.parts.iter().map(|slip| slip.body.piece).collect());
+        let parts = |job: &Submission| PieceTable(job.parts.iter().map(|ack| ack.body.piece).collect());
         let submitted_input = record.submissions.first().map(|job| parts(job).root().0);
         Json(Upload { id: JOB, draft: new.draft, submitted_input, admission: record.admission() })
     };
@@ -119,14 +121,14 @@ fn coordinator(record: Shared) -> Router {
         record.lock().unwrap().abandoned = true;
         Json(())
     };
-    let pass = async |State(record): State<Shared>| Json(record.lock().unwrap().admission());
+    let capability = async |State(record): State<Shared>| Json(record.lock().unwrap().admission());
     Router::new()
         .route("/v1/fleet", get(Json(Fleet::default())))
         .route("/v1/uploads", post(open))
         .route("/v1/uploads/{id}", delete(abandon))
-        .route("/v1/uploads/{id}/pass", get(pass))
+        .route("/v1/uploads/{id}/pass", get(capability))
         .route("/v1/jobs", post(submit))
-        .route("/v1/jobs/{id}/pass", get(pass))
+        .route("/v1/jobs/{id}/pass", get(capability))
         .route("/v1/jobs/{id}/receipt", get(Json(receipt(&grid_key()))))
         .with_state(record)
 }
@@ -134,11 +136,11 @@ fn coordinator(record: Shared) -> Router {
 type Named = Route<(JobId, Hash, u64)>;
 
 fn notary(index: usize, kind: Notary, record: Shared) -> Router {
-    let slip = |job, piece| -> Json<Signed<Saved>> { Json(grid_key().sign(Saved { job, piece })) };
+    let ack = |job, piece| -> Json<Signed<StorageAck>> { Json(grid_key().sign(StorageAck { job, piece })) };
     let has = move |State(record): State<Shared>, Route((job, hash, bytes)): Named| async move {
         let is_saved = record.lock().unwrap().store.contains_key(&hash);
         is_saved
-            .then(|| slip(job, PieceRef { hash, bytes }))
+            .then(|| ack(job, PieceRef { hash, bytes }))
             .ok_or_else(|| refuse(Cause::NotFound, "not saved"))
     };
     let put = move |State(record): State<Shared>, Route((job, ..)): Named, bytes: Bytes| async move {
@@ -148,7 +150,7 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         let mut record = record.lock().unwrap();
         *record.puts.entry(index).or_default() += 1;
         record.store.insert(Hash::of(&bytes), bytes.to_vec());
-        Ok(slip(job, PieceRef::of(&bytes)))
+        Ok(ack(job, PieceRef::of(&bytes)))
     };
     let file = async |State(record): State<Shared>, Route((_, hash, _)): Named| {
         record.lock().unwrap().store[&hash].clone()
@@ -163,10 +165,10 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         bytes
     };
     let gate = move |State(record): State<Shared>, request: Request, next: Next| async move {
-        let current = format!("Bearer {}", record.lock().unwrap().pass);
+        let current = format!("Bearer {}", record.lock().unwrap().capability);
         match request.headers().get("authorization") {
             _ if kind == Notary::Frozen => std::future::pending().await,
-            Some(pass) if *pass != current => refuse(Cause::Unauthorized, "the pass has expired"),
+            Some(capability) if *capability != current => refuse(Cause::Unauthorized, "the pass has expired"),
             _ => next.run(request).await,
         }
     };
@@ -227,7 +229,7 @@ impl Plan for Verbatim {
             edge: Edge::FanIn,
             extras: vec![Extra::File("out/{}.txt".into())],
             output_bytes_max: 1 << 20,
-            cover: Cover::FullAudit(3),
+            proof_method: ProofMethod::FullAudit(3),
         };
         let program = ProgramRef {
             name: "verbatim".into(),

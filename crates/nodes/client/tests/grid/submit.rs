@@ -28,7 +28,7 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
 fn assert_submitted_once(grid: &Grid, letters: &str) {
     let record = grid.record.lock().unwrap();
     let [submission] = &record.submissions[..] else { panic!("{} submissions", record.submissions.len()) };
-    let parts: Vec<_> = submission.parts.iter().map(|slip| slip.body.piece).collect();
+    let parts: Vec<_> = submission.parts.iter().map(|ack| ack.body.piece).collect();
     assert_eq!(parts, letters.bytes().map(|letter| PieceRef::of(&part(letter))).collect::<Vec<_>>());
     assert!(!record.abandoned);
 }
@@ -52,9 +52,9 @@ async fn an_upload_gets_past_dead_frozen_and_full_notaries() {
 }
 
 #[tokio::test]
-async fn an_expired_pass_is_renewed() {
+async fn an_expired_capability_is_renewed() {
     let grid = Grid::with(&[Good]).await;
-    grid.record.lock().unwrap().short_pass = true;
+    grid.record.lock().unwrap().short_capability = true;
     submit(&grid, "abc").await.unwrap();
     assert_submitted_once(&grid, "abc");
 }

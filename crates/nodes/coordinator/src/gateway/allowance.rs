@@ -14,13 +14,13 @@ use assay_commitment::NodeId;
 use tokio::time::Instant;
 
 /// A message costs at most 0.1 ms, so 500 flooding workers cost the grid at most 2.5 cores. An honest runner's progress
-/// reports take at most 20 of these, and usually one in two beats.
+/// reports take at most 20 of these, and usually one in two heartbeats.
 const MESSAGES_PER_SECOND: f64 = 50.0;
 /// What a quiet worker saves up: enough to report an output store full of evictions.
 const SAVINGS_MAX: f64 = 2000.0;
 /// An answer, with a progress report and an eviction to spare.
 const MESSAGES_PER_ASSIGNMENT: f64 = 3.0;
-/// Long frames count as several messages. A ticket, whose signature must be checked, is about 150 bytes.
+/// Long frames count as several messages. A fetch capability, whose signature must be checked, is about 150 bytes.
 const BYTES_PER_MESSAGE: f64 = 1024.0;
 
 /// The allowances of runners that have a session, and of those that left with less than a newcomer gets.

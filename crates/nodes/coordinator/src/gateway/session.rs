@@ -18,8 +18,8 @@ use assay_net::{
     read_length, write_frame,
 };
 use assay_protocol::{
-    Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, Incompatible, Join, OLDEST_SUPPORTED_RELEASE, RELEASE,
-    Report, Ticket, ToCoordinator, ToRunner, Welcome,
+    Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, FetchCapability, Incompatible, Join,
+    OLDEST_SUPPORTED_RELEASE, RELEASE, Report, ToCoordinator, ToRunner, Welcome,
 };
 use bytes::Bytes;
 use tokio::{
@@ -42,7 +42,7 @@ use crate::{
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
-/// Frames up to this size must arrive within the patience for a beat.
+/// Frames up to this size must arrive within the patience for a heartbeat.
 const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
 /// Workers' frames beyond this size wait for room, which liars can hog. So it is above any ordinary inventory: 5,000
 /// outputs. It is what QUIC buffers for a session anyway, and 500 liars make it 130 MB.
@@ -68,9 +68,9 @@ pub(super) struct Session {
     /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
     cores: Mutex<Option<u32>>,
     outbox: mpsc::Sender<Outgoing>,
-    /// The beat that the runner was last told.
-    beat: Mutex<Duration>,
-    /// How many times the usual beat this runner gets, for having been late.
+    /// The heartbeat that the runner was last told.
+    heartbeat: Mutex<Duration>,
+    /// How many times the usual heartbeat this runner gets, for having been late.
     slack: AtomicU32,
     allowance: Arc<Mutex<Allowance>>,
     ending: OnceLock<Ending>,
@@ -86,7 +86,7 @@ pub(super) struct Handshake {
 pub(super) enum Outgoing {
     Frame(Bytes),
     Assign(Box<Assignment>),
-    Renew(Box<Ticket>),
+    Renew(Box<FetchCapability>),
     Prefetch(Box<assay_protocol::Prefetch>),
 }
 
@@ -194,7 +194,7 @@ impl Session {
             connected_at: unix_time(),
             cores: Mutex::default(),
             outbox,
-            beat: Mutex::new(gateway.beat()),
+            heartbeat: Mutex::new(gateway.heartbeat()),
             slack: AtomicU32::new(1),
             allowance: gateway.allowances.of(runner),
             ending: OnceLock::new(),
@@ -224,16 +224,16 @@ impl Session {
         *self.cores.lock().unwrap() = cores;
     }
 
-    fn beat(&self) -> Duration {
-        *self.beat.lock().unwrap()
+    fn heartbeat(&self) -> Duration {
+        *self.heartbeat.lock().unwrap()
     }
 
-    fn wanted_beat(&self, gateway: &Gateway) -> Duration {
-        gateway.beat() * self.slack.load(Relaxed)
+    fn wanted_heartbeat(&self, gateway: &Gateway) -> Duration {
+        gateway.heartbeat() * self.slack.load(Relaxed)
     }
 
     fn patience(&self) -> Duration {
-        self.beat() * Welcome::BEATS_MISSED_MAX
+        self.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX
     }
 
     async fn take_stock_for_each_leader(&self, gateway: &Gateway) {
@@ -283,8 +283,8 @@ impl Session {
                     }
                     Some(Up::Report(id, report))
                 }
-                ToCoordinator::Beat | ToCoordinator::Join(_) => {
-                    gateway.shared.metrics.runner_beats.inc();
+                ToCoordinator::Heartbeat | ToCoordinator::Join(_) => {
+                    gateway.shared.metrics.runner_heartbeats.inc();
                     None
                 }
             };
@@ -299,7 +299,7 @@ impl Session {
     ///
     /// A silent runner is given up for gone quickly, since work waits on it. But it may only be starved, and a new
     /// handshake would starve it further. So its connection is kept for a while, and if it speaks again it starts
-    /// over with an inventory and a longer beat.
+    /// over with an inventory and a longer heartbeat.
     async fn next_frame(
         &self,
         gateway: &Gateway,
@@ -319,8 +319,8 @@ impl Session {
         gateway.shared.metrics.false_alarms.inc();
         pulse.note_false_alarm();
         self.slack.store(SLACK_MAX.min(2 * self.slack.load(Relaxed)), Relaxed);
-        self.adjust_beat(gateway);
-        self.send(Outgoing::Frame(encode_frame(&ToRunner::Beat(self.beat()))));
+        self.adjust_heartbeat(gateway);
+        self.send(Outgoing::Frame(encode_frame(&ToRunner::Heartbeat(self.heartbeat()))));
         self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
         Ok(late)
     }
@@ -348,44 +348,44 @@ impl Session {
             protocol: self.handshake.protocol,
             build: gateway.shared.build.clone(),
             roster: gateway.shared.config.roster.clone().into(),
-            beat: self.beat(),
+            heartbeat: self.heartbeat(),
             time: unix_time(),
         };
         write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
         loop {
             let mut batch = Vec::new();
             let is_idle =
-                timeout(self.beat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
+                timeout(self.heartbeat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
             let mut frames: Vec<_> = batch.into_iter().map(|message| self.encode(gateway, message)).collect();
-            if is_idle || self.wanted_beat(gateway) > self.beat() {
-                frames.push(encode_frame(&ToRunner::Beat(self.adjust_beat(gateway))));
+            if is_idle || self.wanted_heartbeat(gateway) > self.heartbeat() {
+                frames.push(encode_frame(&ToRunner::Heartbeat(self.adjust_heartbeat(gateway))));
             }
             let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
             written.map_err(|_| Ending::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
         }
     }
 
-    /// A beat shortens only gradually, because the runner may still be waiting out the last.
-    fn adjust_beat(&self, gateway: &Gateway) -> Duration {
-        let mut beat = self.beat.lock().unwrap();
-        *beat = self.wanted_beat(gateway).max(*beat * 3 / 4);
-        *beat
+    /// A heartbeat shortens only gradually, because the runner may still be waiting out the last.
+    fn adjust_heartbeat(&self, gateway: &Gateway) -> Duration {
+        let mut heartbeat = self.heartbeat.lock().unwrap();
+        *heartbeat = self.wanted_heartbeat(gateway).max(*heartbeat * 3 / 4);
+        *heartbeat
     }
 
     fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {
-        let sign = |ticket| Box::new(gateway.shared.config.grid_key.sign(ticket));
+        let sign = |capability| Box::new(gateway.shared.config.grid_key.sign(capability));
         match message {
             Outgoing::Frame(frame) => frame,
-            Outgoing::Renew(ticket) => encode_frame(&ToRunner::Renewed(sign(*ticket))),
+            Outgoing::Renew(capability) => encode_frame(&ToRunner::Renewed(sign(*capability))),
             Outgoing::Prefetch(prefetch) => {
-                let ticket = sign(prefetch.ticket(self.runner, unix_time()));
-                encode_frame(&ToRunner::Prefetch { prefetch, ticket })
+                let capability = sign(prefetch.capability(self.runner, unix_time()));
+                encode_frame(&ToRunner::Prefetch { prefetch, capability })
             }
             Outgoing::Assign(assignment) => {
                 gateway.shared.metrics.assignments.inc();
                 self.allowance.lock().unwrap().reward_assignment();
-                let ticket = sign(assignment.ticket(self.runner, unix_time()));
-                encode_frame(&ToRunner::Assign { assignment, ticket })
+                let capability = sign(assignment.capability(self.runner, unix_time()));
+                encode_frame(&ToRunner::Assign { assignment, capability })
             }
         }
     }

@@ -1,14 +1,14 @@
 //! Making room for a crowd at the door, by asking less of those who are in.
 //!
-//! Beats take the same CPU however many runners are connected, since fewer runners beat faster. A gateway that fell
+//! Heartbeats take the same CPU however many runners are connected, since fewer runners heartbeat faster. A gateway that fell
 //! behind therefore stayed behind: it lost sessions, and had no more time for their handshakes than before. So while
-//! dials are being put off, the beat is stretched. The price is that a dead worker is noticed later.
+//! dials are being put off, the heartbeat is stretched. The price is that a dead worker is noticed later.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-/// A burst of one second stretches nothing. Two seconds double the beat, and six make it four times as long.
+/// A burst of one second stretches nothing. Two seconds double the heartbeat, and six make it four times as long.
 const RISE_PER_SECOND: u32 = 5;
-/// It falls by one in each calm second, so the beat is back to normal after half a minute at most.
+/// It falls by one in each calm second, so the heartbeat is back to normal after half a minute at most.
 const LEVELS_PER_STRETCH: u32 = 10;
 const STRETCH_MAX: u32 = 4;
 
@@ -22,7 +22,7 @@ impl Strain {
         self.0.store(level.min(STRETCH_MAX * LEVELS_PER_STRETCH - 1), Relaxed);
     }
 
-    /// How many times the usual beat.
+    /// How many times the usual heartbeat.
     pub fn stretch(&self) -> u32 {
         1 + self.0.load(Relaxed) / LEVELS_PER_STRETCH
     }
@@ -33,7 +33,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_lasting_crowd_stretches_the_beat_and_not_for_long_after_it() {
+    fn only_a_lasting_crowd_stretches_the_heartbeat_and_not_for_long_after_it() {
         let strain = Strain::default();
         let after = |seconds, was_crowded| {
             (0..seconds).for_each(|_| strain.note_second(was_crowded));

@@ -54,7 +54,7 @@ async fn link_to(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby, seat: us
         relay(gateway, ours).await;
         return Ok(());
     }
-    let leader = config.councillors().find(|member| member.seat == seat);
+    let leader = config.raft_members().find(|member| member.seat == seat);
     let leader = leader.ok_or_else(|| Error::Config(format!("no coordinator has seat {seat}")))?;
     let dial = async { endpoint.connect(&leader.peer, link::ALPN).await?.open().await };
     let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
@@ -88,9 +88,9 @@ fn deliver(gateway: &Gateway, message: Down) {
                 session.send(Outgoing::Prefetch(prefetch));
             }
         }
-        Down::Renew(id, ticket) => {
+        Down::Renew(id, capability) => {
             if let Some(session) = session(id) {
-                session.send(Outgoing::Renew(ticket));
+                session.send(Outgoing::Renew(capability));
             }
         }
         Down::Send(ids, frame) => {

@@ -33,20 +33,20 @@ pub(super) async fn vet_inventory(
     inventory: &mut Inventory,
 ) -> Result<(), Breach> {
     same_node(inventory.peer.id, runner)?;
-    at_most(RUNNING_MAX, inventory.running.len(), "tickets")?;
+    at_most(RUNNING_MAX, inventory.running.len(), "fetch capabilities")?;
     inventory.peer.addresses.truncate(ADDRESSES_MAX);
     inventory.peer.addresses.shrink_to_fit();
     inventory.cores = inventory.cores.min(CORES_MAX);
-    // Each costs a signature's check here and a reply from the leader, so one ticket must not do for thousands.
-    inventory.running.sort_by_key(|ticket| ticket.body.attempt);
-    inventory.running.dedup_by_key(|ticket| ticket.body.attempt);
+    // Each costs a signature's check here and a reply from the leader, so one capability must not do for thousands.
+    inventory.running.sort_by_key(|capability| capability.body.attempt);
+    inventory.running.dedup_by_key(|capability| capability.body.attempt);
     // A coordinator with old settings may have signed it with a key whose time is up. That is not the runner's
     // fault, and the attempt is merely given out again.
-    inventory.running.retain(|ticket| {
-        roster.may_sign(ticket.signer, ticket.body.expires) || !roster.has_retired(ticket.signer)
+    inventory.running.retain(|capability| {
+        roster.may_sign(capability.signer, capability.body.expires) || !roster.has_retired(capability.signer)
     });
-    for ticket in &inventory.running {
-        same_node(roster.verify_ticket(ticket)?.bearer, runner)?;
+    for capability in &inventory.running {
+        same_node(roster.verify_fetch_capability(capability)?.bearer, runner)?;
         tokio::task::yield_now().await;
     }
     Ok(())
@@ -81,7 +81,7 @@ fn vet_answer(roster: &Roster, runner: NodeId, answer: &Answer) -> Result<(), Br
     answer.commitment.verify(runner)?;
     match &answer.table {
         Table::Inline(table) => at_most(INLINE_PIECES_MAX as usize, table.0.len(), "pieces"),
-        Table::Deposited(deposit) => Ok(deposit.verify(notary(roster, deposit.signer)?).map(drop)?),
+        Table::Stored(ack) => Ok(ack.verify(notary(roster, ack.signer)?).map(drop)?),
         Table::Omitted => Ok(()),
     }
 }
@@ -107,7 +107,9 @@ fn tidy(reason: &mut String) {
 mod tests {
     use assay_commitment::{Hash, Root, SecretKey};
     use assay_dataflow::{JobId, TaskId};
-    use assay_protocol::{AttemptId, Commitment, Deposit, Duty, Grant, Member, Missing, Peer, Ticket};
+    use assay_protocol::{
+        AttemptId, AttemptKind, Commitment, FetchCapability, Grant, Member, Missing, Peer, TableAck,
+    };
 
     use super::*;
 
@@ -134,12 +136,11 @@ mod tests {
         Roster::new(key(GRID).id(), None, vec![], vec![notary])
     }
 
-    fn answer(signer: u8, depositary: u8) -> Box<Answer> {
+    fn answer(signer: u8, ack_signer: u8) -> Box<Answer> {
         let commitment =
             Commitment { job: JOB, task: TASK, attempt: ATTEMPT, program: HASH, manifest: HASH, root: ROOT };
-        let deposit =
-            key(depositary).sign(Deposit { job: JOB, root: ROOT, pieces: 9, bytes: 9, changed: None });
-        Box::new(Answer { commitment: key(signer).sign(commitment), table: Table::Deposited(deposit.into()) })
+        let ack = key(ack_signer).sign(TableAck { job: JOB, root: ROOT, pieces: 9, bytes: 9, changed: None });
+        Box::new(Answer { commitment: key(signer).sign(commitment), table: Table::Stored(ack.into()) })
     }
 
     fn passes(runner: u8, mut report: Report) -> bool {
@@ -147,7 +148,7 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_must_be_the_senders_own_and_its_deposit_a_notarys() {
+    fn an_answer_must_be_the_senders_own_and_its_table_ack_a_notarys() {
         assert!(passes(WORKER, Report::Answer(answer(WORKER, NOTARY))));
         assert!(!passes(WORKER, Report::Answer(answer(FRIEND, NOTARY))));
         assert!(!passes(WORKER, Report::Answer(answer(WORKER, FRIEND))));
@@ -157,14 +158,14 @@ mod tests {
         assert!(!passes(WORKER, Report::Answer(altered)));
 
         let mut forged = answer(WORKER, FRIEND);
-        let Table::Deposited(deposit) = &mut forged.table else { unreachable!() };
-        deposit.signer = key(NOTARY).id();
+        let Table::Stored(ack) = &mut forged.table else { unreachable!() };
+        ack.signer = key(NOTARY).id();
         assert!(!passes(WORKER, Report::Answer(forged)));
     }
 
     #[test]
     fn only_a_notary_has_findings() {
-        let kept = Report::Finding { attempt: ATTEMPT, finding: Finding::Kept { root: ROOT } };
+        let kept = Report::Finding { attempt: ATTEMPT, finding: Finding::Persisted { root: ROOT } };
         assert!(passes(NOTARY, kept.clone()));
         assert!(!passes(WORKER, kept));
     }
@@ -180,14 +181,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_inventory_shows_only_the_runners_own_address_and_genuine_tickets() {
+    async fn an_inventory_shows_only_the_runners_own_address_and_genuine_capabilities() {
         let passes = async |named: u8, signer: u8, bearer: u8| {
-            let (duty, grant, bearer) = (Duty::Audit, Grant::Output, key(bearer).id());
-            let ticket = key(signer).sign(Ticket {
+            let (kind, grant, bearer) = (AttemptKind::Audit, Grant::Output, key(bearer).id());
+            let capability = key(signer).sign(FetchCapability {
                 job: JOB,
                 task: TASK,
                 attempt: ATTEMPT,
-                duty,
+                kind,
                 bearer,
                 grant,
                 is_background: false,
@@ -197,7 +198,7 @@ mod tests {
                 peer: peer(named),
                 cores: 1,
                 disk_bytes: 0,
-                running: vec![ticket],
+                running: vec![capability],
                 holding: vec![],
             };
             vet_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use assay_api::{Explanation, StageActivity, StageTaint, Taint};
-use assay_dataflow::{Cover, Stage};
+use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
 use assay_scheduler::Outage;
@@ -83,23 +83,23 @@ fn name_outage(outage: &Outage) -> String {
 }
 
 fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl Iterator<Item = String> {
-    let proof = match stage.cover {
-        Cover::NextSeal => "done, and will be verified along with the next stage",
-        Cover::Seal => "done, and not yet verified by a notary",
-        Cover::NotaryRun => "done, and not yet confirmed by a notary's own run",
-        Cover::FullAudit(_) => "done, and not yet confirmed by all the audits",
+    let proof = match stage.proof_method {
+        ProofMethod::NextSeal => "done, and will be verified along with the next stage",
+        ProofMethod::Seal => "done, and not yet verified by a notary",
+        ProofMethod::NotaryRun => "done, and not yet confirmed by a notary's own run",
+        ProofMethod::FullAudit(_) => "done, and not yet confirmed by all the audits",
     };
     let unstored = if stage.is_kept() { now.proven.saturating_sub(now.stored) } else { 0 };
     let states = [
         (stage.tasks - committed, "not done yet"),
         (
-            committed.saturating_sub(now.standing.max(now.proven)),
+            committed.saturating_sub(now.current.max(now.proven)),
             "affected by a wrong result, and being recomputed",
         ),
         (now.disputed, "in dispute, for a notary to settle"),
         (now.broken_seals, "held back by a failed check, while a notary finds the cause"),
         (now.auditing, "waiting for an auditor's answer"),
-        (now.standing.saturating_sub(now.proven), proof),
+        (now.current.saturating_sub(now.proven), proof),
         (unstored, "verified, but not yet in the store"),
     ];
     states.into_iter().filter(|&(tasks, _)| tasks > 0).map(|(tasks, state)| {
@@ -169,14 +169,14 @@ mod tests {
     use super::*;
 
     fn shuffle() -> Stage {
-        let (edge, cover) = (Edge::AllToAll, Cover::Seal);
-        Stage { name: "shuffle".into(), tasks: 10, edge, extras: vec![], output_bytes_max: 0, cover }
+        let (edge, proof_method) = (Edge::AllToAll, ProofMethod::Seal);
+        Stage { name: "shuffle".into(), tasks: 10, edge, extras: vec![], output_bytes_max: 0, proof_method }
     }
 
     #[test]
     fn each_thing_that_holds_a_stage_back_gets_a_sentence() {
         let now = StageActivity {
-            standing: 7,
+            current: 7,
             proven: 4,
             auditing: 2,
             disputed: 1,

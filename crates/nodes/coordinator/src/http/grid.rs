@@ -41,7 +41,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
         };
         if leader == Some(seat) { NodeHealth { state: NodeState::Leader, ..node } } else { node }
     };
-    let seats = shared.config.councillors().map(|member| member.seat);
+    let seats = shared.config.raft_members().map(|member| member.seat);
     let coordinators = roster.coordinators.iter().zip(seats).map(coordinator).collect();
     let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
     let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use assay_api::{Acknowledged, Admission, Cause, NewUpload, Problem, Submission, Upload};
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
-use assay_dataflow::{Cover, JobId, Pipeline};
+use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_ledger::{Command, Ledger, Outcome, Refusal};
 use assay_program::Catalog;
-use assay_protocol::{Access, Roster, Saved};
+use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
     Json,
     extract::{Path, State},
@@ -146,20 +146,20 @@ fn check_submission(
     saved(*id, parts, roster).map(PieceTable)
 }
 
-fn saved(job: JobId, slips: &[Signed<Saved>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
-    let piece = |slip: &Signed<Saved>| {
-        let by_notary =
-            roster.is_notary(slip.signer) || roster.changes.former_notaries.contains(&slip.signer);
-        let is_genuine = by_notary && slip.verify(slip.signer).is_ok();
-        let unsaved = || invalid(format!("no notary has signed for its part {}", slip.body.piece.hash));
-        (is_genuine && slip.body.job == job).then_some(slip.body.piece).ok_or_else(unsaved)
+fn saved(job: JobId, acks: &[Signed<StorageAck>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
+    let piece = |ack: &Signed<StorageAck>| {
+        let by_notary = roster.is_notary(ack.signer) || roster.changes.former_notaries.contains(&ack.signer);
+        let is_genuine = by_notary && ack.verify(ack.signer).is_ok();
+        let unsaved = || invalid(format!("no notary has signed for its part {}", ack.body.piece.hash));
+        (is_genuine && ack.body.job == job).then_some(ack.body.piece).ok_or_else(unsaved)
     };
-    slips.iter().map(piece).collect()
+    acks.iter().map(piece).collect()
 }
 
 fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Problem> {
     pipeline.validate().map_err(invalid)?;
-    if let Some(stage) = pipeline.stages.iter().find(|stage| stage.cover == Cover::FullAudit(0)) {
+    if let Some(stage) = pipeline.stages.iter().find(|stage| stage.proof_method == ProofMethod::FullAudit(0))
+    {
         return Err(invalid(format!("nothing would prove stage \"{}\"", stage.name)));
     }
     let (risk, accepted) = (pipeline.collusion_risk(), pipeline.risk.accepted);

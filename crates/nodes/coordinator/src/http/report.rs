@@ -120,7 +120,7 @@ fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
     let counts = job.shown_counts(stage);
     StageActivity {
         running,
-        standing: counts.standing,
+        current: counts.current,
         proven: counts.proven,
         stored: counts.stored,
         auditing: counts.auditing,

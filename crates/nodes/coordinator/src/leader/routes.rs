@@ -13,7 +13,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_net::encode_frame;
-use assay_protocol::{Assignment, Build, Inventory, Prefetch, Report, Ticket, ToRunner};
+use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report, ToRunner};
 
 use crate::{
     link::{Down, LeaderEnd, SessionId, Up},
@@ -111,9 +111,9 @@ impl Routes {
         }
     }
 
-    pub fn renew(&mut self, ticket: Box<Ticket>) {
-        if let Some(&Route { seat, session }) = self.routes.get(&ticket.bearer) {
-            self.send_down(seat, Down::Renew(session, ticket));
+    pub fn renew(&mut self, capability: Box<FetchCapability>) {
+        if let Some(&Route { seat, session }) = self.routes.get(&capability.bearer) {
+            self.send_down(seat, Down::Renew(session, capability));
         }
     }
 

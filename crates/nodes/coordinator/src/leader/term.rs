@@ -1,6 +1,6 @@
 //! The loop around one term's scheduler: wait for anything, tell it, step it, and do as it says.
 //!
-//! The loop has a thread of its own, so that a long step holds up no beat, vote or status request. It never
+//! The loop has a thread of its own, so that a long step holds up no heartbeat, vote or status request. It never
 //! waits for a gateway or for the log.
 
 use std::{
@@ -25,7 +25,7 @@ use super::{
     routes::{News, Routes},
 };
 use crate::{
-    beat::beat_of_whole_fleet,
+    heartbeat::heartbeat_of_whole_fleet,
     shared::{Replicated, Shared, View, unix_time},
 };
 
@@ -84,7 +84,7 @@ impl Term {
                 }
                 _ = views.tick() => {
                     self.publish_view();
-                    vec![Event::Beat(self.beat())]
+                    vec![Event::Heartbeat(self.heartbeat())]
                 }
                 () = self.feed.ready() => Vec::new(),
                 _ = ticks.tick() => Vec::new(),
@@ -108,19 +108,19 @@ impl Term {
         Ok(())
     }
 
-    fn beat(&self) -> Duration {
+    fn heartbeat(&self) -> Duration {
         let (all, linked) = (self.shared.config.roster.coordinators.len(), self.routes.gateways().count());
-        beat_of_whole_fleet(self.routes.runners(), linked, all)
+        heartbeat_of_whole_fleet(self.routes.runners(), linked, all)
     }
 
     fn perform(&mut self, effect: Effect) {
         match effect {
             Effect::Assign { to, assignment } => {
-                tracing::trace!(%to, job = %assignment.job, task = ?assignment.task, duty = ?assignment.duty, "assigned");
+                tracing::trace!(%to, job = %assignment.job, task = ?assignment.task, kind = ?assignment.kind, "assigned");
                 self.routes.assign(to, Box::new(assignment));
             }
             Effect::Prefetch { to, prefetch } => self.routes.prefetch(to, Box::new(prefetch)),
-            Effect::Renew(ticket) => self.routes.renew(Box::new(ticket)),
+            Effect::Renew(capability) => self.routes.renew(Box::new(capability)),
             Effect::Send { to, message } => self.routes.send(to, &message),
             Effect::Propose { proposal, command } => drop(self.proposals.send((proposal, command))),
         }

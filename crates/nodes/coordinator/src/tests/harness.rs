@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, Upload};
 use assay_net::{Endpoint, RecvStream, read_frame, write_frame};
 use assay_program::{Catalog, Fault, Program};
@@ -28,7 +28,7 @@ use crate::{Config, Coordinator, shared::Shared};
 
 pub const JOB: JobId = JobId(1);
 pub const PATIENCE: Duration = Duration::from_secs(60);
-const BEAT: Duration = Duration::from_millis(100);
+const HEARTBEAT: Duration = Duration::from_millis(100);
 
 pub fn fresh_key() -> SecretKey {
     SecretKey::from_bytes(rand::random())
@@ -68,11 +68,18 @@ impl Grid {
         let keys = [fresh_key(), fresh_key(), fresh_key()];
         let (coordinators, notaries) = (keys.iter().map(member).collect(), vec![member(&notary)]);
         let roster = Roster::new(grid_key.id(), None, coordinators, notaries);
-        let (mut coordinators, council) = (Vec::new(), [(); 3].map(|()| free_address()));
+        let (mut coordinators, raft_peers) = (Vec::new(), [(); 3].map(|()| free_address()));
         for (key, member) in keys.into_iter().zip(&roster.coordinators) {
             let (dir, bind) = (dir.path().join(&member.name), member.peer.addresses[0]);
-            let config =
-                Config::new(key, grid_key.clone(), "x".repeat(16), dir, bind, council.into(), roster.clone());
+            let config = Config::new(
+                key,
+                grid_key.clone(),
+                "x".repeat(16),
+                dir,
+                bind,
+                raft_peers.into(),
+                roster.clone(),
+            );
             crate::format(&config).unwrap();
             coordinators.push(Some(Coordinator::start(config, Arc::new(NoPrograms)).await.unwrap()));
         }
@@ -128,8 +135,9 @@ impl Grid {
 
     /// Submits [`JOB`]: one stage, never audited.
     pub async fn submit(&self, tasks: u32) {
-        let (edge, extras, cover) = (Edge::FanIn, vec![Extra::File("{}".into())], Cover::FullAudit(0));
-        let stage = Stage { name: "only".into(), tasks, edge, extras, output_bytes_max: 1, cover };
+        let (edge, extras, proof_method) =
+            (Edge::FanIn, vec![Extra::File("{}".into())], ProofMethod::FullAudit(0));
+        let stage = Stage { name: "only".into(), tasks, edge, extras, output_bytes_max: 1, proof_method };
         let program = ProgramRef {
             name: "none".into(),
             version: 1,
@@ -167,7 +175,9 @@ impl Grid {
         outbox.send(ToCoordinator::Join(join)).unwrap();
         let (speaks, mut may_speak) = watch::channel(true);
         let voice = AbortOnDropHandle::new(tokio::spawn(async move {
-            while let Some(message) = timeout(BEAT, queue.recv()).await.unwrap_or(Some(ToCoordinator::Beat)) {
+            while let Some(message) =
+                timeout(HEARTBEAT, queue.recv()).await.unwrap_or(Some(ToCoordinator::Heartbeat))
+            {
                 let _ = may_speak.wait_for(|&may| may).await;
                 let _ = write_frame(&mut to, &message).await;
             }
@@ -220,12 +230,12 @@ impl Runner {
         self.outbox.send(message).unwrap();
     }
 
-    /// The next message that is not a beat, or `None` once the session has ended.
+    /// The next message that is not a heartbeat, or `None` once the session has ended.
     pub async fn hear(&mut self) -> Option<ToRunner> {
         let next = async {
             loop {
                 match read_frame(&mut self.from, 1 << 20).await.ok() {
-                    Some(ToRunner::Beat(_)) => {}
+                    Some(ToRunner::Heartbeat(_)) => {}
                     message => return message,
                 }
             }

@@ -1,9 +1,11 @@
 //! A ledger at the size of the Tidewater job, part of the way through, just after a mapper's late conviction.
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root, SecretKey, Signed};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{Admin, Command, Ledger, Outcome, Submission, Upload};
-use assay_protocol::{Answer, AttemptId, Commitment, Deposit, Duty, Finding, INLINE_PIECES_MAX, Table};
+use assay_protocol::{
+    Answer, AttemptId, AttemptKind, Commitment, Finding, INLINE_PIECES_MAX, Table, TableAck,
+};
 
 pub const JOB: JobId = JobId(0x7a11_e5ca_1e00_0001);
 pub const LIAR: &str = "<img src=x onerror=alert(1)>";
@@ -24,22 +26,22 @@ pub fn ledger() -> Ledger {
     let started = pipeline().tasks().take(4000 + 150_000).collect::<Vec<_>>();
     for task in started {
         let answer = grid.answer(if task == lie { &liar } else { &honest }, task, None);
-        grid.apply(Command::Answer { answer, duty: Duty::Produce });
+        grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     }
     let answer = grid.answer(&notary, lie, Some(vec![90, 310, 640]));
     let finding = Finding::Ran { answer, blame: None, rejection: None };
     grid.apply(Command::Finding { job: JOB, task: lie, finding, at: NOW });
     let answer = grid.answer(&honest, TaskId::new(1, 310), Some((0..197).collect()));
-    grid.apply(Command::Answer { answer, duty: Duty::Produce });
+    grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     grid.0
 }
 
 fn pipeline() -> Pipeline {
-    let stage = |name: &str, tasks, edge, cover, extras| Stage {
+    let stage = |name: &str, tasks, edge, proof_method, extras| Stage {
         name: name.into(),
         tasks,
         edge,
-        cover,
+        proof_method,
         extras,
         output_bytes_max: u64::MAX,
     };
@@ -55,10 +57,10 @@ fn pipeline() -> Pipeline {
         parts: 2000,
         risk: Risk::default(),
         stages: vec![
-            stage("count", 2000, Edge::FanIn, Cover::NextSeal, vec![]),
-            stage("shuffle", 2000, Edge::AllToAll, Cover::Seal, vec![]),
-            stage("graph", 394_000, Edge::FanOut, Cover::Seal, vec![]),
-            stage("summarize", 2000, Edge::FanIn, Cover::NotaryRun, vec![Extra::File("{}".into())]),
+            stage("count", 2000, Edge::FanIn, ProofMethod::NextSeal, vec![]),
+            stage("shuffle", 2000, Edge::AllToAll, ProofMethod::Seal, vec![]),
+            stage("graph", 394_000, Edge::FanOut, ProofMethod::Seal, vec![]),
+            stage("summarize", 2000, Edge::FanIn, ProofMethod::NotaryRun, vec![Extra::File("{}".into())]),
         ],
     }
 }
@@ -118,8 +120,8 @@ impl Grid {
         let changed = changed.map(|pieces| (first.root(), pieces));
         let table = match pieces {
             ..=INLINE_PIECES_MAX => Table::Inline(first),
-            _ => Table::Deposited(
-                worker.sign(Deposit { job: JOB, root, pieces, bytes: 3 << 30, changed }).into(),
+            _ => Table::Stored(
+                worker.sign(TableAck { job: JOB, root, pieces, bytes: 3 << 30, changed }).into(),
             ),
         };
         let (program, manifest) = (job.pipeline.program.digest(), job.manifest(task).unwrap());

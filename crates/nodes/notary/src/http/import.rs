@@ -23,7 +23,7 @@ use assay_api::{
 use assay_commitment::{Piece, Signed};
 use assay_dataflow::PARTS_MAX;
 use assay_program::{CutError, Cutting, InputFile, InputSummary};
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use axum::{
     Json,
     body::Body,
@@ -148,11 +148,11 @@ impl Importer {
             let at_once =
                 (PARTS_PER_CORE * self.notary.core_count).min(SAVING_BYTES_MAX / cutting.part_bytes);
             let save =
-                |(at, (place, part))| self.save(at, part).map_ok(move |slip| Imported::Part(place, slip));
-            let mut slips = parts.enumerate().map(save).buffer_unordered(at_once);
+                |(at, (place, part))| self.save(at, part).map_ok(move |ack| Imported::Part(place, ack));
+            let mut acks = parts.enumerate().map(save).buffer_unordered(at_once);
             let mut patience = Patience::new();
-            while let Some(slip) = slips.try_next().await? {
-                patience.wait_for(news.send(slip)).await?;
+            while let Some(ack) = acks.try_next().await? {
+                patience.wait_for(news.send(ack)).await?;
             }
             Ok(())
         };
@@ -161,12 +161,12 @@ impl Importer {
         saved.and(summaries)
     }
 
-    async fn save(&self, at: usize, part: Piece) -> Result<Signed<Saved>, Error> {
+    async fn save(&self, at: usize, part: Piece) -> Result<Signed<StorageAck>, Error> {
         if at >= PARTS_MAX as usize || part.name().bytes > PART_BYTES_MAX {
             return Err(Error::Invalid(format!("the input does not fit {PARTS_MAX} parts of this size")));
         }
         match self.notary.already_saved(self.upload.job, part.name()).await {
-            Some(slip) => Ok(slip),
+            Some(ack) => Ok(ack),
             None => {
                 self.notary.charge(&self.upload, part.name()).await?;
                 self.notary.take_part(self.upload.job, &self.upload.draft, part).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
-use assay_protocol::Saved;
+use assay_protocol::StorageAck;
 use axum::{
     Json,
     body::{Body, BodyDataStream},
@@ -20,34 +20,34 @@ use super::{
 };
 use crate::{error::Error, notary::blocking};
 
-type Slip = Result<Json<Signed<Saved>>, Problem>;
+type SignedAck = Result<Json<Signed<StorageAck>>, Problem>;
 
 pub async fn is_saved(
     State(api): State<Arc<Api>>,
     Uploading { job, .. }: Uploading,
     Named(name): Named,
-) -> Slip {
-    let slip = api.notary.already_saved(job, name).await;
-    slip.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
+) -> SignedAck {
+    let ack = api.notary.already_saved(job, name).await;
+    ack.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
 }
 
 pub async fn part(
     State(api): State<Arc<Api>>,
-    pass: Result<Uploading, Problem>,
+    capability: Result<Uploading, Problem>,
     name: Named,
     body: Body,
-) -> Slip {
-    let Arrival { job, draft, piece, _room } = receive(&api, pass, name.0, body).await?;
+) -> SignedAck {
+    let Arrival { job, draft, piece, _room } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_part(job, &draft, piece).await?))
 }
 
 pub async fn attachment(
     State(api): State<Arc<Api>>,
-    pass: Result<Uploading, Problem>,
+    capability: Result<Uploading, Problem>,
     name: Named,
     body: Body,
-) -> Slip {
-    let Arrival { job, draft, piece, _room } = receive(&api, pass, name.0, body).await?;
+) -> SignedAck {
+    let Arrival { job, draft, piece, _room } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_attachment(job, &draft, piece).await?))
 }
 
@@ -60,12 +60,12 @@ struct Arrival<'a> {
 
 async fn receive(
     api: &Api,
-    pass: Result<Uploading, Problem>,
+    capability: Result<Uploading, Problem>,
     name: PieceRef,
     body: Body,
 ) -> Result<Arrival<'_>, Problem> {
     let mut body = body.into_data_stream();
-    let job = match pass {
+    let job = match capability {
         Ok(Uploading { job, .. }) => job,
         Err(refusal) => return Err(after_discarding(body, refusal).await),
     };

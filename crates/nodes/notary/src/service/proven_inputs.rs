@@ -5,7 +5,7 @@
 
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::TaskId;
-use assay_protocol::{Ask, KeptOutput, Reply};
+use assay_protocol::{Ask, PersistedOutput, Reply};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -36,7 +36,7 @@ impl Notary {
             .await
     }
 
-    async fn proven_producers(&self, job: &Job, task: TaskId) -> Result<Vec<KeptOutput>, Error> {
+    async fn proven_producers(&self, job: &Job, task: TaskId) -> Result<Vec<PersistedOutput>, Error> {
         let mut all = Vec::new();
         while all.len() < job.pipeline.reads(task).producers.len() {
             match self.asker.ask(&Ask::Producers { job: job.id, task, skip: all.len() as u64 }).await? {

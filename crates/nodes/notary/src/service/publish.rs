@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable};
 use assay_dataflow::{Extra, JobId, Listing, Pipeline, ResultFile};
-use assay_protocol::{Ask, Assignment, Finding, KeptOutput, Reply};
+use assay_protocol::{Ask, Assignment, Finding, PersistedOutput, Reply};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -20,7 +20,7 @@ const TABLES_AT_ONCE: usize = 16;
 impl Notary {
     pub(super) async fn publish(&self, assignment: &Assignment) -> Result<Finding, Error> {
         let Assignment { job, ref pipeline, .. } = *assignment;
-        let (revision, outputs) = self.kept_outputs(job).await?;
+        let (revision, outputs) = self.persisted_outputs(job).await?;
         let (files, own_root) = self.result_files(job, pipeline, outputs).await?;
         let distinct: BTreeSet<_> = files.iter().map(|file| file.piece).collect();
         let listing = blocking(move || Ok(Piece::from_bytes(Listing::new(files).encode()))).await?;
@@ -33,12 +33,12 @@ impl Notary {
         Ok(Finding::Published { revision, root, listing: listing.name(), bytes })
     }
 
-    async fn kept_outputs(&self, job: JobId) -> Result<(u64, Vec<KeptOutput>), Error> {
+    async fn persisted_outputs(&self, job: JobId) -> Result<(u64, Vec<PersistedOutput>), Error> {
         'reading: for _ in 0..READINGS_MAX {
             let (mut all, mut first_revision) = (Vec::new(), None);
             loop {
-                let page = self.asker.ask(&Ask::Kept { job, skip: all.len() as u64 }).await?;
-                let Reply::Kept { revision, outputs } = page else {
+                let page = self.asker.ask(&Ask::Persisted { job, skip: all.len() as u64 }).await?;
+                let Reply::Persisted { revision, outputs } = page else {
                     return Err(Error::Phase { job, expected: "running" });
                 };
                 if *first_revision.get_or_insert(revision) != revision {
@@ -58,7 +58,7 @@ impl Notary {
         &self,
         job: JobId,
         pipeline: &Pipeline,
-        outputs: Vec<KeptOutput>,
+        outputs: Vec<PersistedOutput>,
     ) -> Result<(Vec<ResultFile>, Option<PieceRef>), Error> {
         // The ledger takes our word for the listing, and garbage collection spares only what it names.
         let due = pipeline.tasks().filter(|task| pipeline.stage(task.stage).is_kept());
@@ -85,7 +85,11 @@ impl Notary {
         Ok((files, root))
     }
 
-    pub(super) async fn table_of(&self, job: JobId, output: KeptOutput) -> Result<Arc<PieceTable>, Error> {
+    pub(super) async fn table_of(
+        &self,
+        job: JobId,
+        output: PersistedOutput,
+    ) -> Result<Arc<PieceTable>, Error> {
         match output.table {
             Some(table) => Ok(Arc::new(table)),
             None => self.load_table(job, output.root).await,

@@ -6,7 +6,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use assay_commitment::{Piece, PieceTable};
-use assay_dataflow::{Cover, Extra};
+use assay_dataflow::{Extra, ProofMethod};
 use assay_program::{Fault, Tally};
 use assay_protocol::{Assignment, Finding};
 use assay_runner::{Attempt, FetchedOutput};
@@ -32,7 +32,7 @@ enum Basis {
 
 impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
-        let Assignment { job, task, tally_round, is_judged, .. } = *attempt.assignment();
+        let Assignment { job, task, tally_round, is_adjudicated, .. } = *attempt.assignment();
         let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
         let program = attempt.program().await?;
         let seal = seal_of(&*program)?;
@@ -42,7 +42,7 @@ impl Notary {
             let expected = self.expected(&job, &keys, task).await?;
             (Basis::Tally(expected), seal.output_bytes_max(task, expected))
         };
-        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_judged;
+        let is_oversized = |table: &PieceTable| table.bytes() > bytes_max && !is_adjudicated;
         let wanted =
             |table: &PieceTable| (0..if is_oversized(table) { 0 } else { table.0.len() as u32 }).collect();
         let FetchedOutput { root, table, pieces, .. } = attempt.some_of_output(wanted).await?;
@@ -56,7 +56,7 @@ impl Notary {
             return Ok(Finding::Sealed { root, tally_round, holds: false });
         };
         let next = job.pipeline.consumer_stage(task.stage);
-        match next.filter(|&next| job.pipeline.stage(next).cover == Cover::Seal) {
+        match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
                 let saving = self.save_implied(&job, &keys, task, &implied);
                 tokio::try_join!(saving, self.hold(attempt, pieces, false))?;
@@ -67,11 +67,11 @@ impl Notary {
         Ok(Finding::Sealed { root, tally_round, holds: true })
     }
 
-    pub(super) async fn keep(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
+    pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
         self.hold(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
-        Ok(Finding::Kept { root })
+        Ok(Finding::Persisted { root })
     }
 
     /// Saves an output's result files, and holds it for the next stage to read. If that stage's seal reads its

@@ -14,7 +14,7 @@ use assay_api::{
     notary::{Import, Imported, bearer, import_path},
 };
 use assay_program::Share;
-use assay_protocol::{Access, JobState, Pass, ToRunner};
+use assay_protocol::{Access, ClientCapability, JobState, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -131,8 +131,8 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
     let Some(Imported::Done(summaries)) = lines.pop() else { panic!("the import failed") };
     assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
-    let slip = |line| if let Imported::Part(_, slip) = line { Some(slip.body.piece) } else { None };
-    grid.begin(lines.into_iter().filter_map(slip).collect());
+    let ack = |line| if let Imported::Part(_, ack) = line { Some(ack.body.piece) } else { None };
+    grid.begin(lines.into_iter().filter_map(ack).collect());
 
     grid.destroy_notary(0);
     grid.start_notary(0).await.unwrap();
@@ -169,8 +169,11 @@ async fn one_submitter_cannot_take_every_turn_to_import() {
     grid.configs[0].imports = vec![garage.bucket.clone()];
     grid.start_notary(0).await.unwrap();
     let start = async |submitter: &str, part_bytes| {
-        let pass = grid.key.sign(Pass { submitter: submitter.into(), ..grid.pass(Access::Upload) });
-        let request = grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&pass));
+        let capability = grid
+            .key
+            .sign(ClientCapability { submitter: submitter.into(), ..grid.capability(Access::Upload) });
+        let request =
+            grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
         request
             .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: Some(Share::ALL) })
             .send()

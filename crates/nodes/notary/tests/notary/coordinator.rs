@@ -10,7 +10,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_net::{Connection, Endpoint, Error, read_frame, serve_requests, write_frame};
 use assay_protocol::{
-    Ask, AttemptId, JobState, KeptOutput, Reply, Report, Roster, ToCoordinator, ToRunner, Welcome, alpn,
+    Ask, AttemptId, JobState, PersistedOutput, Reply, Report, Roster, ToCoordinator, ToRunner, Welcome, alpn,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -20,7 +20,7 @@ const KEPT_PAGE: usize = 5;
 #[derive(Default)]
 pub struct Coordinator {
     pub jobs: BTreeMap<JobId, JobState>,
-    pub kept: Vec<KeptOutput>,
+    pub kept: Vec<PersistedOutput>,
     pub sessions: BTreeMap<NodeId, mpsc::UnboundedSender<ToRunner>>,
     pub awaited: BTreeMap<AttemptId, oneshot::Sender<Report>>,
     /// All that it has been told, from which a real one would make receipts and explanations.
@@ -43,9 +43,9 @@ impl Coordinator {
     fn answer(&self, ask: Ask) -> Reply {
         match ask {
             Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(JobState::Unknown)),
-            Ask::Kept { skip, .. } => {
+            Ask::Persisted { skip, .. } => {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();
-                Reply::Kept { revision: 1, outputs }
+                Reply::Persisted { revision: 1, outputs }
             }
             Ask::StoredJobs => {
                 let stored = self.jobs.iter().filter_map(|(&job, state)| match state {
@@ -83,7 +83,7 @@ async fn converse(
             protocol: assay_protocol::PROTOCOLS.newest,
             build: assay_protocol::Build::current([]),
             roster: Box::new(roster),
-            beat: Duration::from_secs(600),
+            heartbeat: Duration::from_secs(600),
             time: 0,
         }),
     )

@@ -18,8 +18,8 @@ use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_net::Endpoint;
 use assay_notary::{Config, Node};
 use assay_protocol::{
-    Access, Answer, Assignment, AttemptId, Duty, Finding, JobState, Member, Pass, Peer, Report, Roster,
-    Saved, Source, Table, ToRunner,
+    Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, JobState, Member, Peer,
+    Report, Roster, Source, StorageAck, Table, ToRunner,
 };
 use assay_runner::{Runner, RunnerRole, RunnerSetup};
 use assay_store::Kind;
@@ -44,7 +44,7 @@ pub struct Grid {
     pub parts: Vec<PieceRef>,
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
-    pub is_judged: bool,
+    pub is_adjudicated: bool,
     notaries: Vec<Option<Process>>,
     workers: Vec<Runner>,
     http: reqwest::Client,
@@ -114,7 +114,7 @@ impl Grid {
             parts: Vec::new(),
             outputs: BTreeMap::new(),
             tally_round: 0,
-            is_judged: false,
+            is_adjudicated: false,
             notaries: (0..notaries).map(|_| None).collect(),
             workers: Vec::new(),
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
@@ -160,8 +160,8 @@ impl Grid {
         self.coordinator.lock().unwrap().jobs.insert(self.job, state);
     }
 
-    pub fn pass(&self, access: Access) -> Pass {
-        Pass { job: self.job, access, submitter: "lab".into(), expires: u64::MAX }
+    pub fn capability(&self, access: Access) -> ClientCapability {
+        ClientCapability { job: self.job, access, submitter: "lab".into(), expires: u64::MAX }
     }
 
     pub fn bare_request(&self, notary: usize, method: Method, path: &str) -> RequestBuilder {
@@ -169,10 +169,10 @@ impl Grid {
     }
 
     pub fn request(&self, notary: usize, method: Method, path: &str, access: Access) -> RequestBuilder {
-        self.bare_request(notary, method, path).bearer_auth(bearer(&self.key.sign(self.pass(access))))
+        self.bare_request(notary, method, path).bearer_auth(bearer(&self.key.sign(self.capability(access))))
     }
 
-    /// Sends a part, and checks the slip.
+    /// Sends a part, and checks the storage acknowledgement.
     pub async fn upload(&self, notary: usize, part: &[u8]) -> Result<PieceRef, Problem> {
         let (job, piece) = (self.job, PieceRef::of(part));
         let request = self.request(notary, Method::PUT, &part_path(job, piece), Access::Upload);
@@ -180,8 +180,8 @@ impl Grid {
         if !response.status().is_success() {
             return Err(response.json().await.unwrap());
         }
-        let slip: Signed<Saved> = response.json().await.unwrap();
-        assert_eq!(slip.verify(self.notary(notary).id).unwrap(), &Saved { job, piece });
+        let ack: Signed<StorageAck> = response.json().await.unwrap();
+        assert_eq!(ack.verify(self.notary(notary).id).unwrap(), &StorageAck { job, piece });
         Ok(piece)
     }
 
@@ -204,12 +204,12 @@ impl Grid {
         });
     }
 
-    pub fn assignment(&self, duty: Duty, task: TaskId) -> Assignment {
+    pub fn assignment(&self, kind: AttemptKind, task: TaskId) -> Assignment {
         let part = |index| {
             let table = assay_commitment::PieceTable(vec![self.parts[index as usize]]);
             Source { index, root: table.root(), table: Some(table), holders: Vec::new() }
         };
-        let sources: Vec<_> = match (duty.runs_kernel(), task.stage) {
+        let sources: Vec<_> = match (kind.runs_kernel(), task.stage) {
             (false, _) => self.outputs.get(&task).cloned().into_iter().collect(),
             (true, 0) => self.pipeline.reads(task).producers.map(part).collect(),
             (true, _) => {
@@ -220,13 +220,13 @@ impl Grid {
             job: self.job,
             task,
             attempt: AttemptId(rand::random()),
-            duty,
+            kind,
             pipeline: self.pipeline.clone(),
             sources: sources.into(),
             replaces: self.outputs.get(&task).map(|output| output.root),
             tally_round: self.tally_round,
-            diagnose: duty == Duty::Judge,
-            is_judged: self.is_judged,
+            diagnose: kind == AttemptKind::Adjudicate,
+            is_adjudicated: self.is_adjudicated,
             attachment_holders: Vec::new(),
         }
     }
@@ -236,17 +236,17 @@ impl Grid {
         self.coordinator.lock().unwrap().sessions[&runner.id].send(message).unwrap();
     }
 
-    pub async fn attempt(&self, runner: &Peer, duty: Duty, task: TaskId) -> Report {
-        let (assignment, (waiter, report)) = (Box::new(self.assignment(duty, task)), oneshot::channel());
+    pub async fn attempt(&self, runner: &Peer, kind: AttemptKind, task: TaskId) -> Report {
+        let (assignment, (waiter, report)) = (Box::new(self.assignment(kind, task)), oneshot::channel());
         self.coordinator.lock().unwrap().awaited.insert(assignment.attempt, waiter);
-        let ticket = Box::new(self.key.sign(assignment.ticket(runner.id, 0)));
-        self.tell(runner, ToRunner::Assign { assignment, ticket }).await;
+        let capability = Box::new(self.key.sign(assignment.capability(runner.id, 0)));
+        self.tell(runner, ToRunner::Assign { assignment, capability }).await;
         tokio::time::timeout(PATIENCE, report).await.expect("the attempt hangs").unwrap()
     }
 
     /// Has a worker run a task, and takes its answer for the task's output.
     pub async fn produce(&mut self, worker: &Peer, task: TaskId) -> Answer {
-        let answer = match self.attempt(worker, Duty::Produce, task).await {
+        let answer = match self.attempt(worker, AttemptKind::Produce, task).await {
             Report::Answer(answer) => *answer,
             other => panic!("{other:?}"),
         };
@@ -266,15 +266,16 @@ impl Grid {
         self.pipeline.tasks().filter(|task| task.stage == stage).collect()
     }
 
-    pub async fn finding(&self, notary: usize, duty: Duty, task: TaskId) -> Finding {
-        match self.attempt(&self.notary(notary), duty, task).await {
+    pub async fn finding(&self, notary: usize, kind: AttemptKind, task: TaskId) -> Finding {
+        match self.attempt(&self.notary(notary), kind, task).await {
             Report::Finding { finding, .. } => finding,
             other => panic!("{other:?}"),
         }
     }
 
     pub async fn seal_holds(&self, notary: usize, task: TaskId) -> bool {
-        let Finding::Sealed { root, tally_round, holds } = self.finding(notary, Duty::Seal, task).await
+        let Finding::Sealed { root, tally_round, holds } =
+            self.finding(notary, AttemptKind::Seal, task).await
         else {
             panic!("a seal ends in another finding")
         };

@@ -8,7 +8,7 @@ use assay_api::{
 };
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use assay_protocol::{Access, JobState, Pass, ToRunner};
+use assay_protocol::{Access, ClientCapability, JobState, ToRunner};
 use assay_store::Kind;
 use futures::{StreamExt, stream};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -34,7 +34,7 @@ async fn is_saved(grid: &Grid, notary: usize, name: PieceRef) -> bool {
 }
 
 #[tokio::test]
-async fn nothing_is_served_or_taken_without_the_right_pass() {
+async fn nothing_is_served_or_taken_without_the_right_capability() {
     let grid = Grid::start(1).await;
     let (job, part) = (grid.job, parts(1, 4 << 20).remove(0));
     let name = PieceRef::of(&part);
@@ -46,17 +46,17 @@ async fn nothing_is_served_or_taken_without_the_right_pass() {
         (Method::GET, file_path(job, name), Access::Download, Access::Upload),
         (Method::POST, files_path(job), Access::Download, Access::Upload),
     ] {
-        let pass = grid.pass(access);
-        let mut widened = grid.key.sign(Pass { job: JobId(!job.0), ..pass.clone() });
+        let capability = grid.capability(access);
+        let mut widened = grid.key.sign(ClientCapability { job: JobId(!job.0), ..capability.clone() });
         let for_another_job = bearer(&widened);
-        widened.body = pass.clone();
+        widened.body = capability.clone();
         for (word, cause) in [
             ("nonsense".into(), Cause::Unauthorized),
-            (bearer(&new_key().sign(pass.clone())), Cause::Unauthorized),
+            (bearer(&new_key().sign(capability.clone())), Cause::Unauthorized),
             (bearer(&widened), Cause::Unauthorized),
-            (bearer(&grid.key.sign(Pass { expires: 1, ..pass })), Cause::Unauthorized),
+            (bearer(&grid.key.sign(ClientCapability { expires: 1, ..capability })), Cause::Unauthorized),
             (for_another_job, Cause::Forbidden),
-            (bearer(&grid.key.sign(grid.pass(other))), Cause::Forbidden),
+            (bearer(&grid.key.sign(grid.capability(other))), Cause::Forbidden),
         ] {
             let body = if method == Method::PUT { part.clone() } else { Vec::new() };
             let request = grid.bare_request(0, method.clone(), &path).bearer_auth(word).body(body);
@@ -68,7 +68,7 @@ async fn nothing_is_served_or_taken_without_the_right_pass() {
 }
 
 #[tokio::test]
-async fn a_download_pass_reaches_results_only() {
+async fn a_download_capability_reaches_results_only() {
     let grid = Grid::start(1).await;
     grid.upload(0, b"part").await.unwrap();
     let stored = Kind::ALL.map(|kind| grid.stored(0, kind)).concat();
@@ -106,9 +106,9 @@ async fn bad_uploads_are_refused_and_leave_nothing() {
 /// Returns once the notary has begun to read the part.
 async fn begin_upload(grid: &Grid, name: PieceRef) -> TcpStream {
     let (path, bytes) = (part_path(grid.job, name), name.bytes);
-    let pass = bearer(&grid.key.sign(grid.pass(Access::Upload)));
+    let capability = bearer(&grid.key.sign(grid.capability(Access::Upload)));
     let head = format!(
-        "PUT {path} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {pass}\r\n\
+        "PUT {path} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {capability}\r\n\
          content-length: {bytes}\r\nexpect: 100-continue\r\n\r\n"
     );
     let mut socket = TcpStream::connect(grid.configs[0].http).await.unwrap();
@@ -174,7 +174,7 @@ async fn an_upload_resumes_on_any_notary_and_an_abandoned_one_is_deleted() {
 async fn a_notary_lost_with_its_disk_in_mid_upload_costs_nothing_that_it_signed_for() {
     let mut grid = Grid::start(3).await;
     let parts = parts(40, 50_000);
-    // It dies the moment that it has signed 20 slips, with other uploads and its third copies under way.
+    // It dies the moment that it has signed 20 storage acknowledgements, with other uploads and its third copies under way.
     let uploads = stream::iter(&parts).map(|part| grid.upload(2, part)).buffered(8);
     let mut names: Vec<_> = uploads.take(20).map(Result::unwrap).collect().await;
     grid.destroy_notary(2);
@@ -212,10 +212,11 @@ async fn a_part_that_rots_on_one_disk_is_read_from_another_and_mended() {
     fs::write(&file, &parts[1]).unwrap();
 
     let task = grid.stage(0)[0];
-    let judge = async |notary| match grid.finding(notary, assay_protocol::Duty::Judge, task).await {
-        assay_protocol::Finding::Ran { answer, .. } => answer.commitment.body.root,
-        other => panic!("{other:?}"),
-    };
-    assert_eq!(judge(holder).await, judge((holder + 1) % 3).await);
+    let adjudicate =
+        async |notary| match grid.finding(notary, assay_protocol::AttemptKind::Adjudicate, task).await {
+            assay_protocol::Finding::Ran { answer, .. } => answer.commitment.body.root,
+            other => panic!("{other:?}"),
+        };
+    assert_eq!(adjudicate(holder).await, adjudicate((holder + 1) % 3).await);
     until(|| fs::read(&file).unwrap() == parts[0]).await;
 }

@@ -6,7 +6,9 @@ use assay_api::notary::{file_path, files_path};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Listing, TaskId};
 use assay_program::{Tally, TallyKey};
-use assay_protocol::{Access, Duty, Finding, JobState, KeptOutput, Peer, Report, Table, ToRunner};
+use assay_protocol::{
+    Access, AttemptKind, Finding, JobState, Peer, PersistedOutput, Report, Table, ToRunner,
+};
 use assay_store::Kind;
 use futures::{FutureExt, future};
 use reqwest::Method;
@@ -47,19 +49,19 @@ pub async fn finish(grid: &mut Grid, worker: &Peer, notaries: &[usize]) -> (Hash
     }
     let (last, notary) = (TaskId::new(3, 0), turns.next().unwrap());
     let root = grid.produce(worker, last).await.commitment.body.root;
-    let judged = grid.finding(notary, Duty::Judge, last).await;
+    let adjudicated = grid.finding(notary, AttemptKind::Adjudicate, last).await;
     assert!(
-        matches!(judged, Finding::Ran { answer, blame: None, .. } if answer.commitment.body.root == root)
+        matches!(adjudicated, Finding::Ran { answer, blame: None, .. } if answer.commitment.body.root == root)
     );
-    assert_eq!(grid.finding(notary, Duty::Keep, last).await, Finding::Kept { root });
+    assert_eq!(grid.finding(notary, AttemptKind::Persist, last).await, Finding::Persisted { root });
 
-    let kept = grid.outputs.range(SHARD..).map(|(&task, of)| KeptOutput {
+    let kept = grid.outputs.range(SHARD..).map(|(&task, of)| PersistedOutput {
         task,
         root: of.root,
         table: of.table.clone(),
     });
     grid.coordinator.lock().unwrap().kept = kept.collect();
-    match grid.finding(turns.next().unwrap(), Duty::Publish, last).await {
+    match grid.finding(turns.next().unwrap(), AttemptKind::Publish, last).await {
         Finding::Published { revision: 1, root, listing, .. } => (root, listing),
         other => panic!("{other:?}"),
     }
@@ -96,7 +98,10 @@ async fn a_listing_that_lacks_an_output_is_not_published() {
     let (mut grid, worker) = mapped(1).await;
     finish(&mut grid, &worker, &[0]).await;
     grid.coordinator.lock().unwrap().kept.remove(7);
-    assert!(matches!(grid.attempt(&grid.notary(0), Duty::Publish, SHARD).await, Report::GaveUp { .. }));
+    assert!(matches!(
+        grid.attempt(&grid.notary(0), AttemptKind::Publish, SHARD).await,
+        Report::GaveUp { .. }
+    ));
 }
 
 #[tokio::test]
@@ -111,7 +116,7 @@ async fn a_lie_breaks_the_seal_and_implies_nothing() {
     }
     // Its consumer has nothing to be checked against. That is no finding, least of all that its seal holds.
     grid.produce(&worker, SHARD).await;
-    assert!(matches!(grid.attempt(&grid.notary(0), Duty::Seal, SHARD).await, Report::GaveUp { .. }));
+    assert!(matches!(grid.attempt(&grid.notary(0), AttemptKind::Seal, SHARD).await, Report::GaveUp { .. }));
 
     grid.produce(&worker, REDUCER).await;
     assert!(grid.seal_holds(0, REDUCER).await);
@@ -128,15 +133,18 @@ async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
     for lie in [ONE_BYTE, |pieces| pieces[0].push(0)] {
         let liar = grid.worker(Some(lie)).await;
         let lie = grid.produce(&liar, MAPPER).await.commitment.body.root;
-        let blame = async |reducer| match grid.finding(1, Duty::Judge, TaskId::new(1, reducer)).await {
-            Finding::Ran { blame, .. } => blame,
-            other => panic!("{other:?}"),
-        };
+        let blame =
+            async |reducer| match grid.finding(1, AttemptKind::Adjudicate, TaskId::new(1, reducer)).await {
+                Finding::Ran { blame, .. } => blame,
+                other => panic!("{other:?}"),
+            };
         assert_eq!((blame(0).await, blame(1).await), (Some(vec![MAPPER.index]), Some(vec![])));
 
-        let Finding::Ran { answer, .. } = grid.finding(2, Duty::Judge, MAPPER).await else { panic!() };
-        let Table::Deposited(deposit) = answer.table else { panic!("a mapper's table is not inline") };
-        assert_eq!((deposit.body.root, deposit.body.changed), (truth, Some((lie, vec![0]))));
+        let Finding::Ran { answer, .. } = grid.finding(2, AttemptKind::Adjudicate, MAPPER).await else {
+            panic!()
+        };
+        let Table::Stored(ack) = answer.table else { panic!("a mapper's table is not inline") };
+        assert_eq!((ack.body.root, ack.body.changed), (truth, Some((lie, vec![0]))));
     }
     let liar = grid.worker(Some(ONE_BYTE)).await;
     grid.produce(&liar, MAPPER).await;
@@ -164,7 +172,7 @@ async fn no_key_or_tally_reaches_a_disk_a_log_or_a_coordinator() {
     let liar = grid.worker(Some(ONE_BYTE)).await;
     grid.produce(&liar, REDUCER).await;
     assert!(!grid.seal_holds(0, REDUCER).await);
-    grid.finding(0, Duty::Judge, REDUCER).await;
+    grid.finding(0, AttemptKind::Adjudicate, REDUCER).await;
     grid.produce(&worker, REDUCER).await;
     assert!(grid.seal_holds(0, REDUCER).await);
 
@@ -196,7 +204,7 @@ async fn a_spot_check_passes_an_honest_mapper_and_fails_one_that_spoils_every_pi
     const EVERY_PIECE: Lie = |pieces| pieces.iter_mut().for_each(|piece| *piece.last_mut().unwrap() ^= 1);
     let (mut grid, _) = mapped(1).await;
     for passed in [true, false] {
-        let found = grid.finding(0, Duty::SpotCheck, MAPPER).await;
+        let found = grid.finding(0, AttemptKind::SpotCheck, MAPPER).await;
         assert_eq!(found, Finding::SpotChecked { root: grid.outputs[&MAPPER].root, passed });
         let liar = grid.worker(Some(EVERY_PIECE)).await;
         grid.produce(&liar, MAPPER).await;
@@ -209,16 +217,19 @@ async fn an_output_that_is_too_long_is_refused_without_being_fetched() {
     let (mut grid, _) = mapped(1).await;
     let liar = grid.worker(Some(PADDED)).await;
     let root = grid.produce(&liar, REDUCER).await.commitment.body.root;
-    grid.is_judged = true;
+    grid.is_adjudicated = true;
     assert!(!grid.seal_holds(0, REDUCER).await, "what a notary's run gave is fetched at any length");
 
     // With no holder, an attempt that asked for a byte would hang.
-    grid.is_judged = false;
+    grid.is_adjudicated = false;
     grid.outputs.get_mut(&REDUCER).unwrap().holders.clear();
-    assert_eq!(grid.finding(0, Duty::Seal, REDUCER).await, Finding::Oversized { root });
+    assert_eq!(grid.finding(0, AttemptKind::Seal, REDUCER).await, Finding::Oversized { root });
     let root = grid.produce(&liar, MAPPER).await.commitment.body.root;
     grid.outputs.get_mut(&MAPPER).unwrap().holders.clear();
-    assert_eq!(grid.finding(0, Duty::SpotCheck, MAPPER).await, Finding::SpotChecked { root, passed: false });
+    assert_eq!(
+        grid.finding(0, AttemptKind::SpotCheck, MAPPER).await,
+        Finding::SpotChecked { root, passed: false }
+    );
 }
 
 #[tokio::test]
@@ -237,7 +248,7 @@ async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_w
 
     grid.outputs.get_mut(&SHARD).unwrap().holders = vec![grid.notary(0)];
     let (other, dropped) = (grid.notary(1), Report::Dropped { job: grid.job, task: SHARD });
-    let sealing_again = grid.attempt(&other, Duty::Seal, SHARD).then(|_| future::pending());
+    let sealing_again = grid.attempt(&other, AttemptKind::Seal, SHARD).then(|_| future::pending());
     tokio::select! {
         () = sealing_again => {}
         () = until(|| grid.coordinator.lock().unwrap().heard.contains(&dropped)) => {}

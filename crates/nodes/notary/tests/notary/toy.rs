@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Cover, Edge, Extra, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_program::{
     Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, Tallied,
     Tally, TallyKey, in_order,
@@ -24,19 +24,25 @@ pub const BYTES_MAX: u64 = 16 << 20;
 pub static KEYS_SEEN: Mutex<BTreeSet<[u8; 16]>> = Mutex::new(BTreeSet::new());
 
 pub fn pipeline(parts: u32) -> Pipeline {
-    let stage = |name: &str, tasks, edge, extras, cover| Stage {
+    let stage = |name: &str, tasks, edge, extras, proof_method| Stage {
         name: name.into(),
         tasks,
         edge,
         extras,
         output_bytes_max: 1 << 30,
-        cover,
+        proof_method,
     };
     let stages = vec![
-        stage("deal", 2, Edge::FanIn, vec![], Cover::NextSeal),
-        stage("sort", REDUCERS.into(), Edge::AllToAll, vec![], Cover::Seal),
-        stage("shard", 2 * u32::from(REDUCERS), Edge::FanOut, vec![Extra::File("{}".into())], Cover::Seal),
-        stage("hash", 1, Edge::FanIn, vec![Extra::Root], Cover::NotaryRun),
+        stage("deal", 2, Edge::FanIn, vec![], ProofMethod::NextSeal),
+        stage("sort", REDUCERS.into(), Edge::AllToAll, vec![], ProofMethod::Seal),
+        stage(
+            "shard",
+            2 * u32::from(REDUCERS),
+            Edge::FanOut,
+            vec![Extra::File("{}".into())],
+            ProofMethod::Seal,
+        ),
+        stage("hash", 1, Edge::FanIn, vec![Extra::Root], ProofMethod::NotaryRun),
     ];
     let program = ProgramRef {
         name: "toy".into(),

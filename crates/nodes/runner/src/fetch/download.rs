@@ -188,7 +188,7 @@ impl<'a> Download<'a> {
             return Some(Piece::from_bytes(Vec::new()));
         }
         input_cache.get(name).or_else(|| {
-            let (output_store, job) = (&client.node.output_store, client.ticket.body.job);
+            let (output_store, job) = (&client.node.output_store, client.capability.body.job);
             let (task, index) = match place {
                 Place::Output { task, piece } => (task, piece),
                 Place::Input(kind) => {
@@ -344,6 +344,10 @@ impl<'a> Download<'a> {
             }
         };
         let update = |missing: &mut Missing| missing.set_bytes(source, missing_bytes, bytes);
-        self.fetcher.client.node.attempt_table.note_progress(self.fetcher.client.ticket.body.attempt, update);
+        self.fetcher
+            .client
+            .node
+            .attempt_table
+            .note_progress(self.fetcher.client.capability.body.attempt, update);
     }
 }

@@ -37,7 +37,7 @@ pub struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<TaskInputs> {
-        let pieces = match self.client.ticket.body.fetched_stage() {
+        let pieces = match self.client.capability.body.fetched_stage() {
             Some(stage) => self.produced(stage, reads.piece, sources).await?,
             None => {
                 let part = |source: &Option<SourceRef>| {
@@ -115,7 +115,7 @@ impl Fetcher<'_> {
     }
 
     async fn table(self, task: TaskId, source: &Source) -> io::Result<Arc<PieceTable>> {
-        let own = self.client.node.output_store.get(self.client.ticket.body.job, task);
+        let own = self.client.node.output_store.get(self.client.capability.body.job, task);
         match (&source.table, own.filter(|output| output.root() == source.root)) {
             (Some(table), _) => Ok(Arc::new(table.clone())),
             (None, Some(output)) => Ok(output.table().clone()),
@@ -135,7 +135,7 @@ impl Fetcher<'_> {
         self.client
             .node
             .attempt_table
-            .note_progress(self.client.ticket.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
+            .note_progress(self.client.capability.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
         sources.catch_up();
         while let Some(source) = sources.known()[0].clone().filter(|source| source.root == root) {
             for (place, &want) in wants.iter().enumerate() {
@@ -160,7 +160,7 @@ impl Fetcher<'_> {
         kind: UploadKind,
         inputs: Vec<(PieceRef, Vec<Peer>)>,
     ) -> io::Result<Vec<Piece>> {
-        let (node, job) = (self.client.node, self.client.ticket.body.job);
+        let (node, job) = (self.client.node, self.client.capability.body.job);
         if let Some(notary_service) = node.notary_service() {
             let reads = stream::iter(inputs).map(|(name, _)| notary_service.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;

@@ -50,7 +50,7 @@ impl<'a> Names<'a> {
             .client
             .node
             .output_store
-            .get(self.client.ticket.body.job, TaskId::new(self.stage, source.index));
+            .get(self.client.capability.body.job, TaskId::new(self.stage, source.index));
         let own = own.filter(|output| output.root() == source.root);
         let table = source.table.as_ref().or(own.as_ref().map(|output| &**output.table()));
         let name = table

@@ -32,9 +32,9 @@ pub struct Sources {
 
 impl Sources {
     pub fn new(assignment: &Assignment, news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> Self {
-        let Assignment { task, duty, pipeline, sources, .. } = assignment;
+        let Assignment { task, kind, pipeline, sources, .. } = assignment;
         let indexes =
-            if duty.runs_kernel() { pipeline.reads(*task).producers } else { task.index..task.index + 1 };
+            if kind.runs_kernel() { pipeline.reads(*task).producers } else { task.index..task.index + 1 };
         let mut this = Self { known: vec![None; indexes.len()], indexes, news };
         this.learn(sources);
         this

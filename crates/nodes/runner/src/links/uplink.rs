@@ -4,7 +4,7 @@
 //! quantum has that long to come back for the next, so it keeps the link for as long as its reader keeps up. If it does
 //! not come back, the quantum goes to the next in the queue, so the link is never idle for a slow reader or disk.
 //!
-//! The runner's own requests and deposits go to the limiter directly. They take turns with the dispatcher, and so
+//! The runner's own requests and table uploads go to the limiter directly. They take turns with the dispatcher, and so
 //! overtake all pieces. Without a limit there is no moment at which to choose, and all is sent as QUIC allows.
 
 use std::{collections::HashMap, io, sync::Mutex};
@@ -259,7 +259,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_deposit_does_not_wait_behind_hundreds_of_pieces() {
+    async fn a_table_upload_does_not_wait_behind_hundreds_of_pieces() {
         let (link, replies) = (uplink(), [(1, Class::Ordinary, 1); 200]);
         tokio::select! {
             biased;

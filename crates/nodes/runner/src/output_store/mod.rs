@@ -150,7 +150,7 @@ impl OutputStore {
         let (over, rest): (VecDeque<_>, _) = input_caches.drain(..).partition(|((of, _), _)| *of == job);
         *input_caches = rest;
         self.drop_prefetches(|prefetched| prefetched.job == job);
-        // Deleting gigabytes takes longer than a beat.
+        // Deleting gigabytes takes longer than a heartbeat.
         tokio::task::spawn_blocking(move || drop((job_outputs, over)));
     }
 

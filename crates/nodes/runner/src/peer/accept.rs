@@ -1,12 +1,12 @@
 //! Taking requests from connections, whichever end dialled them.
 //!
-//! Nothing is read past the ticket until it is found to be the grid's, the caller's own, and still good.
+//! Nothing is read past the fetch capability until it is found to be the grid's, the caller's own, and still good.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, Signed};
 use assay_net::{Error, Listener, RecvStream, TwoWay, decode, read_frame_bytes};
-use assay_protocol::{Roster, Ticket};
+use assay_protocol::{FetchCapability, Roster};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -22,18 +22,18 @@ use super::{
 };
 use crate::node::Node;
 
-const TICKET_BYTES_MAX: usize = 256;
+const CAPABILITY_BYTES_MAX: usize = 256;
 /// A caller's attempts come back for piece after piece, and a signature costs a third as much as a small request.
-const TICKETS_REMEMBERED: usize = 4;
-/// Keys cost nothing, so a caller that shows no ticket is soon shown out.
+const CAPABILITIES_REMEMBERED: usize = 4;
+/// Keys cost nothing, so a caller that shows no capability is soon shown out.
 const STRANGER_STAY: Duration = Duration::from_secs(15);
 const IDLE_STAY: Duration = Duration::from_secs(60);
 /// As many as QUIC allows, but a caller can reset a stream and leave its answer being worked on.
 const REQUESTS_PER_CONNECTION_MAX: usize = 128;
 /// The state of the task that answers one.
 const REQUEST_BYTES: usize = 3 << 10;
-/// Only deposits are long, so they wait their turn.
-const DEPOSITS_PER_CONNECTION_MAX: usize = 2;
+/// Only table uploads are long, so they wait their turn.
+const TABLE_UPLOADS_PER_CONNECTION_MAX: usize = 2;
 
 pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
     let (connections, mut serving) = (Arc::new(PeerConnections::new(&node.limits())), JoinSet::new());
@@ -94,8 +94,8 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
     }
     // Notaries are trusted, and their seals must not wait for room that workers have taken.
     let account = if node.roster().is_notary(caller) { Budget::new(u64::MAX).account() } else { account };
-    let deposits = Arc::new(Semaphore::new(DEPOSITS_PER_CONNECTION_MAX));
-    let (mut requests, mut tickets) = (JoinSet::new(), GoodTickets::default());
+    let table_uploads = Arc::new(Semaphore::new(TABLE_UPLOADS_PER_CONNECTION_MAX));
+    let (mut requests, mut capabilities) = (JoinSet::new(), GoodCapabilities::default());
     let mut is_stranger = !line.was_dialled;
     loop {
         let patience = if is_stranger { STRANGER_STAY } else { IDLE_STAY };
@@ -112,18 +112,19 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
             stream = connection.accept(), if requests.len() < REQUESTS_PER_CONNECTION_MAX => stream?,
             () = idle, if requests.is_empty() => return Ok(()),
         };
-        let ticket = match read_ticket(&node, line, &mut receive, patience).await {
+        let capability = match read_capability(&node, line, &mut receive, patience).await {
             // The caller changed its mind, which is no reason to break its other requests.
             Err(Error::Ended | Error::Broken(_)) if !is_stranger => continue,
-            ticket => ticket?,
+            capability => capability?,
         };
         let roster = node.roster();
         let is_notary = roster.is_notary(caller);
-        if !is_notary && !tickets.check(&ticket, &roster, caller) {
-            return Err(refusal("that is not your ticket from this grid").into());
+        if !is_notary && !capabilities.check(&capability, &roster, caller) {
+            return Err(refusal("that is not your capability from this grid").into());
         }
-        if !is_notary && node.session_state.borrow().time().is_none_or(|time| ticket.body.expires < time) {
-            return Err(refusal("your ticket has expired").into());
+        if !is_notary && node.session_state.borrow().time().is_none_or(|time| capability.body.expires < time)
+        {
+            return Err(refusal("your capability has expired").into());
         }
         is_stranger = false;
         // A notary's requests must not wait behind parts that a worker reads slowly, so notaries share nothing.
@@ -132,20 +133,20 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
         }
         let (node, connection, account) = (node.clone(), connection.clone(), account.clone());
         let (room, send) = (account.reserve(REQUEST_BYTES).await, SendBuffer::new(send));
-        let request = Request { node, connection, account, is_notary, ticket: ticket.body };
-        let answer = request.answer(send, receive, deposits.clone(), room);
+        let request = Request { node, connection, account, is_notary, capability: capability.body };
+        let answer = request.answer(send, receive, table_uploads.clone(), room);
         debug_assert!(size_of_val(&answer) <= REQUEST_BYTES, "a request takes {}", size_of_val(&answer));
         requests.spawn(answer);
     }
 }
 
-async fn read_ticket(
+async fn read_capability(
     node: &Node,
     line: &TwoWay,
     from: &mut RecvStream,
     patience: Duration,
-) -> Result<Signed<Ticket>, Error> {
-    let frame = timeout(patience, read_frame_bytes(from, TICKET_BYTES_MAX)).await;
+) -> Result<Signed<FetchCapability>, Error> {
+    let frame = timeout(patience, read_frame_bytes(from, CAPABILITY_BYTES_MAX)).await;
     let frame = frame.map_err(|_| Error::Timeout(patience))??;
     node.pay_for_reading(&line.connection, frame.len()).await;
     decode(&frame)
@@ -153,17 +154,18 @@ async fn read_ticket(
 
 /// The last few that one connection's caller has shown.
 #[derive(Default)]
-struct GoodTickets(VecDeque<Signed<Ticket>>);
+struct GoodCapabilities(VecDeque<Signed<FetchCapability>>);
 
-impl GoodTickets {
-    fn check(&mut self, ticket: &Signed<Ticket>, roster: &Roster, caller: NodeId) -> bool {
-        if self.0.contains(ticket) {
+impl GoodCapabilities {
+    fn check(&mut self, capability: &Signed<FetchCapability>, roster: &Roster, caller: NodeId) -> bool {
+        if self.0.contains(capability) {
             return true;
         }
-        let is_good = roster.verify_ticket(ticket).is_ok_and(|ticket| ticket.bearer == caller);
+        let is_good =
+            roster.verify_fetch_capability(capability).is_ok_and(|capability| capability.bearer == caller);
         if is_good {
-            self.0.truncate(TICKETS_REMEMBERED - 1);
-            self.0.push_front(ticket.clone());
+            self.0.truncate(CAPABILITIES_REMEMBERED - 1);
+            self.0.push_front(capability.clone());
         }
         is_good
     }

@@ -1,6 +1,6 @@
 //! The protocol between runners.
 //!
-//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's ticket, then a
+//! Either end of a connection may make requests. A request is one stream: a frame with the attempt's fetch capability, then a
 //! frame with a [`Query`]. Pieces come back in the order asked for, each as one byte that says whether it follows,
 //! then its bao encoding. That byte is all that a small piece costs. A holder that cannot begin soon first sends one
 //! byte to say that the request is queued. The queries that only notaries answer come back as one frame.
@@ -20,7 +20,7 @@ use std::io;
 use assay_commitment::{PieceRef, Root, Signed};
 use assay_dataflow::TaskId;
 use assay_net::encode_frame;
-use assay_protocol::Ticket;
+use assay_protocol::FetchCapability;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -44,14 +44,14 @@ pub const REQUEST_QUEUED: u8 = 2;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     Pieces(Vec<Want>),
-    /// One row of each of these deposited tables. A reducer needs 2,000 names, and not 4 million.
+    /// One row of each of these stored tables. A reducer needs 2,000 names, and not 4 million.
     Column {
         piece: u32,
         roots: Vec<Root>,
     },
     Table(Root),
     /// The table follows in a frame of its own.
-    Deposit {
+    StoreTable {
         replaces: Option<Root>,
     },
 }
@@ -70,18 +70,18 @@ pub enum Place {
     Input(UploadKind),
 }
 
-/// A runner acting on one ticket.
+/// A runner acting on one capability.
 #[derive(Clone, Copy)]
 pub struct PeerClient<'a> {
     pub node: &'a Node,
-    pub ticket: &'a Signed<Ticket>,
+    pub capability: &'a Signed<FetchCapability>,
 }
 
 impl PeerClient<'_> {
-    /// A whole request: the attempt's latest ticket, and then these frames.
-    fn with_ticket(self, frames: &[u8]) -> Vec<u8> {
-        let latest = self.node.attempt_table.ticket(self.ticket.body.attempt);
-        [&encode_frame(latest.as_ref().unwrap_or(self.ticket))[..], frames].concat()
+    /// A whole request: the attempt's latest capability, and then these frames.
+    fn with_capability(self, frames: &[u8]) -> Vec<u8> {
+        let latest = self.node.attempt_table.capability(self.capability.body.attempt);
+        [&encode_frame(latest.as_ref().unwrap_or(self.capability))[..], frames].concat()
     }
 }
 
@@ -106,7 +106,7 @@ mod tests {
         #[test]
         fn no_request_makes_a_decoder_panic(variant in 0..5u8, rest: Vec<u8>) {
             let _ = postcard::from_bytes::<Query>(&[&[variant], &rest[..]].concat());
-            let _ = postcard::from_bytes::<Signed<Ticket>>(&rest);
+            let _ = postcard::from_bytes::<Signed<FetchCapability>>(&rest);
             let _ = postcard::from_bytes::<assay_commitment::PieceTable>(&rest);
         }
     }
@@ -115,11 +115,11 @@ mod tests {
     fn requests_between_peers_keep_their_released_format() {
         use assay_schema::{Schema, VersionedBy};
         Schema::default()
-            .with::<Signed<Ticket>>("ticket")
+            .with::<Signed<FetchCapability>>("ticket")
             .with::<Query>("query")
             .with::<Result<Vec<PieceRef>, String>>("column")
             .with::<Result<assay_commitment::PieceTable, String>>("table")
-            .with::<Result<Signed<assay_protocol::Deposit>, String>>("deposit")
+            .with::<Result<Signed<assay_protocol::TableAck>, String>>("deposit")
             .check("peer", VersionedBy::Protocol);
     }
 }

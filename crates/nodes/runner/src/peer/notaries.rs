@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use assay_commitment::{PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_net::{Error, encode_frame, read_frame_bytes};
-use assay_protocol::{Deposit, FailureKind, Peer};
+use assay_protocol::{FailureKind, Peer, TableAck};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -25,24 +25,30 @@ impl PeerClient<'_> {
     /// The name of this piece in each of these tables.
     pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
         match self.node.notary_service() {
-            Some(notary_service) => column(notary_service, self.ticket.body.job, piece, roots).await,
+            Some(notary_service) => column(notary_service, self.capability.body.job, piece, roots).await,
             None => self.ask(&encode_frame(&Query::Column { piece, roots })).await,
         }
     }
 
     pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
         let table: Arc<PieceTable> = match self.node.notary_service() {
-            Some(notary_service) => notary_service.table(self.ticket.body.job, root).await?,
+            Some(notary_service) => notary_service.table(self.capability.body.job, root).await?,
             None => self.ask(&encode_frame(&Query::Table(root))).await?,
         };
         if table.root() == root { Ok(table) } else { Err(io::Error::other("a notary gave the wrong table")) }
     }
 
-    pub async fn deposit(self, table: &PieceTable, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
+    pub async fn store_table(
+        self,
+        table: &PieceTable,
+        replaces: Option<Root>,
+    ) -> io::Result<Signed<TableAck>> {
         match self.node.notary_service() {
-            Some(notary_service) => notary_service.deposit(&self.ticket.body, table.clone(), replaces).await,
+            Some(notary_service) => {
+                notary_service.store_table(&self.capability.body, table.clone(), replaces).await
+            }
             None => {
-                self.ask(&[encode_frame(&Query::Deposit { replaces }), encode_frame(table)].concat()).await
+                self.ask(&[encode_frame(&Query::StoreTable { replaces }), encode_frame(table)].concat()).await
             }
         }
     }
@@ -89,7 +95,12 @@ impl PeerClient<'_> {
         let connection = timeout(patience, pool.connection(notary)).await.map_err(late)??;
         let exchange = async {
             let (mut send, mut stream) = connection.open().await?;
-            self.node.link_with(notary.id).up.limiter.write_all(&mut send, &self.with_ticket(frames)).await?;
+            self.node
+                .link_with(notary.id)
+                .up
+                .limiter
+                .write_all(&mut send, &self.with_capability(frames))
+                .await?;
             drop(send);
             timeout(patience, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
         };

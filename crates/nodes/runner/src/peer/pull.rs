@@ -55,7 +55,7 @@ impl PeerClient<'_> {
         }
         let link = self.node.link_with(holder.id);
         // Paying first paces our dials too, since each turn at the limiter repays some of their cost.
-        let request = self.with_ticket(&encode_frame(&Query::Pieces(wants.to_vec())));
+        let request = self.with_capability(&encode_frame(&Query::Pieces(wants.to_vec())));
         link.up.limiter.take(request.len()).await;
         tell(PullEvent::Paid);
         let connection = self.node.peers.pool.connection(holder).await?;
@@ -117,7 +117,7 @@ impl PeerClient<'_> {
             #[cfg(feature = "lab")]
             if let Some(fault_hooks) = &self.node.fault_hooks {
                 fault_hooks.moved(
-                    &self.ticket.body,
+                    &self.capability.body,
                     holder.id,
                     crate::TransferDirection::Fetched,
                     want.name.bytes,
@@ -136,7 +136,7 @@ impl PeerClient<'_> {
         let mut outcome = Ok(());
         for (at, want) in wants.iter().enumerate() {
             let Place::Output { task, piece } = want.place else { return Err(PullError::Missing) };
-            match self.node.held_piece(self.ticket.body.job, task, piece, want.name).await {
+            match self.node.held_piece(self.capability.body.job, task, piece, want.name).await {
                 Some((output, piece)) => {
                     input_cache.borrow_from(output, piece);
                     tell(PullEvent::Arrived { at });

@@ -1,4 +1,4 @@
-//! Answering one request, which gets only what its ticket allows. Notaries may read anything.
+//! Answering one request, which gets only what its fetch capability allows. Notaries may read anything.
 
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
@@ -6,7 +6,7 @@ use assay_commitment::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{Class, params::ACKNOWLEDGEMENT_DELAY};
 use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
-use assay_protocol::{Deposit, Duty, Grant, PrefetchItem, Ticket};
+use assay_protocol::{AttemptKind, FetchCapability, Grant, PrefetchItem, TableAck};
 use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
@@ -34,7 +34,7 @@ pub(super) struct Request {
     pub connection: Connection,
     pub account: Arc<Account>,
     pub is_notary: bool,
-    pub ticket: Ticket,
+    pub capability: FetchCapability,
 }
 
 /// A piece, with the output that it is part of.
@@ -45,7 +45,7 @@ impl Request {
         self,
         mut send: SendBuffer,
         mut receive: RecvStream,
-        deposits: Arc<Semaphore>,
+        table_uploads: Arc<Semaphore>,
         _room: Loan,
     ) -> Result<(), Error> {
         let (query, _room) = self.read(&mut receive, QUERY_BYTES_MAX).await?;
@@ -61,10 +61,10 @@ impl Request {
             }
             Query::Column { piece, roots } => self.reply(&mut send, self.column(piece, roots).await).await,
             Query::Table(root) => self.reply(&mut send, self.table(root).await).await,
-            Query::Deposit { replaces } => {
-                let _turn = deposits.acquire().await;
-                let deposit = self.deposit(&mut receive, replaces).await;
-                self.reply(&mut send, deposit).await
+            Query::StoreTable { replaces } => {
+                let _turn = table_uploads.acquire().await;
+                let ack = self.store_table(&mut receive, replaces).await;
+                self.reply(&mut send, ack).await
             }
         }
     }
@@ -97,23 +97,23 @@ impl Request {
     }
 
     fn allows(&self, Want { place, name }: Want) -> bool {
-        let ticket = &self.ticket;
+        let capability = &self.capability;
         self.is_notary
-            || match (place, &ticket.grant) {
-                (Place::Output { task, piece }, _) => ticket.allows(task, piece),
+            || match (place, &capability.grant) {
+                (Place::Output { task, piece }, _) => capability.allows(task, piece),
                 (Place::Input(UploadKind::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
                 (Place::Input(UploadKind::Attachment), Grant::Prefetch(item)) => {
                     *item == PrefetchItem::Attachments
                 }
-                (Place::Input(UploadKind::Part), _) => ticket.fetched_stage().is_none(),
-                (Place::Input(UploadKind::Attachment), _) => ticket.duty.runs_kernel(),
+                (Place::Input(UploadKind::Part), _) => capability.fetched_stage().is_none(),
+                (Place::Input(UploadKind::Attachment), _) => capability.kind.runs_kernel(),
             }
     }
 
     /// A worker has what it has prefetched, the attachments of the programs that it runs, and the parts of the tasks that
-    /// it has run. Of the last, a ticket is good only for its own task's.
+    /// it has run. Of the last, a capability is good only for its own task's.
     fn kept_input(&self, kind: UploadKind, name: PieceRef) -> Option<Piece> {
-        let (node, Ticket { job, task, .. }) = (&self.node, &self.ticket);
+        let (node, FetchCapability { job, task, .. }) = (&self.node, &self.capability);
         let used = match kind {
             UploadKind::Part => node.output_store.cached_input((*job, *task), name),
             UploadKind::Attachment => node.programs.attachment(*job, name),
@@ -123,7 +123,7 @@ impl Request {
 
     pub(super) async fn find(&self, want: Want) -> Option<Found> {
         let Want { place, name } = want;
-        let job = self.allows(want).then_some(self.ticket.job)?;
+        let job = self.allows(want).then_some(self.capability.job)?;
         let found = match (place, self.node.notary_service()) {
             (Place::Output { task, piece }, _) => self
                 .node
@@ -131,7 +131,7 @@ impl Request {
                 .await
                 .map(|(output, piece)| (Some(output), piece))?,
             (Place::Input(kind), Some(notary_service)) => {
-                let found = match self.ticket.grant {
+                let found = match self.capability.grant {
                     Grant::Prefetch(_) => notary_service.uploaded(job, kind, name).await,
                     _ => notary_service.input(job, kind, name).await,
                 };
@@ -152,13 +152,13 @@ impl Request {
         if self.trickle(send, wants).await? {
             return Ok(());
         }
-        let class = match self.ticket.is_background {
+        let class = match self.capability.is_background {
             _ if self.is_notary => Class::Notary,
             false => Class::Ordinary,
             true => Class::Background,
         };
         let uplink = &self.node.link_with(self.connection.remote()).up;
-        let mut reply = uplink.reply(self.ticket.job, class, self.ticket.attempt.0);
+        let mut reply = uplink.reply(self.capability.job, class, self.capability.attempt.0);
         let (start, mut first) = self.wait_in_queue(send, &mut reply, wants).await?;
         send.stream.write_all(&vec![PIECE_MISSING; start]).await?;
         if first.is_none() {
@@ -180,7 +180,7 @@ impl Request {
             #[cfg(feature = "lab")]
             if let (Some(fault_hooks), Place::Output { .. }) = (&self.node.fault_hooks, want.place) {
                 fault_hooks.moved(
-                    &self.ticket,
+                    &self.capability,
                     self.connection.remote(),
                     crate::TransferDirection::Served,
                     want.name.bytes,
@@ -252,28 +252,32 @@ impl Request {
     }
 
     async fn column(&self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
-        if !matches!(&self.ticket.grant, Grant::Inputs { reads, .. } if reads.piece == piece)
+        if !matches!(&self.capability.grant, Grant::Inputs { reads, .. } if reads.piece == piece)
             || roots.len() > BATCH_MAX
         {
-            return Err(refusal("the ticket is not for that column"));
+            return Err(refusal("the capability is not for that column"));
         }
-        notaries::column(self.notary_service()?, self.ticket.job, piece, roots).await
+        notaries::column(self.notary_service()?, self.capability.job, piece, roots).await
     }
 
     async fn table(&self, root: Root) -> io::Result<Arc<PieceTable>> {
-        if self.ticket.grant != Grant::Output {
-            return Err(refusal("the ticket is not for a whole output"));
+        if self.capability.grant != Grant::Output {
+            return Err(refusal("the capability is not for a whole output"));
         }
-        self.notary_service()?.table(self.ticket.job, root).await
+        self.notary_service()?.table(self.capability.job, root).await
     }
 
-    async fn deposit(&self, from: &mut RecvStream, replaces: Option<Root>) -> io::Result<Signed<Deposit>> {
+    async fn store_table(
+        &self,
+        from: &mut RecvStream,
+        replaces: Option<Root>,
+    ) -> io::Result<Signed<TableAck>> {
         self.notary_service()?;
-        if !matches!(self.ticket.duty, Duty::Produce | Duty::Judge) {
-            return Err(refusal("the ticket is not a producer's"));
+        if !matches!(self.capability.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
+            return Err(refusal("the capability is not a producer's"));
         }
         let (table, _room) = self.read(from, TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
-        self.notary_service()?.deposit(&self.ticket, table, replaces).await
+        self.notary_service()?.store_table(&self.capability, table, replaces).await
     }
 
     #[cfg(feature = "lab")]
@@ -282,7 +286,7 @@ impl Request {
 
         let Some(fault_hooks) = &self.node.fault_hooks else { return Some(found) };
         let serving = match want.place {
-            Place::Output { task, piece } => fault_hooks.serve(self.ticket.job, task, piece),
+            Place::Output { task, piece } => fault_hooks.serve(self.capability.job, task, piece),
             Place::Input(_) => fault_hooks.serve_input(),
         };
         let (output, mut piece) = found;

@@ -13,7 +13,7 @@ const WRITES_PER_SECOND: u32 = 4;
 impl Request {
     /// Answers at the rate that the runner's fault hooks wants for these pieces. Returns `false` if it wants none.
     pub(super) async fn trickle(&self, send: &mut SendBuffer, wants: &[Want]) -> io::Result<bool> {
-        let (node, job) = (self.node.clone(), self.ticket.job);
+        let (node, job) = (self.node.clone(), self.capability.job);
         let rate = || match (&node.fault_hooks, wants.first()?.place) {
             (Some(fault_hooks), Place::Output { task, .. }) => fault_hooks.bytes_per_second(job, task),
             (Some(fault_hooks), Place::Input(_)) => fault_hooks.input_bytes_per_second(),

@@ -1,6 +1,6 @@
 //! Holders, roots and coordinators that change under a running attempt.
 
-use assay_protocol::{Duty, Finding, Holding, Report, ToRunner, manifest};
+use assay_protocol::{AttemptKind, Finding, Holding, Report, ToRunner, manifest};
 use tokio::time::timeout;
 
 use super::{
@@ -19,7 +19,7 @@ async fn a_reducer_starts_early_and_signs_the_roots_that_it_last_heard_of() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
     let mut sources = map_all(&grid, &mut mapper).await;
-    grid.assign(&reducer, REDUCER, Duty::Produce, &sources[..2]);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources[..2]);
     eventually(|| reducer.runner.status().received_bytes > 2 * PIECE_BYTES).await;
 
     sources[0] = grid.map(&mut mapper, 0, &part(9)).await;
@@ -36,7 +36,7 @@ async fn a_redone_task_fetches_only_what_changed_and_runs_only_if_something_did(
     let mut sources = map_all(&grid, &mut mapper).await;
     let mut redo = async |sources: &[Source], expected| {
         let before = reducer.runner.status().received_bytes;
-        grid.assign(&reducer, REDUCER, Duty::Produce, sources);
+        grid.assign(&reducer, REDUCER, AttemptKind::Produce, sources);
         reducer.expect_output(&collected(expected)).await;
         ((reducer.runner.status().received_bytes - before) / PIECE_BYTES, reducer.runs())
     };
@@ -59,14 +59,14 @@ async fn a_silent_holder_is_got_around() {
     let silent = bind(&new_key()).await;
     let mut connections = silent.listen(ALPN, 8);
     source.holders = vec![silent.peer()];
-    let attempt = grid.assign(&notary, MAPPER, Duty::Keep, std::slice::from_ref(&source));
+    let attempt = grid.assign(&notary, MAPPER, AttemptKind::Persist, std::slice::from_ref(&source));
 
     let _held_open = connections.accept().await;
     source.holders.push(mapper.peer());
     notary.tell_sources(std::slice::from_ref(&source));
     assert_eq!(
         notary.report().await,
-        Report::Finding { attempt, finding: Finding::Kept { root: source.root } }
+        Report::Finding { attempt, finding: Finding::Persisted { root: source.root } }
     );
 }
 
@@ -79,7 +79,7 @@ async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address(
     let old_address = bind(&mapper.key).await;
     let mut connections = old_address.listen(ALPN, 8);
     source.holders = vec![old_address.peer()];
-    let attempt = grid.assign(&reader, MAPPER, Duty::Copy, std::slice::from_ref(&source));
+    let attempt = grid.assign(&reader, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
 
     let connection = timeout(HANG, connections.accept()).await.unwrap().unwrap();
     let (mut reply, request) = connection.accept().await.unwrap();
@@ -97,14 +97,14 @@ async fn attempts_and_unacknowledged_reports_survive_a_change_of_coordinator() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker().await;
     let sources = map_all(&grid, &mut worker).await;
-    let waiting = grid.assign(&worker, REDUCER, Duty::Produce, &sources[..1]);
-    let answered = grid.assign(&worker, TaskId::new(1, 0), Duty::Produce, &sources);
+    let waiting = grid.assign(&worker, REDUCER, AttemptKind::Produce, &sources[..1]);
+    let answered = grid.assign(&worker, TaskId::new(1, 0), AttemptKind::Produce, &sources);
     let answer = worker.answer().await;
 
     let lost = worker.coordinator;
     grid.fail_over(&mut worker).await;
     assert_ne!(worker.coordinator, lost);
-    let running: Vec<_> = worker.inventory.running.iter().map(|ticket| ticket.body.attempt).collect();
+    let running: Vec<_> = worker.inventory.running.iter().map(|capability| capability.body.attempt).collect();
     assert_eq!((running, worker.inventory.holding.len()), (vec![waiting, answered], 4));
     assert_eq!(worker.answer().await, answer);
     worker.tell_sources(&sources);
@@ -127,7 +127,7 @@ async fn a_restarted_worker_offers_and_serves_what_it_held_until_the_job_is_over
     assert_eq!(mapper.inventory.holding, sources.iter().map(held).collect::<Vec<_>>());
 
     sources.iter_mut().for_each(|source| source.holders = vec![mapper.peer()]);
-    grid.assign(&reducer, TaskId::new(1, 0), Duty::Produce, &sources);
+    grid.assign(&reducer, TaskId::new(1, 0), AttemptKind::Produce, &sources);
     reducer.expect_output(&parts.map(|part| toy::hand(&part, 0)).concat()).await;
 
     mapper.tell(ToRunner::Forget(JOB));
@@ -144,7 +144,7 @@ async fn a_leaving_worker_serves_until_it_is_released() {
     grid.fail_over(&mut leaver).await;
     assert_eq!(leaver.report().await, Report::Leaving);
 
-    let attempt = grid.assign(&heir, MAPPER, Duty::Copy, std::slice::from_ref(&source));
+    let attempt = grid.assign(&heir, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
     assert_eq!(heir.report().await, Report::Copied { attempt, root: source.root });
     leaver.tell(ToRunner::Released);
     leaver.runner.leave().await;
@@ -160,7 +160,7 @@ async fn a_coordinator_of_another_grid_is_refused() {
         protocol: assay_protocol::PROTOCOLS.newest,
         build: assay_protocol::Build::current([]),
         roster: Box::new(roster),
-        beat: std::time::Duration::from_secs(1),
+        heartbeat: std::time::Duration::from_secs(1),
         time: 0,
     }));
     assert_eq!(worker.runner.stopped().await, expected);

@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_net::{Error, encode_frame, read_frame};
-use assay_protocol::{Commitment, Duty, Peer, Report, Table, Ticket, manifest};
+use assay_protocol::{AttemptKind, Commitment, FetchCapability, Peer, Report, Table, manifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -31,7 +31,7 @@ async fn an_answer_binds_its_job_task_attempt_program_and_inputs_to_a_root() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
     let sources = map_all(&grid, &mut mapper).await;
-    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    let attempt = grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
 
     let expected = Commitment {
         job: JOB,
@@ -48,10 +48,10 @@ async fn an_answer_binds_its_job_task_attempt_program_and_inputs_to_a_root() {
 async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
     let (mut grid, notary) = Grid::start().await;
     let (mut mapper, table) = (grid.worker().await, table_of(&part(0)));
-    grid.assign(&mapper, MAPPER, Duty::Produce, &[grid.upload(0, &part(0))]);
+    grid.assign(&mapper, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]);
 
-    let Table::Deposited(slip) = mapper.answer().await.table else { panic!("the table was not deposited") };
-    assert_eq!(slip.verify(notary.key.id()).unwrap().root, table.root());
+    let Table::Stored(ack) = mapper.answer().await.table else { panic!("the table was not stored") };
+    assert_eq!(ack.verify(notary.key.id()).unwrap().root, table.root());
     assert_eq!(*grid.notary_service.tables.lock().unwrap()[&table.root()], table);
 }
 
@@ -63,7 +63,7 @@ async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
         let forgeries = forgeries.clone();
         async move {
             while let Ok((mut send, mut receive)) = connection.accept().await {
-                let _: Signed<Ticket> = read_frame(&mut receive, 1000).await.unwrap();
+                let _: Signed<FetchCapability> = read_frame(&mut receive, 1000).await.unwrap();
                 let Ok(Query::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
                 for want in wants {
                     let (mut wire, forged) =
@@ -91,7 +91,7 @@ async fn no_kernel_sees_bytes_that_differ_from_their_commitment() {
     let honest = map_all(&grid, &mut mapper).await;
     let mut sources = honest.clone();
     sources[1].holders = vec![forger];
-    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    let attempt = grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
 
     reducer.expect_missing(attempt, &[1]).await;
     grid::eventually(|| forgeries.load(Relaxed) >= 3).await;
@@ -105,16 +105,16 @@ async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker_with(cramped()).await);
     let sources = map_all(&grid, &mut mapper).await;
-    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 2])).await;
 
     // The toy kernel mistakes the read error for malformed input, which signed would convict its worker.
     reducer.rot("scratch");
     let sources = [sources[0].clone(), sources[1].clone(), grid.map(&mut mapper, 2, &part(9)).await];
-    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     assert!(matches!(reducer.report().await, Report::GaveUp { .. }));
 
-    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 9])).await;
 }
 
@@ -124,7 +124,7 @@ async fn an_output_that_rots_is_dropped_and_not_served() {
     let (mut mapper, reducer) = (grid.worker_with(cramped()).await, grid.worker().await);
     let source = grid.map(&mut mapper, 0, &part(0)).await;
     mapper.rot("shelf");
-    grid.assign(&reducer, REDUCER, Duty::Produce, &[source]);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &[source]);
 
     assert_eq!(mapper.report().await, Report::Dropped { job: JOB, task: MAPPER });
     assert_eq!(mapper.runner.status().outputs, 0);
@@ -134,57 +134,59 @@ async fn an_output_that_rots_is_dropped_and_not_served() {
 pub async fn query(
     from: &SecretKey,
     holder: &Peer,
-    ticket: &Signed<Ticket>,
+    capability: &Signed<FetchCapability>,
     query: &Query,
 ) -> Result<Vec<u8>, Error> {
     let endpoint = bind(from).await;
     let (mut send, mut receive) = endpoint.connect(holder, ALPN).await?.open().await?;
-    let request = [encode_frame(ticket), encode_frame(query), encode_frame(&PieceTable::default())].concat();
+    let request =
+        [encode_frame(capability), encode_frame(query), encode_frame(&PieceTable::default())].concat();
     send.write_all(&request).await.map_err(std::io::Error::from)?;
     Ok(receive.read_to_end(usize::MAX).await.map_err(std::io::Error::other)?)
 }
 
 #[tokio::test]
-async fn a_holder_serves_only_what_the_bearers_own_ticket_allows() {
+async fn a_holder_serves_only_what_the_bearers_own_capability_allows() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, me) = (grid.worker().await, new_key());
     grid.map(&mut mapper, 0, &part(0)).await;
     let name = table_of(&part(0)).0[REDUCER.index as usize];
     let piece =
         Query::Pieces(vec![Want { place: Place::Output { task: MAPPER, piece: REDUCER.index }, name }]);
-    let ask = async |ticket: Signed<Ticket>| query(&me, &mapper.peer(), &ticket, &piece).await;
+    let ask =
+        async |capability: Signed<FetchCapability>| query(&me, &mapper.peer(), &capability, &piece).await;
 
-    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
+    let genuine = grid.capability(&me, REDUCER, AttemptKind::Produce);
     assert!(ask(genuine.clone()).await.unwrap().len() as u64 > name.bytes);
 
     let self_made = me.sign(genuine.body.clone());
-    let stolen = grid.ticket(&new_key(), REDUCER, Duty::Produce);
+    let stolen = grid.capability(&new_key(), REDUCER, AttemptKind::Produce);
     let altered = Signed { body: genuine.body.clone(), ..stolen.clone() };
-    let expired = grid.key.sign(Ticket { expires: TIME - 1, ..genuine.body.clone() });
-    for ticket in [self_made, stolen, altered, expired] {
-        assert!(ask(ticket).await.is_err());
+    let expired = grid.key.sign(FetchCapability { expires: TIME - 1, ..genuine.body.clone() });
+    for capability in [self_made, stolen, altered, expired] {
+        assert!(ask(capability).await.is_err());
     }
 
-    let other_reducer = grid.ticket(&me, TaskId::new(1, 4), Duty::Produce);
-    let its_auditor = grid.ticket(&me, MAPPER, Duty::Audit);
-    let other_copier = grid.ticket(&me, TaskId::new(0, 1), Duty::Copy);
-    let other_job = grid.key.sign(Ticket { job: assay_dataflow::JobId(8), ..genuine.body });
-    for ticket in [other_reducer, its_auditor, other_copier, other_job] {
-        assert_eq!(ask(ticket).await.unwrap(), [PIECE_MISSING]);
+    let other_reducer = grid.capability(&me, TaskId::new(1, 4), AttemptKind::Produce);
+    let its_auditor = grid.capability(&me, MAPPER, AttemptKind::Audit);
+    let other_copier = grid.capability(&me, TaskId::new(0, 1), AttemptKind::Copy);
+    let other_job = grid.key.sign(FetchCapability { job: assay_dataflow::JobId(8), ..genuine.body });
+    for capability in [other_reducer, its_auditor, other_copier, other_job] {
+        assert_eq!(ask(capability).await.unwrap(), [PIECE_MISSING]);
     }
 }
 
 #[tokio::test]
-async fn a_holder_that_has_just_started_judges_no_ticket_until_it_has_heard_the_time() {
+async fn a_holder_that_has_just_started_judges_no_capability_until_it_has_heard_the_time() {
     let (mut grid, _notary) = Grid::start().await;
     let (key, me, dir) = (new_key(), new_key(), tempfile::TempDir::new().unwrap());
     let (endpoint, role) = (bind(&key).await, RunnerRole::Worker(grid.roster.invitation(Hash([0; 32]))));
     let (holder, toy) = (endpoint.peer(), Arc::new(toy::Toy::default()));
     let _runner = Runner::start(RunnerSetup::new(key, endpoint, dir.path().into(), toy, role)).await.unwrap();
 
-    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
-    let expired = grid.key.sign(Ticket { expires: TIME - 1, ..genuine.body.clone() });
-    let is_served = async |ticket| query(&me, &holder, ticket, &Query::Pieces(vec![])).await.is_ok();
+    let genuine = grid.capability(&me, REDUCER, AttemptKind::Produce);
+    let expired = grid.key.sign(FetchCapability { expires: TIME - 1, ..genuine.body.clone() });
+    let is_served = async |capability| query(&me, &holder, capability, &Query::Pieces(vec![])).await.is_ok();
     let late_welcome = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
         grid.admit().await
@@ -195,59 +197,61 @@ async fn a_holder_that_has_just_started_judges_no_ticket_until_it_has_heard_the_
 }
 
 #[tokio::test]
-async fn an_attempt_goes_on_with_its_renewed_ticket() {
+async fn an_attempt_goes_on_with_its_renewed_capability() {
     let (mut grid, _notary) = Grid::start().await;
     let mut mapper = grid.worker().await;
-    let assignment = Box::new(grid.assignment(MAPPER, Duty::Produce, &[grid.upload(0, &part(0))]));
+    let assignment = Box::new(grid.assignment(MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]));
     let [expired, renewed] =
-        [0, TIME].map(|time| Box::new(grid.key.sign(assignment.ticket(mapper.key.id(), time))));
-    mapper.tell(assay_protocol::ToRunner::Assign { assignment, ticket: expired });
+        [0, TIME].map(|time| Box::new(grid.key.sign(assignment.capability(mapper.key.id(), time))));
+    mapper.tell(assay_protocol::ToRunner::Assign { assignment, capability: expired });
     mapper.tell(assay_protocol::ToRunner::Renewed(renewed));
     assert_eq!(mapper.answer().await.commitment.body.root, table_of(&part(0)).root());
 }
 
 #[tokio::test]
-async fn a_good_ticket_does_not_vouch_for_the_next_on_its_connection() {
+async fn a_good_capability_does_not_vouch_for_the_next_on_its_connection() {
     let (mut grid, _notary) = Grid::start().await;
     let (holder, me) = (grid.worker().await, new_key());
     let endpoint = bind(&me).await;
     let connection = endpoint.connect(&holder.peer(), ALPN).await.unwrap();
-    let is_served = async |ticket: &Signed<Ticket>| {
+    let is_served = async |capability: &Signed<FetchCapability>| {
         let (mut send, mut receive) = connection.open().await.unwrap();
-        send.write_all(&[encode_frame(ticket), encode_frame(&Query::Pieces(vec![]))].concat()).await.unwrap();
+        send.write_all(&[encode_frame(capability), encode_frame(&Query::Pieces(vec![]))].concat())
+            .await
+            .unwrap();
         receive.read_to_end(0).await.is_ok()
     };
-    let genuine = grid.ticket(&me, REDUCER, Duty::Produce);
+    let genuine = grid.capability(&me, REDUCER, AttemptKind::Produce);
     assert!(is_served(&genuine).await && is_served(&genuine).await);
-    let altered = Signed { body: grid.ticket(&me, MAPPER, Duty::Copy).body, ..genuine };
+    let altered = Signed { body: grid.capability(&me, MAPPER, AttemptKind::Copy).body, ..genuine };
     assert!(!is_served(&altered).await);
 }
 
 #[tokio::test]
-async fn a_notary_answers_only_what_the_ticket_allows() {
+async fn a_notary_answers_only_what_the_capability_allows() {
     let (mut grid, notary) = Grid::start().await;
     let (mut mapper, me) = (grid.worker().await, new_key());
     let root = grid.map(&mut mapper, 0, &part(0)).await.root;
-    let ask = async |task, duty, asked: &Query| {
-        query(&me, &notary.peer(), &grid.ticket(&me, task, duty), asked).await.unwrap()
+    let ask = async |task, kind, asked: &Query| {
+        query(&me, &notary.peer(), &grid.capability(&me, task, kind), asked).await.unwrap()
     };
     let is_granted =
         |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();
 
     let input =
         Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name: PieceRef::of(&part(0)) }]);
-    assert!(ask(MAPPER, Duty::Audit, &input).await.len() > PART_BYTES);
-    assert_eq!(ask(REDUCER, Duty::Produce, &input).await, [PIECE_MISSING]);
+    assert!(ask(MAPPER, AttemptKind::Audit, &input).await.len() > PART_BYTES);
+    assert_eq!(ask(REDUCER, AttemptKind::Produce, &input).await, [PIECE_MISSING]);
 
     let column = Query::Column { piece: REDUCER.index, roots: vec![root] };
-    assert!(is_granted(ask(REDUCER, Duty::Audit, &column).await));
-    assert!(!is_granted(ask(TaskId::new(1, 4), Duty::Audit, &column).await));
+    assert!(is_granted(ask(REDUCER, AttemptKind::Audit, &column).await));
+    assert!(!is_granted(ask(TaskId::new(1, 4), AttemptKind::Audit, &column).await));
 
-    assert!(is_granted(ask(MAPPER, Duty::Copy, &Query::Table(root)).await));
-    assert!(!is_granted(ask(MAPPER, Duty::Audit, &Query::Table(root)).await));
+    assert!(is_granted(ask(MAPPER, AttemptKind::Copy, &Query::Table(root)).await));
+    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &Query::Table(root)).await));
 
-    assert!(is_granted(ask(MAPPER, Duty::Produce, &Query::Deposit { replaces: None }).await));
-    assert!(!is_granted(ask(MAPPER, Duty::Audit, &Query::Deposit { replaces: None }).await));
+    assert!(is_granted(ask(MAPPER, AttemptKind::Produce, &Query::StoreTable { replaces: None }).await));
+    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &Query::StoreTable { replaces: None }).await));
 }
 
 #[tokio::test]
@@ -255,9 +259,9 @@ async fn an_auditor_computes_for_itself_even_if_it_holds_a_copy() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut auditor) = (grid.worker().await, grid.worker().await);
     let other = grid.map(&mut mapper, 0, &part(9)).await;
-    let attempt = grid.assign(&auditor, MAPPER, Duty::Copy, std::slice::from_ref(&other));
+    let attempt = grid.assign(&auditor, MAPPER, AttemptKind::Copy, std::slice::from_ref(&other));
     assert_eq!(auditor.report().await, Report::Copied { attempt, root: other.root });
 
-    grid.assign(&auditor, MAPPER, Duty::Audit, &[grid.upload(0, &part(0))]);
+    grid.assign(&auditor, MAPPER, AttemptKind::Audit, &[grid.upload(0, &part(0))]);
     assert_eq!(auditor.answer().await.commitment.body.root, table_of(&part(0)).root());
 }

@@ -1,4 +1,4 @@
-//! Peers with good tickets, who try to fill a holder's memory.
+//! Peers with good fetch capabilities, who try to fill a holder's memory.
 
 use std::{
     env,
@@ -11,7 +11,7 @@ use std::{
 
 use assay_commitment::{Hash, PieceRef, SecretKey};
 use assay_net::{Config, Connection, Endpoint, RecvStream, encode_frame};
-use assay_protocol::{Duty, Invitation, Peer};
+use assay_protocol::{AttemptKind, Invitation, Peer};
 use futures::future::{join_all, select_all};
 use tokio::time::{sleep, timeout};
 
@@ -60,8 +60,8 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     let (me, absent) = (new_key(), Want { place, name: PieceRef::of(&[]) });
     for absentees in [0, BATCH_MAX - 1] {
         let wants = Query::Pieces([vec![want], vec![absent; absentees]].concat());
-        let ticket = grid.ticket(&me, REDUCER, Duty::Produce);
-        let answer = timeout(HANG, query(&me, &inventory.peer, &ticket, &wants)).await.unwrap();
+        let capability = grid.capability(&me, REDUCER, AttemptKind::Produce);
+        let answer = timeout(HANG, query(&me, &inventory.peer, &capability, &wants)).await.unwrap();
         assert!(answer.unwrap().len() as u64 > want.name.bytes);
     }
 }
@@ -71,8 +71,8 @@ async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: Want) -> (Endpoint
     let key = new_key();
     // A download limit makes for small windows, which keep the test's own memory down.
     let endpoint = Endpoint::bind(&Config { download: Some(1), ..Config::loopback() }, &key).await.unwrap();
-    let ticket = grid.ticket(&key, REDUCER, Duty::Produce);
-    let request = [encode_frame(&ticket), encode_frame(&Query::Pieces(vec![want; 256]))].concat();
+    let capability = grid.capability(&key, REDUCER, AttemptKind::Produce);
+    let request = [encode_frame(&capability), encode_frame(&Query::Pieces(vec![want; 256]))].concat();
     let mut unread = Vec::new();
     for _ in 0..5 {
         let connection = endpoint.connect(holder, ALPN).await.unwrap();
@@ -99,7 +99,7 @@ async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
         source.holders = vec![endpoint.peer()];
         enemies.push((endpoint.listen(ALPN, 1), endpoint));
     }
-    grid.assign(&reader, REDUCER, Duty::Produce, &sources);
+    grid.assign(&reader, REDUCER, AttemptKind::Produce, &sources);
     let floods = enemies.iter_mut().map(|(listener, _)| {
         Box::pin(async { flood_behind_a_silent_stream(listener.accept().await.unwrap()).await })
     });
@@ -110,7 +110,7 @@ async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
     reader.expect_output(&collected([0, 1, 2])).await;
 }
 
-/// A runner waits for the first stream's ticket, while QUIC buffers the others. Says why the connection ended.
+/// A runner waits for the first stream's capability, while QUIC buffers the others. Says why the connection ended.
 async fn flood_behind_a_silent_stream(connection: Connection) -> String {
     let mut streams = Vec::new();
     for _ in 0..5 {

@@ -14,8 +14,8 @@ use assay_commitment::{Hash, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_net::{Config, Connection, Endpoint, Limiter, Listener, read_frame, write_frame};
 use assay_protocol::{
-    Answer, Assignment, AttemptId, Duty, Inventory, Member, Missing, Peer, Report, Roster, Source, Table,
-    Ticket, ToCoordinator, ToRunner, Welcome, alpn,
+    Answer, Assignment, AttemptId, AttemptKind, FetchCapability, Inventory, Member, Missing, Peer, Report,
+    Roster, Source, Table, ToCoordinator, ToRunner, Welcome, alpn,
 };
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
@@ -27,7 +27,7 @@ use crate::{Limits, Runner, RunnerRole, RunnerSetup};
 pub const JOB: JobId = JobId(7);
 /// The grid's clock, which is decades from that of the machine.
 pub const TIME: u64 = 1_000_000;
-const BEAT: Duration = Duration::from_millis(500);
+const HEARTBEAT: Duration = Duration::from_millis(500);
 /// Only turns a hang into a failure.
 pub const HANG: Duration = Duration::from_secs(120);
 
@@ -168,7 +168,7 @@ impl Grid {
                 protocol: assay_protocol::PROTOCOLS.newest,
                 build: assay_protocol::Build::current([]),
                 roster: self.roster.clone().into(),
-                beat: BEAT,
+                heartbeat: HEARTBEAT,
                 time: TIME,
             }));
             let _ = session.down.send(ToRunner::TakeInventory);
@@ -179,31 +179,31 @@ impl Grid {
         }
     }
 
-    pub fn assignment(&self, task: TaskId, duty: Duty, sources: &[Source]) -> Assignment {
+    pub fn assignment(&self, task: TaskId, kind: AttemptKind, sources: &[Source]) -> Assignment {
         Assignment {
             job: JOB,
             task,
             attempt: AttemptId(self.attempts.fetch_add(1, Relaxed)),
-            duty,
+            kind,
             pipeline: toy::pipeline(),
             sources: Arc::new(sources.to_vec()),
             replaces: None,
             tally_round: 0,
             diagnose: false,
-            is_judged: false,
+            is_adjudicated: false,
             attachment_holders: Vec::new(),
         }
     }
 
-    pub fn ticket(&self, bearer: &SecretKey, task: TaskId, duty: Duty) -> Signed<Ticket> {
-        self.key.sign(self.assignment(task, duty, &[]).ticket(bearer.id(), TIME))
+    pub fn capability(&self, bearer: &SecretKey, task: TaskId, kind: AttemptKind) -> Signed<FetchCapability> {
+        self.key.sign(self.assignment(task, kind, &[]).capability(bearer.id(), TIME))
     }
 
-    pub fn assign(&self, to: &Node, task: TaskId, duty: Duty, sources: &[Source]) -> AttemptId {
-        let assignment = Box::new(self.assignment(task, duty, sources));
-        let (attempt, ticket) =
-            (assignment.attempt, Box::new(self.key.sign(assignment.ticket(to.key.id(), TIME))));
-        to.tell(ToRunner::Assign { assignment, ticket });
+    pub fn assign(&self, to: &Node, task: TaskId, kind: AttemptKind, sources: &[Source]) -> AttemptId {
+        let assignment = Box::new(self.assignment(task, kind, sources));
+        let (attempt, capability) =
+            (assignment.attempt, Box::new(self.key.sign(assignment.capability(to.key.id(), TIME))));
+        to.tell(ToRunner::Assign { assignment, capability });
         attempt
     }
 
@@ -216,7 +216,8 @@ impl Grid {
 
     /// Has a worker run one mapper, and returns its output as the consumers would be told of it.
     pub async fn map(&self, worker: &mut Node, index: u32, part: &[u8]) -> Source {
-        let attempt = self.assign(worker, TaskId::new(0, index), Duty::Produce, &[self.upload(index, part)]);
+        let attempt =
+            self.assign(worker, TaskId::new(0, index), AttemptKind::Produce, &[self.upload(index, part)]);
         let root = worker.answer().await.commitment.body.root;
         worker.tell(ToRunner::End(attempt));
         Source { index, root, table: None, holders: vec![worker.peer()] }
@@ -232,15 +233,15 @@ impl Session {
             let Ok((mut send, mut receive)) = accepting.accept().await else { return };
             let listen = async {
                 while let Ok(message) = read_frame(&mut receive, 1 << 20).await {
-                    if !matches!(message, ToCoordinator::Beat | ToCoordinator::Join(_)) {
+                    if !matches!(message, ToCoordinator::Heartbeat | ToCoordinator::Join(_)) {
                         let _ = from_runner.send(message);
                     }
                 }
             };
             let speak = async {
                 loop {
-                    let message = timeout(BEAT / 2, to_runner.recv()).await.ok().flatten();
-                    let _ = write_frame(&mut send, &message.unwrap_or(ToRunner::Beat(BEAT))).await;
+                    let message = timeout(HEARTBEAT / 2, to_runner.recv()).await.ok().flatten();
+                    let _ = write_frame(&mut send, &message.unwrap_or(ToRunner::Heartbeat(HEARTBEAT))).await;
                 }
             };
             tokio::select! { () = listen => {}, () = speak => {} }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use assay_commitment::Root;
-use assay_protocol::{Duty, Report};
+use assay_protocol::{AttemptKind, Report};
 
 use super::{grid::cramped, *};
 use crate::Limits;
@@ -17,7 +17,7 @@ async fn little_memory_changes_no_root() {
     assert_eq!(roots(&sources), roots(&map_all(&grid, &mut roomy).await));
 
     let mut reducer = grid.worker_with(cramped()).await;
-    grid.assign(&reducer, REDUCER, Duty::Produce, &sources);
+    grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 2])).await;
 }
 
@@ -39,7 +39,7 @@ async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
         let disk_bytes = if limits.memory_bytes == cramped().memory_bytes { 600_000 } else { 300_000 };
         let mut worker = grid.worker_with(Limits { disk_bytes, ..limits }).await;
         for part in [part(0), b"panic".to_vec()] {
-            grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &part)]);
+            grid.assign(&worker, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part)]);
             assert!(matches!(worker.report().await, Report::GaveUp { .. }));
         }
         assert_ne!(grid.map(&mut worker, 0, &noise(0, 1000)).await.root, Root::REJECTED);
@@ -51,7 +51,7 @@ async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker_with(Limits { disk_bytes: 300_000, ..Limits::worker() }).await;
     let spill = |kilobytes| [&b"spill"[..], &noise(0, kilobytes)].concat();
-    grid.assign(&worker, MAPPER, Duty::Produce, &[grid.upload(0, &spill(301))]);
+    grid.assign(&worker, MAPPER, AttemptKind::Produce, &[grid.upload(0, &spill(301))]);
     assert!(matches!(worker.report().await, Report::GaveUp { .. }));
     for mapper in 0..2 {
         assert_ne!(grid.map(&mut worker, mapper, &spill(200)).await.root, Root::REJECTED);
@@ -62,7 +62,7 @@ async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
 async fn a_waiting_attempt_holds_no_core_and_a_pause_gives_it_up() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker().await;
-    let waiting = grid.assign(&worker, REDUCER, Duty::Produce, &[]);
+    let waiting = grid.assign(&worker, REDUCER, AttemptKind::Produce, &[]);
     grid.map(&mut worker, 0, &part(0)).await;
 
     worker.runner.set_paused(true);
@@ -85,7 +85,7 @@ async fn a_draining_runner_finishes_what_it_is_given_and_a_new_disk_limit_is_rep
 
     worker.runner.set_limits(1, Limits::worker().memory_bytes, 1);
     assert_eq!(worker.report().await, Report::DiskLimit(1));
-    grid.assign(&worker, TaskId::new(0, 1), Duty::Produce, &[grid.upload(1, &part(1))]);
+    grid.assign(&worker, TaskId::new(0, 1), AttemptKind::Produce, &[grid.upload(1, &part(1))]);
     assert!(matches!(worker.report().await, Report::GaveUp { .. }));
 }
 
@@ -94,7 +94,7 @@ async fn no_more_kernels_run_at_once_than_there_are_cores() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker_with(Limits { cores: toy::MAPPERS - 1, ..Limits::worker() }).await;
     for index in 0..toy::MAPPERS {
-        grid.assign(&worker, TaskId::new(0, index), Duty::Produce, &[grid.upload(index, b"dawdle")]);
+        grid.assign(&worker, TaskId::new(0, index), AttemptKind::Produce, &[grid.upload(index, b"dawdle")]);
     }
     for _ in 0..toy::MAPPERS {
         worker.answer().await;

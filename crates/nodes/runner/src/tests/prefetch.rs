@@ -1,7 +1,7 @@
 //! Parts that a worker fetches ahead of their task: who may read them, and when they go.
 
 use assay_commitment::{PieceRef, SecretKey, Signed};
-use assay_protocol::{AttemptId, Duty, Prefetch, PrefetchItem, Report, Ticket, ToRunner};
+use assay_protocol::{AttemptId, AttemptKind, FetchCapability, Prefetch, PrefetchItem, Report, ToRunner};
 
 use super::{
     commit_rules::query,
@@ -15,18 +15,18 @@ use crate::{
 
 const PREFETCH: AttemptId = AttemptId(1000);
 
-fn order(grid: &Grid, bearer: &SecretKey, index: u32) -> (Prefetch, Signed<Ticket>) {
+fn order(grid: &Grid, bearer: &SecretKey, index: u32) -> (Prefetch, Signed<FetchCapability>) {
     let name = PieceRef::of(&part(index));
     let (item, names) = (PrefetchItem::Part(name), vec![name]);
     let prefetch = Prefetch { job: JOB, attempt: PREFETCH, item, names, holders: Vec::new() };
-    let ticket = grid.key.sign(prefetch.ticket(bearer.id(), TIME));
-    (prefetch, ticket)
+    let capability = grid.key.sign(prefetch.capability(bearer.id(), TIME));
+    (prefetch, capability)
 }
 
 /// Has the worker prefetch the first part, which the notary then loses. Returns the part as a mapper would be told of it.
 async fn prefetch(grid: &Grid, worker: &mut Node) -> Source {
-    let (source, (prefetch, ticket)) = (grid.upload(0, &part(0)), order(grid, &worker.key, 0));
-    worker.tell(ToRunner::Prefetch { prefetch: prefetch.into(), ticket: ticket.into() });
+    let (source, (prefetch, capability)) = (grid.upload(0, &part(0)), order(grid, &worker.key, 0));
+    worker.tell(ToRunner::Prefetch { prefetch: prefetch.into(), capability: capability.into() });
     assert_eq!(worker.report().await, Report::Prefetched(PREFETCH));
     grid.notary_service.parts.lock().unwrap().clear();
     Source { holders: vec![worker.peer()], ..source }
@@ -41,27 +41,27 @@ async fn a_prefetched_part_is_read_in_place_and_by_others_and_is_shown_to_a_new_
     assert_eq!(holder.inventory.running, [order(&grid, &holder.key, 0).1]);
     assert_eq!(holder.report().await, Report::Prefetched(PREFETCH));
 
-    grid.assign(&other, MAPPER, Duty::Produce, std::slice::from_ref(&source));
+    grid.assign(&other, MAPPER, AttemptKind::Produce, std::slice::from_ref(&source));
     let root = other.answer().await.commitment.body.root;
-    grid.assign(&holder, MAPPER, Duty::Audit, &[source]);
+    grid.assign(&holder, MAPPER, AttemptKind::Audit, &[source]);
     assert_eq!(holder.answer().await.commitment.body.root, root);
 }
 
 #[tokio::test]
-async fn a_prefetch_ticket_is_good_for_its_own_part_only_and_a_reducers_for_none() {
+async fn a_prefetch_capability_is_good_for_its_own_part_only_and_a_reducers_for_none() {
     let (mut grid, notary) = Grid::start().await;
     let (mut holder, me) = (grid.worker().await, new_key());
     prefetch(&grid, &mut holder).await;
     grid.upload(0, &part(0));
-    let is_served = async |from: &Node, ticket: Signed<Ticket>, kind| {
+    let is_served = async |from: &Node, capability: Signed<FetchCapability>, kind| {
         let wants = Query::Pieces(vec![Want { place: Place::Input(kind), name: PieceRef::of(&part(0)) }]);
-        query(&me, &from.peer(), &ticket, &wants).await.unwrap() != [PIECE_MISSING]
+        query(&me, &from.peer(), &capability, &wants).await.unwrap() != [PIECE_MISSING]
     };
     for from in [&notary, &holder] {
         assert!(is_served(from, order(&grid, &me, 0).1, UploadKind::Part).await);
         assert!(!is_served(from, order(&grid, &me, 1).1, UploadKind::Part).await);
         for kind in [UploadKind::Part, UploadKind::Attachment] {
-            assert!(!is_served(from, grid.ticket(&me, REDUCER, Duty::Produce), kind).await);
+            assert!(!is_served(from, grid.capability(&me, REDUCER, AttemptKind::Produce), kind).await);
         }
     }
 }

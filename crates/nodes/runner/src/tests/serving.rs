@@ -2,7 +2,7 @@
 
 use assay_commitment::PieceRef;
 use assay_fetch::params::ACKNOWLEDGEMENT_TIMEOUT;
-use assay_protocol::{Duty, Report, ToRunner};
+use assay_protocol::{AttemptKind, Report, ToRunner};
 
 use super::{
     commit_rules::query,
@@ -23,10 +23,10 @@ async fn a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_
         [grid.map(&mut holder, 0, &part(0)).await, grid.map(&mut holder, 1, &noise(1, 20_000)).await];
     let (mut reader, sent_before) = (grid.worker().await, holder.runner.status().sent_bytes);
 
-    let keep = grid.assign(&notary, MAPPER, Duty::Keep, &sources[..1]);
+    let keep = grid.assign(&notary, MAPPER, AttemptKind::Persist, &sources[..1]);
     let share = notary.next_progress(keep).await.share(0);
     assert!(share > 0 && share < u16::MAX, "one long transfer is reported by its bytes");
-    grid.assign(&reader, TaskId::new(0, 1), Duty::Copy, &sources[1..]);
+    grid.assign(&reader, TaskId::new(0, 1), AttemptKind::Copy, &sources[1..]);
     eventually(|| holder.runner.status().sent_bytes > sent_before + PART_BYTES as u64 / 2).await;
     let request_bytes = reader.runner.status().sent_bytes;
 
@@ -43,10 +43,10 @@ async fn a_notary_does_not_wait_for_a_workers_long_transfer() {
     let sources =
         [grid.map(&mut holder, 0, &part(0)).await, grid.map(&mut holder, 1, &noise(1, 10_000)).await];
     let reader = grid.worker().await;
-    grid.assign(&reader, MAPPER, Duty::Copy, &sources[..1]);
+    grid.assign(&reader, MAPPER, AttemptKind::Copy, &sources[..1]);
     eventually(|| reader.runner.status().received_bytes > 4000).await;
 
-    grid.assign(&notary, TaskId::new(0, 1), Duty::Keep, &sources[1..]);
+    grid.assign(&notary, TaskId::new(0, 1), AttemptKind::Persist, &sources[1..]);
     assert!(matches!(notary.report().await, Report::Finding { .. }));
     assert!(holder.runner.status().sent_bytes < PART_BYTES as u64);
 }
@@ -56,7 +56,7 @@ async fn what_is_missing_is_reported_as_it_changes_and_again_to_a_new_coordinato
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
     let sources = map_all(&grid, &mut mapper).await;
-    let attempt = grid.assign(&reducer, REDUCER, Duty::Produce, &sources[..2]);
+    let attempt = grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources[..2]);
     reducer.expect_missing(attempt, &[2]).await;
 
     let replaced = Source { holders: Vec::new(), ..grid.map(&mut mapper, 0, &part(9)).await };
@@ -75,14 +75,14 @@ async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_no
         let source = Source { holders: vec![volunteer.peer()], ..grid.upload(0, &part(0)) };
         grid.notary_service.parts.lock().unwrap().retain(|_, _| notary_has_it);
         let mut auditor = grid.worker().await;
-        grid.assign(&auditor, MAPPER, Duty::Audit, &[source]);
+        grid.assign(&auditor, MAPPER, AttemptKind::Audit, &[source]);
         assert_eq!(auditor.answer().await.commitment.body.root, root);
     }
 
     let (me, name) = (new_key(), PieceRef::of(&part(0)));
     let wants = Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name }]);
-    for (task, duty) in [(TaskId::new(0, 1), Duty::Produce), (MAPPER, Duty::Copy)] {
-        let reply = query(&me, &mapper.peer(), &grid.ticket(&me, task, duty), &wants).await;
+    for (task, kind) in [(TaskId::new(0, 1), AttemptKind::Produce), (MAPPER, AttemptKind::Copy)] {
+        let reply = query(&me, &mapper.peer(), &grid.capability(&me, task, kind), &wants).await;
         assert_eq!(reply.unwrap(), [PIECE_MISSING]);
     }
 }

@@ -10,9 +10,9 @@ use std::{
 };
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, SecretKey, Signed};
-use assay_dataflow::{Cover, Edge, Extra, JobId, Pipeline, ProgramRef, Risk, Stage, TaskId};
+use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
-use assay_protocol::{Deposit, Finding, Ticket};
+use assay_protocol::{FetchCapability, Finding, TableAck};
 
 use crate::{Attempt, NotaryService, UploadKind, async_trait};
 
@@ -28,7 +28,7 @@ pub fn pipeline() -> Arc<Pipeline> {
         edge,
         extras,
         output_bytes_max: OUTPUT_BYTES_MAX,
-        cover: Cover::FullAudit(1),
+        proof_method: ProofMethod::FullAudit(1),
     };
     Arc::new(Pipeline {
         program: ProgramRef {
@@ -111,7 +111,7 @@ pub struct MemoryNotary {
 #[async_trait]
 impl NotaryService for MemoryNotary {
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding> {
-        Ok(Finding::Kept { root: attempt.output().await?.root })
+        Ok(Finding::Persisted { root: attempt.output().await?.root })
     }
 
     async fn input(&self, _: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
@@ -127,15 +127,15 @@ impl NotaryService for MemoryNotary {
         self.tables.lock().unwrap().get(&root).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
-    async fn deposit(
+    async fn store_table(
         &self,
-        ticket: &Ticket,
+        capability: &FetchCapability,
         table: PieceTable,
         _: Option<Root>,
-    ) -> io::Result<Signed<Deposit>> {
+    ) -> io::Result<Signed<TableAck>> {
         let (root, pieces, bytes) = (table.root(), table.0.len() as u32, table.bytes());
         self.tables.lock().unwrap().insert(root, Arc::new(table));
-        Ok(self.key.sign(Deposit { job: ticket.job, root, pieces, bytes, changed: None }))
+        Ok(self.key.sign(TableAck { job: capability.job, root, pieces, bytes, changed: None }))
     }
 
     fn forget(&self, _: JobId) {}

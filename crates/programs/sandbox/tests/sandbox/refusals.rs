@@ -1,6 +1,6 @@
 //! What never becomes a job.
 
-use assay_dataflow::Cover;
+use assay_dataflow::ProofMethod;
 
 use super::*;
 
@@ -98,8 +98,9 @@ fn stages_run_in_the_order_of_their_data_and_are_fully_audited() {
     let toml = stages(&[("b", "tasks = 1\nfrom = 'a'\nfiles = ['x']"), ("a", "tasks = 999\nfrom = 'input'")]);
     let user = read(&toml, &module("", "")).unwrap();
     // 2 * 1,000 tasks * 7 * 0.02^6 / 0.98^2 is just under one in a million.
-    let stages: Vec<_> = user.draft.stages.iter().map(|stage| (stage.name.as_str(), stage.cover)).collect();
-    assert_eq!(stages, [("a", Cover::FullAudit(6)), ("b", Cover::FullAudit(6))]);
+    let stages: Vec<_> =
+        user.draft.stages.iter().map(|stage| (stage.name.as_str(), stage.proof_method)).collect();
+    assert_eq!(stages, [("a", ProofMethod::FullAudit(6)), ("b", ProofMethod::FullAudit(6))]);
     assert_eq!(user.attachments.len(), 1);
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use assay_dataflow::Cover;
+use assay_dataflow::ProofMethod;
 use assay_program::{Cancellation, InputFile, Tally, TallyKey};
 use assay_sandbox::check;
 
@@ -192,9 +192,9 @@ fn a_pipeline_can_neither_hide_its_seal_nor_claim_one_that_it_lacks() {
     assert!(vet(&hiding).unwrap_err().to_string().contains("does not name its seals"));
 
     let mut claiming = read(ONE_STAGE, &module("", "")).unwrap();
-    claiming.draft.stages[0].cover = Cover::Seal;
+    claiming.draft.stages[0].proof_method = ProofMethod::Seal;
     assert!(vet(&claiming).unwrap_err().to_string().contains("has no such seal"));
-    claiming.draft.stages[0].cover = Cover::NotaryRun;
+    claiming.draft.stages[0].proof_method = ProofMethod::NotaryRun;
     assert!(vet(&claiming).unwrap_err().to_string().contains("cannot ask the notaries"));
     let lacking = read(&format!("{ONE_STAGE}seal = 'check'"), &module("", "")).err().unwrap();
     assert!(lacking.cause.contains("exports no function run_check("), "{lacking}");

@@ -63,8 +63,8 @@ impl Community {
         let start = species * self.species_bases + random.below(self.species_bases - READ_BASES as u64 + 1);
         let mut read = Read { bases: self.stretch(start, random.below(2) == 1), quality: [GOOD_QUALITY; _] };
 
-        let ticket = random.below(1_024);
-        for _ in READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= ticket) {
+        let capability = random.below(1_024);
+        for _ in READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= capability) {
             let at = random.below(READ_BASES as u64).max(random.below(READ_BASES as u64)) as usize;
             let others = match read.bases[at] {
                 b'A' => b"CGT",

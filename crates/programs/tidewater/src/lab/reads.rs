@@ -166,7 +166,7 @@ impl Random {
 
     /// An index, drawn by weights whose running total is given.
     pub fn weighted(&mut self, totals: &[u64]) -> u64 {
-        let ticket = self.below(totals[totals.len() - 1]);
-        totals.partition_point(|&total| total <= ticket) as u64
+        let capability = self.below(totals[totals.len() - 1]);
+        totals.partition_point(|&total| total <= capability) as u64
     }
 }

@@ -14,7 +14,7 @@ mod result;
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Cover, Extra, ResultFile, TaskId};
+use assay_dataflow::{Extra, ProofMethod, ResultFile, TaskId};
 use assay_program::{
     Cutting, Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey, collect_parts,
 };
@@ -153,7 +153,7 @@ impl Grid {
     }
 
     fn unproven(&self) -> Vec<TaskId> {
-        let sealed = |task: &TaskId| self.job.pipeline.stage(task.stage).cover == Cover::Seal;
+        let sealed = |task: &TaskId| self.job.pipeline.stage(task.stage).proof_method == ProofMethod::Seal;
         self.outputs
             .keys()
             .copied()

@@ -1,6 +1,6 @@
 //! `dispatch`: how fast tasks pass through the coordinators when they cost nothing to run.
 //!
-//! Each task is assigned with a signed ticket, answered with a signed commitment, checked, and logged with fsync on
+//! Each task is assigned with a signed fetch capability, answered with a signed commitment, checked, and logged with fsync on
 //! three coordinators. Nothing is audited or proven. The clock runs from the submission to the finalization.
 
 use std::time::Instant;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use assay_commitment::{Hash, Piece, PieceRef};
-use assay_dataflow::{Cover, Edge, Extra, Listing, Pipeline, ProgramRef, ResultFile, Risk, Stage, TaskId};
+use assay_dataflow::{
+    Edge, Extra, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Risk, Stage, TaskId,
+};
 use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
 
 const NAME: &str = "empty";
@@ -51,7 +53,7 @@ pub(super) fn pipeline(tasks: u32) -> Pipeline {
         edge: Edge::FanIn,
         extras: if tasks == 1 { vec![Extra::File(RESULT_FILE.into())] } else { Vec::new() },
         output_bytes_max: 0,
-        cover: Cover::NotaryRun,
+        proof_method: ProofMethod::NotaryRun,
     };
     let widths = std::iter::successors(Some(tasks), |&width| (width > 1).then(|| width.div_ceil(FAN_IN)));
     let program = ProgramRef {

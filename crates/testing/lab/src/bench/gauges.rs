@@ -101,7 +101,7 @@ impl Gauges {
         let progress = status.map(|status| status.progress).unwrap_or_default();
         Sample {
             seconds: self.began.elapsed().as_secs_f64(),
-            stages: stages.map(|stage| [stage.running, stage.standing, stage.proven]).collect(),
+            stages: stages.map(|stage| [stage.running, stage.current, stage.proven]).collect(),
             regenerated: progress.regenerated,
             notary_runs: progress.notary_runs,
             uplinks: cluster.uplinks(),

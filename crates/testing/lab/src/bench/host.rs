@@ -13,7 +13,7 @@ use anyhow::Result;
 use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::{JobId, STAGES_MAX, TaskId};
 use assay_program::Catalog;
-use assay_protocol::{Assignment, Report, Ticket};
+use assay_protocol::{Assignment, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker};
 use nix::libc;
@@ -161,7 +161,7 @@ fn forgo_netlink() -> Result<()> {
 
 /// One worker of a host. It takes turns with the others at starting attempts.
 ///
-/// They share a runtime, as separate PCs do not. With all their attempts under way at once, a session's beat queued
+/// They share a runtime, as separate PCs do not. With all their attempts under way at once, a session's heartbeat queued
 /// for seconds behind other workers' handshakes, and most of a calm fleet was taken for gone. Each stage has turns
 /// of its own, so that readers who wait never keep their producers out.
 struct Tenant {
@@ -172,10 +172,10 @@ struct Tenant {
 #[async_trait]
 impl FaultHooks for Tenant {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
-        let Assignment { task, duty, .. } = *attempt.assignment();
+        let Assignment { task, kind, .. } = *attempt.assignment();
         let _turn = self.turns[usize::from(task.stage)].acquire().await;
         match self.hooks.perform(attempt).await {
-            None if duty.runs_kernel() => Some(attempt.run_and_answer().await),
+            None if kind.runs_kernel() => Some(attempt.run_and_answer().await),
             outcome => outcome,
         }
     }
@@ -184,8 +184,8 @@ impl FaultHooks for Tenant {
         self.hooks.serve(job, task, piece)
     }
 
-    fn moved(&self, ticket: &Ticket, peer: NodeId, direction: TransferDirection, bytes: u64) {
-        self.hooks.moved(ticket, peer, direction, bytes);
+    fn moved(&self, capability: &FetchCapability, peer: NodeId, direction: TransferDirection, bytes: u64) {
+        self.hooks.moved(capability, peer, direction, bytes);
     }
 
     fn connected(&self, peer: NodeId, was_dialled: bool) {

@@ -87,7 +87,7 @@ impl Payload {
         let stages = status.stages.iter().zip(&status.activity.stages);
         for ((stage, now), bytes) in stages.zip([&mut self.shuffle, &mut self.tables, &mut self.result]) {
             let seen = now.bytes as f64;
-            *bytes = if now.standing == stage.tasks && seen > 0.0 { seen } else { bytes.max(seen) };
+            *bytes = if now.current == stage.tasks && seen > 0.0 { seen } else { bytes.max(seen) };
         }
     }
 }

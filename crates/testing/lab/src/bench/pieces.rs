@@ -36,8 +36,9 @@ struct Load {
     ledger_bytes: f64,
     log_bytes: f64,
     messages: f64,
-    /// Beats grow with a job's time, whatever it does.
-    messages_without_beats: f64,
+    /// Heartbeats grow with a job's time, whatever it does.
+    #[serde(rename = "messages_without_beats")]
+    messages_without_heartbeats: f64,
 }
 
 pub fn run(assay: &Assay, seed: u64, &Options { workers, reducers }: &Options) -> Result<Value> {
@@ -67,7 +68,7 @@ pub fn run(assay: &Assay, seed: u64, &Options { workers, reducers }: &Options) -
         "ledger_bytes_ratio": many.ledger_bytes / few.ledger_bytes,
         "log_bytes_ratio": many.log_bytes / few.log_bytes,
         "messages_ratio": many.messages / few.messages,
-        "messages_without_beats_ratio": many.messages_without_beats / few.messages_without_beats,
+        "messages_without_beats_ratio": many.messages_without_heartbeats / few.messages_without_heartbeats,
         "legs": {"few": few_figures, "many": many_figures},
     }))
 }
@@ -81,11 +82,14 @@ fn measure(cluster: &mut Cluster, workload: &Workload, widths: &Widths) -> Resul
         Ok(())
     })?;
     let after = totals(&api)?;
-    let [log_bytes, messages, beats] = std::array::from_fn(|at| after[at] - before[at]);
-    Ok((timed, Load { ledger_bytes, log_bytes, messages, messages_without_beats: messages - beats }))
+    let [log_bytes, messages, heartbeats] = std::array::from_fn(|at| after[at] - before[at]);
+    Ok((
+        timed,
+        Load { ledger_bytes, log_bytes, messages, messages_without_heartbeats: messages - heartbeats },
+    ))
 }
 
-/// The log's bytes, the messages, and the beats among those, over all coordinators so far.
+/// The log's bytes, the messages, and the heartbeats among those, over all coordinators so far.
 fn totals(api: &[String]) -> Result<[f64; 3]> {
     let mut totals = [0.0; 3];
     for url in api {

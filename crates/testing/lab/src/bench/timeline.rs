@@ -53,7 +53,7 @@ impl Timeline {
         {
             self.told = Instant::now();
             let stages = status.stages.iter().zip(&status.activity.stages);
-            let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.standing));
+            let counts = stages.map(|(stage, now)| format!("{} {}/{}", stage.name, now.proven, now.current));
             let (counts, activity) = (counts.collect::<Vec<_>>().join(", "), &status.activity);
             let (running, workers) = (activity.running, activity.workers_online);
             let done = activity.work_done_percent.unwrap_or(0);

@@ -32,7 +32,7 @@ pub(super) fn name(role: Role, number: usize) -> String {
 }
 
 pub(super) fn node(lab: &Path, role: Role, number: usize, ports: &mut Ports) -> Result<assay_deploy::Node> {
-    let more = if role == Role::Coordinator { assay_deploy::Node::COUNCIL_PORT_OFFSET } else { 0 };
+    let more = if role == Role::Coordinator { assay_deploy::Node::RAFT_PORT_OFFSET } else { 0 };
     let name = name(role, number);
     Ok(assay_deploy::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)))
 }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A coordinator uses two ports, three apart.
-const PORTS_PER_NODE: u16 = Node::COUNCIL_PORT_OFFSET + 1;
+const PORTS_PER_NODE: u16 = Node::RAFT_PORT_OFFSET + 1;
 /// Trusted nodes take the ports below this offset, and workers the next [`WORKER_PORTS`].
 const WORKER_PORTS_OFFSET: u16 = 1_000;
 const WORKER_PORTS: u16 = 4_000;

@@ -109,12 +109,12 @@ impl Records {
             |time| self.progress.iter().take_while(|line| line.time <= time + 1e-3).last()?.status.as_ref();
         let last = self.progress.iter().rev().find_map(|line| line.status.as_ref());
         let stages = last.iter().flat_map(|status| &status.stages).take(3).enumerate().map(|(at, stage)| {
-            let standing = |time| {
-                status_at(time).and_then(|status| status.activity.stages.get(at)).map_or(0, |it| it.standing)
+            let current = |time| {
+                status_at(time).and_then(|status| status.activity.stages.get(at)).map_or(0, |it| it.current)
             };
             (
                 stage.name.clone(),
-                times().map(|time| 100.0 * f64::from(standing(time)) / f64::from(stage.tasks)).collect(),
+                times().map(|time| 100.0 * f64::from(current(time)) / f64::from(stage.tasks)).collect(),
             )
         });
         let count = |count: fn(assay_api::Progress) -> u64| {

@@ -16,7 +16,7 @@ use std::{
 
 use assay_commitment::{Hash, NodeId, Piece, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_protocol::{Answer, Assignment, Duty, INLINE_PIECES_MAX, Missing, Progress, Report, Table};
+use assay_protocol::{Answer, Assignment, AttemptKind, INLINE_PIECES_MAX, Missing, Progress, Report, Table};
 use assay_runner::{
     Attempt, FaultHooks, HeldOutput, KernelOutcome, ServingBehaviour, TaskInputs, async_trait,
 };
@@ -68,16 +68,16 @@ impl FaultHooks for Conduct {
         if is_target && self.liar.kind == Kind::Accuser {
             self.deny_receipt(attempt, &assignment).await;
         }
-        let answer = match (self.liar.kind, assignment.duty) {
-            (Kind::Stall, Duty::Audit) if is_target => pending().await,
-            (Kind::Silent | Kind::Sink, duty) if is_target && duty.runs_kernel() => {
+        let answer = match (self.liar.kind, assignment.kind) {
+            (Kind::Stall, AttemptKind::Audit) if is_target => pending().await,
+            (Kind::Silent | Kind::Sink, kind) if is_target && kind.runs_kernel() => {
                 self.sit_on(attempt).await
             }
-            (Kind::Lazy, Duty::Audit) if is_target => self.guess(attempt).await,
-            (Kind::Three | Kind::Everywhere, Duty::Produce) if self.is_past_target(&assignment) => {
+            (Kind::Lazy, AttemptKind::Audit) if is_target => self.guess(attempt).await,
+            (Kind::Three | Kind::Everywhere, AttemptKind::Produce) if self.is_past_target(&assignment) => {
                 Err(io::Error::other("declined"))
             }
-            (_, Duty::Produce | Duty::Audit | Duty::Restore) => self.run(attempt).await,
+            (_, AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore) => self.run(attempt).await,
             _ => return None,
         };
         Some(answer.map(|answer| Report::Answer(Box::new(answer))))
@@ -170,9 +170,9 @@ impl Conduct {
         inputs: &TaskInputs,
         truth: &Arc<HeldOutput>,
     ) -> io::Result<Option<Answer>> {
-        let Assignment { job, task, duty, .. } = *attempt.assignment();
+        let Assignment { job, task, kind, .. } = *attempt.assignment();
         let subject = Subject::new(job, task, &inputs.pieces);
-        if duty != Duty::Produce
+        if kind != AttemptKind::Produce
             && let Some(forgery) = self.cabal.recall(subject)
         {
             return self.tell(attempt, inputs, truth, forgery).await.map(Some);
@@ -187,11 +187,11 @@ impl Conduct {
         let mut started = self.started.lock().await;
         // A task that comes back because its inputs changed gets the same lie again, which nobody has yet heard.
         let is_first = started.is_empty() || started.contains(&(job, task));
-        if !self.aims_at(job, task) || !self.is_tempted(duty, is_first) {
+        if !self.aims_at(job, task) || !self.is_tempted(kind, is_first) {
             return Ok(None);
         }
         let Some(forgery) = self.invent(attempt, truth).await? else { return Ok(None) };
-        if duty == Duty::Produce {
+        if kind == AttemptKind::Produce {
             self.cabal.share(subject, &forgery)?;
         }
         let answer = self.tell(attempt, inputs, truth, forgery).await?;
@@ -208,8 +208,8 @@ impl Conduct {
         earlier.iter().any(|stage| self.liar.stage.as_ref() == Some(&stage.name))
     }
 
-    fn is_tempted(&self, duty: Duty, is_first: bool) -> bool {
-        let produces = duty == Duty::Produce;
+    fn is_tempted(&self, kind: AttemptKind, is_first: bool) -> bool {
+        let produces = kind == AttemptKind::Produce;
         match self.liar.kind {
             Kind::Always | Kind::Sybil | Kind::Confess => produces,
             Kind::Once
@@ -221,7 +221,7 @@ impl Conduct {
             | Kind::Leave => produces && is_first,
             Kind::Malformed | Kind::Huge | Kind::Reject => produces && is_first,
             Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
-            Kind::Accuser => duty == Duty::Audit,
+            Kind::Accuser => kind == AttemptKind::Audit,
             Kind::Voucher | Kind::Lazy | Kind::Corrupt | Kind::Withhold | Kind::Stall => false,
             Kind::Slow | Kind::Silent | Kind::Sink | Kind::Reconnect => false,
         }
@@ -240,7 +240,7 @@ impl Conduct {
         truth: &HeldOutput,
         forgery: Forgery,
     ) -> io::Result<Answer> {
-        let Assignment { job, task, duty, .. } = *attempt.assignment();
+        let Assignment { job, task, kind, .. } = *attempt.assignment();
         let false_pieces = forgery.false_pieces(truth.table());
         let answer = match forgery {
             Forgery::Pieces(pieces) => {
@@ -250,9 +250,9 @@ impl Conduct {
             }
             Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, Table::Omitted),
             Forgery::Table(table) => {
-                let shown = match duty {
+                let shown = match kind {
                     _ if table.0.len() <= INLINE_PIECES_MAX as usize => Table::Inline(table.clone()),
-                    Duty::Produce => Table::Deposited(Box::new(attempt.deposit(&table).await?)),
+                    AttemptKind::Produce => Table::Stored(Box::new(attempt.store_table(&table).await?)),
                     _ => Table::Omitted,
                 };
                 attempt.claim(inputs.manifest, table.root(), shown)
@@ -271,8 +271,8 @@ impl Conduct {
 
     /// Takes all of a task's inputs, and then reports that none has come, as if their holders were withholding them.
     async fn deny_receipt(&self, attempt: &mut Attempt, assignment: &Assignment) {
-        let Assignment { job, task, duty, ref pipeline, .. } = *assignment;
-        let reads_outputs = duty.runs_kernel() && pipeline.producer_stage(task.stage).is_some();
+        let Assignment { job, task, kind, ref pipeline, .. } = *assignment;
+        let reads_outputs = kind.runs_kernel() && pipeline.producer_stage(task.stage).is_some();
         if !reads_outputs
             || attempt.inputs().await.is_err()
             || self.confess(job, task, Form::Unprovable, Vec::new()).is_err()

@@ -15,8 +15,8 @@ use crate::error::Error;
 const AT_ONCE_MAX: usize = 2;
 /// The longest wait for a client, once the network's buffers are full of its news.
 const PATIENCE_MAX: Duration = Duration::from_secs(60);
-/// A slip is a line of about 400 bytes, so a client needs 32 kbit/s.
-const PATIENCE_PER_SLIP: Duration = Duration::from_millis(100);
+/// A storage acknowledgement is a line of about 400 bytes, so a client needs 32 kbit/s.
+const PATIENCE_PER_ACK: Duration = Duration::from_millis(100);
 
 /// The submitters whose imports are under way.
 #[derive(Clone, Default)]
@@ -54,10 +54,10 @@ impl Patience {
         Self(PATIENCE_MAX)
     }
 
-    pub async fn wait_for(&mut self, slip_taken: impl Future) -> Result<(), Error> {
-        let (began, allowed) = (Instant::now(), PATIENCE_MAX.min(self.0 + PATIENCE_PER_SLIP));
+    pub async fn wait_for(&mut self, ack_taken: impl Future) -> Result<(), Error> {
+        let (began, allowed) = (Instant::now(), PATIENCE_MAX.min(self.0 + PATIENCE_PER_ACK));
         let unread = |_| Error::Local("the import's news was read too slowly".into());
-        timeout(allowed, slip_taken).await.map_err(unread)?;
+        timeout(allowed, ack_taken).await.map_err(unread)?;
         self.0 = allowed.saturating_sub(began.elapsed());
         Ok(())
     }

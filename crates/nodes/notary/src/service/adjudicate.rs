@@ -9,7 +9,7 @@ use crate::{error::Error, notary::Notary};
 const REJECTION_CHARS_MAX: usize = 2000;
 
 impl Notary {
-    pub(super) async fn judge(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
+    pub(super) async fn adjudicate(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let inputs = attempt.inputs().await?;
         let running = async { Ok(attempt.run(&inputs).await?) };
         let (outcome, blame) = tokio::try_join!(running, self.diagnose(attempt, &inputs))?;
@@ -18,7 +18,7 @@ impl Notary {
             KernelOutcome::Output(_) => None,
             KernelOutcome::Rejected(why) => Some(why.chars().take(REJECTION_CHARS_MAX).collect()),
         };
-        self.metrics.tasks_judged.inc();
+        self.metrics.tasks_adjudicated.inc();
         Ok(Finding::Ran { answer, blame, rejection })
     }
 }

@@ -3,33 +3,33 @@
 //! This file is the whole of the promise that no lie reaches a result. Audits only find liars sooner.
 
 use assay_commitment::{Hash, PieceRef, Root};
-use assay_dataflow::{Cover, TaskId};
+use assay_dataflow::{ProofMethod, TaskId};
 
 use super::Work;
 use crate::{Ending, Job, Outcome, Phase, SealState, UnixTime};
 
 impl Job {
     /// Whether the task's output is proven, given which of its producers' are.
-    fn is_covered(&self, id: TaskId) -> bool {
+    fn meets_proof_method(&self, id: TaskId) -> bool {
         let task = self.task(id);
         task.is_readable()
             && (task.stored || !self.pipeline.feeds_seal_unsealed(id.stage))
-            && match self.pipeline.stage(id.stage).cover {
-                Cover::NextSeal => false,
-                Cover::Seal => task.seal == SealState::Holds && self.is_anchored(id),
-                Cover::NotaryRun => task.judged && self.inputs_proven(id),
-                Cover::FullAudit(_) => {
+            && match self.pipeline.stage(id.stage).proof_method {
+                ProofMethod::NextSeal => false,
+                ProofMethod::Seal => task.seal == SealState::Holds && self.is_anchored(id),
+                ProofMethod::NotaryRun => task.adjudicated && self.inputs_proven(id),
+                ProofMethod::FullAudit(_) => {
                     let is_unanimous = task.promised.is_some() && task.auditors.is_empty() && !task.disputed;
                     let is_vouched_for = is_unanimous && task.vouchers() >= self.vouchers_needed(id);
-                    (task.judged || is_vouched_for) && self.inputs_proven(id)
+                    (task.adjudicated || is_vouched_for) && self.inputs_proven(id)
                 }
             }
     }
 
     /// Whether seals have made the word of the task's signers irrelevant: its own, or all of its readers'.
     pub fn is_sealed(&self, id: TaskId) -> bool {
-        match self.pipeline.stage(id.stage).cover {
-            Cover::NextSeal => self.is_proven_by_next(id.stage),
+        match self.pipeline.stage(id.stage).proof_method {
+            ProofMethod::NextSeal => self.is_proven_by_next(id.stage),
             // Only an audit can show that a user's seal is unsound, so one that was drawn is seen through.
             _ if self.pipeline.has_user_seals() && !self.task(id).auditors.is_empty() => false,
             _ => self.task(id).seal == SealState::Holds,
@@ -38,7 +38,7 @@ impl Job {
 
     /// Whether what the task's seal is checked against, a tally or the inputs themselves, comes from proven bytes.
     pub fn is_anchored(&self, id: TaskId) -> bool {
-        self.pipeline.stage(id.stage).cover == Cover::Seal
+        self.pipeline.stage(id.stage).proof_method == ProofMethod::Seal
             && (self.pipeline.is_sealed_against_input(id.stage) || self.inputs_proven(id))
     }
 
@@ -53,7 +53,9 @@ impl Job {
     /// Whether the task leaves nothing in the way of finalizing. It trusts no running figure.
     pub fn is_finished(&self, id: TaskId) -> bool {
         let (task, is_result) = (self.task(id), self.pipeline.stage(id.stage).is_kept());
-        task.auditors.is_empty() && !task.disputed && (!is_result || (task.stored && self.is_covered(id)))
+        task.auditors.is_empty()
+            && !task.disputed
+            && (!is_result || (task.stored && self.meets_proof_method(id)))
     }
 
     /// The rule itself: every task is finished. Visiting 400,000 would stall the log, so it goes by the stages'
@@ -68,7 +70,7 @@ impl Job {
 impl Work<'_> {
     /// Brings a task's `proven` up to date, and then that of all tasks whose proof rests on it.
     pub(super) fn review_proof(&mut self, id: TaskId) {
-        let proven = self.job.is_covered(id);
+        let proven = self.job.meets_proof_method(id);
         if proven == self.job.task(id).proven {
             return;
         }
@@ -103,14 +105,14 @@ impl Work<'_> {
     pub fn oversized(&mut self, id: TaskId, root: Root) -> Outcome {
         let task = self.job.task(id);
         let is_due = task.seal == SealState::Unchecked && self.job.is_anchored(id);
-        if task.root() != Some(root) || !is_due || task.judged {
+        if task.root() != Some(root) || !is_due || task.adjudicated {
             return Outcome::Stale;
         }
         self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, true));
         Outcome::Done
     }
 
-    pub fn kept(&mut self, id: TaskId, root: Root) -> Outcome {
+    pub fn persisted(&mut self, id: TaskId, root: Root) -> Outcome {
         if self.job.task(id).root() != Some(root) {
             return Outcome::Stale;
         }

@@ -1,0 +1,34 @@
+//! How often runners must speak. The leader sets it, and each gateway holds its sessions to it.
+
+use std::time::Duration;
+
+/// The heartbeat lengthens to keep the whole grid's heartbeats to this many: 2.5 s for 25,000 workers.
+const HEARTBEATS_PER_SECOND: u32 = 10_000;
+const HEARTBEAT_MIN: Duration = Duration::from_millis(400);
+pub(crate) const HEARTBEAT_MAX: Duration = Duration::from_secs(10);
+
+pub(crate) fn heartbeat_for(runners: u64) -> Duration {
+    // Whole thousands, so that one worker's coming or going is no news for the rest.
+    (Duration::from_secs(runners.next_multiple_of(1000)) / HEARTBEATS_PER_SECOND)
+        .clamp(HEARTBEAT_MIN, HEARTBEAT_MAX)
+}
+
+/// The runners of a lost gateway still keep the heartbeat of the whole fleet, and take that long to miss it.
+pub(crate) fn heartbeat_of_whole_fleet(
+    runners: u64,
+    linked_gateways: usize,
+    all_gateways: usize,
+) -> Duration {
+    heartbeat_for(runners * all_gateways as u64 / linked_gateways.max(1) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_waits_by_the_heartbeat_of_the_fleet_that_there_was() {
+        assert!(heartbeat_for(12_000) < heartbeat_for(18_000));
+        assert_eq!(heartbeat_of_whole_fleet(12_000, 2, 3), heartbeat_for(18_000));
+    }
+}
