@@ -43,6 +43,21 @@ Three things could still make a "yes" stale, and each withdraws it:
 A notary that is catching up still serves, from the others' copies. Readiness is a word to the operator, and taking a
 third of the notaries out of service for hours of copying would help nobody.
 
+## A write that was missed is reported when the save ends
+
+A fault test failed now and then: `a_copy_does_not_count_if_its_disk_is_swapped_before_the_other_copy_is_synced` found the
+part on a stand-in and one owner, and not on both owners. **No save was acknowledged with fewer than two copies.** The test
+swapped the first owner's disk as soon as the file appeared there, which is after its rename and before its folder is synced.
+If the swap fell between those, that write failed, and the writer rightly turned to a stand-in. A pause of 200 ms at that point
+reproduced the failure exactly. The test now holds the owner's reply, and either delivers it before the swap or drops it. Each
+order has a test. The first fails if the writer's check for restarts is taken out: the part is then left on one disk.
+
+Asking how the stand-in's copy gets home showed a real flaw. The writer told an owner of a missed write *when that write
+failed*, which can be before any copy exists. An owner that came back in between found nothing to fetch, and every notary then
+said "complete" although that owner lacked its copy, until a later round of repair (8 s, 72 s or 10 minutes later). Two synced
+copies existed throughout, but a result had two and not three while the status said that it had all. Now the writer reports
+missed writes when the save ends. `an_owner_that_returns_amid_a_save_that_it_missed_is_not_complete_without_its_copy` failed before that change.
+
 ## Lost means that everybody answered
 
 An object is lost only if every notary has answered that it has no good copy, and the ledger still needs it afterwards

@@ -135,19 +135,21 @@ impl Store {
     /// other copy was synced: it may have come back on an empty disk.
     async fn write_copies(&self, key: Key, piece: &Piece) -> Result<bool, Error> {
         let mut holders = self.writable(key.name);
-        holders
-            .iter()
-            .take(key.kind.copies())
-            .filter(|owner| owner.is_silent())
-            .for_each(Holder::missed_a_write);
+        // Holders that miss this write are told so when this function ends. If they were told at once, they could look
+        // for the object before any copy of it exists, find nothing, and report their share complete.
+        let silent_owners = holders.iter().take(key.kind.copies()).filter(|owner| owner.is_silent());
+        let missed = Arc::new(Mutex::new(Vec::from_iter(silent_owners.cloned().map(UnfinishedCopy::on))));
         holders.sort_by_key(Holder::is_silent);
         // Silent notaries are tried only once the others are slow or fail: what we know of both may be stale.
         let (answering, quorum) = (holders.iter().filter(|it| !it.is_silent()).count(), self.quorum());
         let mut copies = Canvass::start(holders, answering.clamp(quorum, key.kind.copies()), |holder| {
-            let (copy, object) = (UnfinishedCopy(Some(holder.clone())), Object::from_piece(piece));
-            let restarts = holder.restarts();
+            let (copy, object) = (UnfinishedCopy::on(holder.clone()), Object::from_piece(piece));
+            let (restarts, missed) = (holder.restarts(), Arc::downgrade(&missed));
             async move {
-                holder.put(key, object).await?;
+                if let Err(error) = holder.put(key, object).await {
+                    missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
+                    return Err(error);
+                }
                 copy.finish();
                 Ok((holder, restarts))
             }
@@ -266,6 +268,10 @@ pub(crate) enum Effort {
 struct UnfinishedCopy(Option<Holder>);
 
 impl UnfinishedCopy {
+    fn on(holder: Holder) -> Self {
+        Self(Some(holder))
+    }
+
     fn finish(mut self) {
         self.0 = None;
     }

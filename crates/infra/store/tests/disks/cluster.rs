@@ -16,7 +16,10 @@ use assay_dataflow::JobId;
 use assay_store::{Dial, Duplex, Error, Key, Kind, Needed, Needs, Store};
 use futures::{FutureExt, future::BoxFuture};
 use tempfile::TempDir;
-use tokio::task::JoinHandle;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    task::JoinHandle,
+};
 
 pub const JOB: JobId = JobId(7);
 
@@ -39,8 +42,20 @@ pub struct World {
     pub uploads: Mutex<Vec<JobId>>,
     /// How many streams have been opened in all.
     pub dials: AtomicUsize,
-    /// How many streams have been opened to frozen nodes. They are held open, and never read.
-    pub frozen_streams: Mutex<Vec<tokio::io::DuplexStream>>,
+    /// The streams that have been opened to frozen nodes. They are held open, and not read.
+    pub frozen_streams: Mutex<Vec<(NodeId, DuplexStream)>>,
+}
+
+/// A node's answer to a request that it has carried out, on its way back. Dropping it breaks the stream instead.
+pub struct ReplyInFlight {
+    frame: Vec<u8>,
+    stream: DuplexStream,
+}
+
+impl ReplyInFlight {
+    pub async fn deliver(mut self) {
+        self.stream.write_all(&self.frame).await.unwrap();
+    }
 }
 
 enum Link {
@@ -57,7 +72,7 @@ impl Dial for World {
                 let store = store.upgrade().unwrap();
                 tokio::spawn(async move { store.answer(theirs).await });
             }
-            Some(Link::Frozen) => self.frozen_streams.lock().unwrap().push(theirs),
+            Some(Link::Frozen) => self.frozen_streams.lock().unwrap().push((notary, theirs)),
             None => return async { Err(io::ErrorKind::ConnectionRefused.into()) }.boxed(),
         }
         async { Ok(Box::new(ours) as _) }.boxed()
@@ -119,12 +134,42 @@ impl Cluster {
         self.world.links.lock().unwrap().insert(self.ids[at], Link::Frozen);
     }
 
-    /// Answers the requests that were made of frozen nodes, as node `at`.
-    pub fn answer_late(&self, at: usize) {
-        for stream in self.world.frozen_streams.lock().unwrap().drain(..) {
-            let store = self.node(at).clone();
-            tokio::spawn(async move { store.answer(stream).await });
-        }
+    /// Waits until a request has reached the frozen node `at`, and takes its stream.
+    pub async fn stalled_request(&self, at: usize) -> DuplexStream {
+        let streams = &self.world.frozen_streams;
+        let position = || streams.lock().unwrap().iter().position(|(to, _)| *to == self.ids[at]);
+        until(|| position().is_some()).await;
+        let position = position().unwrap();
+        streams.lock().unwrap().remove(position).1
+    }
+
+    /// Has node `at` answer whatever is asked on this stream.
+    pub fn answer(&self, at: usize, stream: DuplexStream) {
+        let store = self.node(at).clone();
+        tokio::spawn(async move { store.answer(stream).await });
+    }
+
+    /// Has node `at` carry out one request, and leaves it to the test whether the reply arrives.
+    pub async fn carry_out(&self, at: usize, mut stream: DuplexStream) -> ReplyInFlight {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        self.answer(at, theirs);
+        let (mut from_node, mut to_node) = tokio::io::split(ours);
+        let reply = async {
+            let length = from_node.read_u32().await.unwrap();
+            let mut frame = length.to_be_bytes().to_vec();
+            from_node.take(length.into()).read_to_end(&mut frame).await.unwrap();
+            frame
+        };
+        let frame = tokio::select! {
+            frame = reply => frame,
+            _ = tokio::io::copy(&mut stream, &mut to_node) => panic!("the request was given up"),
+        };
+        ReplyInFlight { frame, stream }
+    }
+
+    /// Whether each of these nodes says that it holds all of its share.
+    pub fn are_complete(&self, nodes: impl IntoIterator<Item = usize>) -> bool {
+        nodes.into_iter().all(|at| self.node(at).health().is_complete())
     }
 
     pub fn thaw(&self, at: usize) {

@@ -51,25 +51,79 @@ async fn no_single_lost_disk_loses_a_part_even_one_saved_while_a_holder_was_down
     }
 }
 
-#[tokio::test]
-async fn a_copy_does_not_count_if_its_disk_is_swapped_before_the_other_copy_is_synced() {
+/// Saves a part through the notary that does not own it. One owner, `quick`, syncs its copy, loses its disk, restarts
+/// and finds nothing to repair. Only then does the other, `slow`, sync its copy.
+/// Returns the cluster once the save has succeeded, the part's key, and `[quick, slow, writer]`.
+async fn swap_a_disk_amid_a_save(is_acknowledged: bool) -> (Cluster, Key, [usize; 3]) {
     let mut cluster = Cluster::of(3);
     let part = piece(1, 8 << 20);
     let key = Kind::Input.key(JOB, part.name().hash);
     let [quick, slow] = expected_holders(&cluster, key)[..] else { unreachable!() };
-    let writer = cluster.node(3 - quick - slow).clone();
+    let writer = 3 - quick - slow;
+    let store = cluster.node(writer).clone();
+    cluster.freeze(quick);
     cluster.freeze(slow);
-    let saving = tokio::spawn(async move { writer.save(JOB, Kind::Input, &part).await });
-    until(|| cluster.holders(key) == [quick]).await;
+    let saving = tokio::spawn(async move { store.save(JOB, Kind::Input, &part).await });
+    let (to_quick, to_slow) = (cluster.stalled_request(quick).await, cluster.stalled_request(slow).await);
+    let mut reply = Some(cluster.carry_out(quick, to_quick).await);
+    if is_acknowledged {
+        reply.take().unwrap().deliver().await;
+    }
+    assert_eq!(cluster.holders(key), [quick]);
 
     cluster.destroy(quick);
     cluster.start(quick);
     cluster.thaw(slow);
     cluster.maintain(quick);
     until(|| cluster.node(quick).health().is_complete()).await;
-    cluster.answer_late(slow);
+    drop(reply);
+    cluster.answer(slow, to_slow);
     saving.await.unwrap().unwrap();
+    (cluster, key, [quick, slow, writer])
+}
+
+#[tokio::test]
+async fn a_copy_does_not_count_if_its_disk_is_swapped_before_the_other_copy_is_synced() {
+    let (cluster, key, [quick, slow, _]) = swap_a_disk_amid_a_save(true).await;
     assert_eq!(cluster.holders(key), [quick, slow]);
+}
+
+#[tokio::test]
+async fn a_stand_in_takes_the_copy_of_an_owner_that_died_before_it_answered_and_the_owner_gets_it_later() {
+    let (mut cluster, key, [_, slow, writer]) = swap_a_disk_amid_a_save(false).await;
+    assert!([slow, writer].iter().all(|at| cluster.holders(key).contains(at)));
+    cluster.maintain(slow);
+    cluster.maintain(writer);
+    until(|| cluster.are_complete(0..3)).await;
+    assert_eq!(cluster.holders(key), [0, 1, 2]);
+}
+
+/// An owner that looked for what it lacks while no copy existed yet has to look again.
+#[tokio::test]
+async fn an_owner_that_returns_amid_a_save_that_it_missed_is_not_complete_without_its_copy() {
+    let mut cluster = Cluster::of(4);
+    let part = piece(1, 8 << 20);
+    let key = Kind::Input.key(JOB, part.name().hash);
+    let mut ranked = [0, 1, 2, 3];
+    ranked.sort_by_key(|&at| score(cluster.ids[at], key.name));
+    let [absent, slow, stand_in, writer] = ranked;
+    let store = cluster.node(writer).clone();
+    cluster.stop(absent);
+    cluster.freeze(slow);
+    cluster.freeze(stand_in);
+    let saving = tokio::spawn(async move { store.save(JOB, Kind::Input, &part).await });
+    let requests = [cluster.stalled_request(slow).await, cluster.stalled_request(stand_in).await];
+
+    cluster.start(absent);
+    cluster.thaw(slow);
+    cluster.thaw(stand_in);
+    cluster.maintain(absent);
+    cluster.maintain(writer);
+    until(|| cluster.are_complete([absent, writer])).await;
+    [slow, stand_in].into_iter().zip(requests).for_each(|(at, request)| cluster.answer(at, request));
+    saving.await.unwrap().unwrap();
+    until(|| cluster.are_complete([absent, writer])).await;
+    assert!(cluster.holders(key).contains(&absent));
 }
 
 #[tokio::test]
