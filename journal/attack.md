@@ -26,7 +26,7 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Earn many workers by honest work, and then turn them all at once. | They stall as much work as they attract. | They look just like a room full of PCs. |
 | Collude with more than a sixteenth of a stage's readers. | Honest holders look slow, and their outputs are regenerated. | A holder is measured only by its readers' reports. |
 | As an auditor, learn the root by reading that output for another task. | The audit can agree without computing. | The stated risk counts such an auditor as hostile. |
-| Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](door.md) until after the first review. |
+| Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](connection-limiter.md) until after the first review. |
 | Flood the relay as a member, or at its UDP port. | We set no limit on either. | Either limit means [rewriting part of the library](#hogs). |
 | Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
@@ -174,7 +174,7 @@ One review read only what the earlier ones had changed. It found no deadlock amo
 
 | Fault | What it cost | The mend | The test |
 |---|---|---|---|
-| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](door.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_challenge` |
+| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_challenge` |
 | The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unasked` |
 | While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
 

@@ -52,7 +52,7 @@ started within five seconds against coordinators with one core each. Up to 70,00
 all were in after 56 s. No later run lost a leader that was not killed. Its test blocks all of the porch's threads and expects an
 election; with the second socket on those threads, it fails.
 
-That left a weakness, which has [its own entry](door.md): nothing shed handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the
+That left a weakness, which has [its own entry](connection-limiter.md): nothing shed handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the
 peak left as few as 2,300 workers connected, and it took four minutes to get them back. With six cores all were back in 30 s.
 
 ## Four million dials
@@ -148,4 +148,4 @@ Commit b384953, whole, on one 32-core machine. Every leg gave the reference's ro
 One run of 0e02205 on this machine took only 119, 154 and 123 s. The two were not run in turn, so we do not know how much of that is the code.
 
 A run of a slightly earlier commit had to share the machine with builds and simulations, at a load over 200. Its failover took **7.5 s**, most sessions
-were lost, and the fleet took 110 s to come back through [the door](door.md). We stopped that run. Given priority, the same build took 3.2 s, and 25 s.
+were lost, and the fleet took 110 s to come back through [the handshake limit](connection-limiter.md). We stopped that run. Given priority, the same build took 3.2 s, and 25 s.

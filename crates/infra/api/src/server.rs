@@ -1,10 +1,9 @@
 //! Serving an HTTP API, with or without TLS, to clients that may be slow or hostile.
 //!
 //! A server that is filling up asks idle connections to leave. One that is full all the same, of clients that will
-//! not finish, throws one out (`seats`). TLS handshakes beyond a rate must wait (`rate_limiter`).
+//! not finish, throws one out ([`ConnectionLimiter`]). TLS handshakes beyond a rate must wait (`rate_limiter`).
 
 mod rate_limiter;
-mod seats;
 
 use std::{
     io,
@@ -18,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use assay_limits::ConnectionLimiter;
 use axum::{Router, extract::ConnectInfo};
 use hyper::service::{Service, service_fn};
 use hyper_util::{
@@ -37,7 +37,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-pub use self::{rate_limiter::RateLimiter, seats::Seats};
+pub use self::rate_limiter::RateLimiter;
 
 /// A server with this many connections is crowded, and with half as many again it is full. That is below the usual
 /// limit of 1,024 open files, so that clients cannot keep a node from its own disk.
@@ -118,17 +118,17 @@ impl Server {
     }
 
     async fn serve_at_most(self, crowd: usize, router: Router) {
-        let (mut seats, crowded) = (Seats::new(crowd + crowd / 2), watch::Sender::new(()));
+        let (mut connections, crowded) = (ConnectionLimiter::new(crowd + crowd / 2), watch::Sender::new(()));
         loop {
             let Ok((stream, from)) = self.listener.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             };
-            seats.offer(
-                from.ip(),
+            connections.spawn(
+                from.ip().into(),
                 greet(stream, from, self.door.clone(), router.clone(), crowded.subscribe()),
             );
-            if seats.taken() >= crowd {
+            if connections.in_use() >= crowd {
                 crowded.send_replace(());
             }
         }

@@ -20,8 +20,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Connection, Error, Listener, Relay, Wire, congestion,
     connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
-    door::Door,
     error::with_causes,
+    handshakes::HandshakeLimiter,
     listen::{self, Routes},
     moved::OpenConnections,
 };
@@ -130,8 +130,8 @@ impl Endpoint {
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
         let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
-        let door = Door::new(config.handshakes_max);
-        let accepting = tokio::spawn(listen::accept(iroh.clone(), door, routes.clone(), open.clone()));
+        let handshakes = HandshakeLimiter::new(config.handshakes_max);
+        let accepting = tokio::spawn(listen::accept(iroh.clone(), handshakes, routes.clone(), open.clone()));
         let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
         Ok(Self(Arc::new(Inner { iroh, relay, routes, open, rates, _accepting })))
     }

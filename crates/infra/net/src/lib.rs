@@ -8,10 +8,10 @@
 mod ask;
 mod congestion;
 mod connection;
-mod door;
 mod endpoint;
 mod error;
 mod frame;
+mod handshakes;
 mod limiter;
 mod listen;
 #[cfg(feature = "testing")]

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     Connection,
     connection::CONNECTION_WINDOW_BYTES,
-    door::{Door, Verdict},
+    handshakes::{HandshakeDecision, HandshakeLimiter, origin_of},
     moved::OpenConnections,
 };
 
@@ -105,15 +105,17 @@ impl Routes {
 
 pub(crate) async fn accept(
     iroh: iroh::Endpoint,
-    mut door: Door,
+    mut handshakes: HandshakeLimiter,
     routes: Arc<Routes>,
     open: Arc<OpenConnections>,
 ) {
     while let Some(incoming) = iroh.accept().await {
-        match door.judge(incoming.remote_addr().into(), incoming.remote_addr_validated()) {
-            Verdict::Admit(origin) => door.begin(origin, admit(incoming, routes.clone(), open.clone())),
-            Verdict::Challenge => drop(tokio::spawn(challenge(incoming))),
-            Verdict::PutOff => {
+        match handshakes.decide(origin_of(incoming.remote_addr()), incoming.remote_addr_validated()) {
+            HandshakeDecision::Accept(origin) => {
+                handshakes.spawn(origin, admit(incoming, routes.clone(), open.clone()))
+            }
+            HandshakeDecision::Retry => drop(tokio::spawn(challenge(incoming))),
+            HandshakeDecision::Ignore => {
                 routes.dials_put_off.fetch_add(1, Relaxed);
                 incoming.ignore();
             }

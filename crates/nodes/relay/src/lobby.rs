@@ -5,7 +5,7 @@
 
 use std::{future::ready, io, net::Shutdown, sync::Arc, time::Duration};
 
-use assay_api::server::Seats;
+use assay_limits::ConnectionLimiter;
 use hyper::{
     Request, Response,
     body::Incoming,
@@ -36,14 +36,14 @@ pub(crate) async fn serve(
     relay: RelayService,
     metrics: Arc<Metrics>,
 ) {
-    let mut seats = Seats::new(SEATS);
+    let mut pending = ConnectionLimiter::new(SEATS);
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             sleep(ACCEPT_RETRY).await;
             continue;
         };
         let visit = timeout(STAY_MAX, greet(socket, tls.clone(), relay.clone(), metrics.clone()));
-        seats.offer(from.ip(), async { drop(visit.await) });
+        pending.spawn(from.ip().into(), async { drop(visit.await) });
     }
 }
 

@@ -1,4 +1,4 @@
-# The door: who gets a handshake
+# The connection limiter: who gets a handshake
 
 - **Problem.** When a coordinator died, its workers all reconnected at once and overloaded the others, which then lost their own workers too. Also, one host
   could keep everybody out by starting handshakes and never finishing them.

@@ -1,0 +1,180 @@
+//! A bound on a server's connections, which no single source address can use to keep others out.
+//!
+//! A fixed quota for each address would not do, because a whole campus or a proxy may be behind one. So any origin may
+//! take every free slot. When there is none, the only candidate for eviction is **the oldest connection of the origin
+//! that holds the most**, and it is evicted in either of two cases:
+//!
+//! 1. Its origin holds at least two more slots than the newcomer's, so the swap makes the shares more equal. If a
+//!    difference of one were enough, honest clients with one connection each would evict each other before any had
+//!    finished.
+//! 2. It has reached [`MIN_AGE`], so that clients which never finish cannot hold their slots for ever.
+//!
+//! Otherwise the newcomer is refused. To keep a new address out, an attacker needs as many origins as there are slots.
+//! `journal/connection-limiter.md` has the measurements.
+
+use std::{collections::HashMap, net::IpAddr, time::Duration};
+
+use assay_protocol::network_of;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A connection younger than this is evicted only to make the shares more equal.
+const MIN_AGE: Duration = Duration::from_secs(30);
+
+/// Where a connection comes from: the unit among which slots are shared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Origin {
+    /// One IPv4 address or one IPv6 /48. Make it with `Origin::from(address)`.
+    Network(IpAddr),
+    /// All who come through the grid's relay. Only their keys are known, and keys cost nothing.
+    Relay,
+    /// All whose source address may be forged. Counted by address, they could use up somebody else's share.
+    Unvalidated,
+}
+
+impl From<IpAddr> for Origin {
+    fn from(address: IpAddr) -> Self {
+        Self::Network(network_of(address))
+    }
+}
+
+/// A fixed number of slots, each of which runs one connection's task. Dropping the limiter aborts them all.
+pub struct ConnectionLimiter {
+    capacity: usize,
+    /// Oldest first.
+    slots: Vec<Slot>,
+    /// How many of `slots` each origin holds. An origin that holds none has no entry.
+    held: HashMap<Origin, usize>,
+}
+
+struct Slot {
+    origin: Origin,
+    since: Instant,
+    task: AbortOnDropHandle<()>,
+}
+
+impl ConnectionLimiter {
+    /// A limiter that runs at most `capacity` connections at once.
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, slots: Vec::new(), held: HashMap::new() }
+    }
+
+    /// The most connections that run at once.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// The slots that were in use at the last call of [`spawn`](Self::spawn) or [`has_room_for`](Self::has_room_for).
+    pub fn in_use(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Whether [`spawn`](Self::spawn) would now accept a connection from `origin`. Asking evicts nobody.
+    pub fn has_room_for(&mut self, origin: Origin) -> bool {
+        self.free_finished();
+        self.slots.len() < self.capacity || self.victim_for(origin).is_some()
+    }
+
+    /// Runs `connection` in a task that holds a slot until it ends or is evicted. If there is no slot for it,
+    /// `connection` is dropped without being polled.
+    pub fn spawn(&mut self, origin: Origin, connection: impl Future<Output = ()> + Send + 'static) {
+        self.free_finished();
+        if self.slots.len() >= self.capacity {
+            let Some(victim) = self.victim_for(origin) else { return };
+            let evicted = self.slots.remove(victim);
+            release(&mut self.held, evicted.origin);
+        }
+        let task = AbortOnDropHandle::new(tokio::spawn(connection));
+        self.slots.push(Slot { origin, since: Instant::now(), task });
+        *self.held.entry(origin).or_default() += 1;
+    }
+
+    /// The index of the slot that would be evicted for `newcomer`, by the rule at the top of this file.
+    fn victim_for(&self, newcomer: Origin) -> Option<usize> {
+        let most = *self.held.values().max()?;
+        let candidate = self.slots.iter().position(|slot| self.held[&slot.origin] == most)?;
+        let evens_shares = most >= self.held.get(&newcomer).unwrap_or(&0) + 2;
+        (evens_shares || self.slots[candidate].since.elapsed() >= MIN_AGE).then_some(candidate)
+    }
+
+    fn free_finished(&mut self) {
+        for finished in self.slots.extract_if(.., |slot| slot.task.is_finished()) {
+            release(&mut self.held, finished.origin);
+        }
+    }
+}
+
+fn release(held: &mut HashMap<Origin, usize>, origin: Origin) {
+    if let Some(count @ 2..) = held.remove(&origin) {
+        held.insert(origin, count - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    /// The client's end of a connection. Dropping it ends the connection, and it is closed once the limiter has.
+    type Client = oneshot::Sender<()>;
+
+    /// A connection that never ends by itself, like one whose client does not read.
+    fn connect(limiter: &mut ConnectionLimiter, address: &str) -> Client {
+        let (client, hung_up) = oneshot::channel();
+        limiter.spawn(address.parse::<IpAddr>().unwrap().into(), async { _ = hung_up.await });
+        client
+    }
+
+    async fn are_open<const N: usize>(clients: [&Client; N]) -> [bool; N] {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        clients.map(|client| !client.is_closed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_one_network_displaces_only_itself() {
+        let mut limiter = ConnectionLimiter::new(8);
+        let flood = |limiter: &mut ConnectionLimiter| {
+            (0..100).map(|host| connect(limiter, &format!("2001:db8::{host}"))).collect::<Vec<_>>()
+        };
+        let (early, _first) = (connect(&mut limiter, "192.0.2.1"), flood(&mut limiter));
+        let late = connect(&mut limiter, "192.0.2.2");
+        tokio::time::sleep(MIN_AGE).await;
+        let _second = flood(&mut limiter);
+        assert_eq!((are_open([&early, &late]).await, limiter.in_use()), ([true, true], 8));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_the_subnets_of_one_ipv6_subscriber_are_one_party() {
+        let mut limiter = ConnectionLimiter::new(8);
+        // Its neighbour's /48 differs only in the last bit.
+        let neighbour = connect(&mut limiter, "2001:db8:1::1");
+        let _flood: Vec<_> =
+            (0..=0xff).map(|subnet| connect(&mut limiter, &format!("2001:db8:0:{subnet:x}00::1"))).collect();
+        let late = connect(&mut limiter, "2001:db8:1::2");
+        assert_eq!(are_open([&neighbour, &late]).await, [true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn behind_one_address_a_connection_keeps_its_slot_for_a_while_and_not_for_ever() {
+        let mut limiter = ConnectionLimiter::new(1);
+        let (slow, early) = (connect(&mut limiter, "192.0.2.1"), connect(&mut limiter, "192.0.2.1"));
+        assert_eq!(are_open([&slow, &early]).await, [true, false]);
+        tokio::time::sleep(MIN_AGE).await;
+        let late = connect(&mut limiter, "192.0.2.1");
+        assert_eq!(are_open([&slow, &late]).await, [false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_origin_is_forgotten_with_its_last_connection() {
+        let mut limiter = ConnectionLimiter::new(2);
+        let finished = [connect(&mut limiter, "192.0.2.1"), connect(&mut limiter, "192.0.2.1")];
+        drop(finished);
+        are_open([]).await;
+        let _evicted = [connect(&mut limiter, "192.0.2.2"), connect(&mut limiter, "192.0.2.3")];
+        tokio::time::sleep(MIN_AGE).await;
+        let _last = [connect(&mut limiter, "192.0.2.4"), connect(&mut limiter, "192.0.2.4")];
+        assert_eq!(limiter.held.values().sum::<usize>(), 2);
+        assert!(limiter.held.values().all(|&count| count > 0));
+    }
+}

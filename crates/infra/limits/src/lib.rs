@@ -1,0 +1,10 @@
+//! The mechanisms by which a node shares out what it has too little of. Each is written once, here, and knows
+//! nothing of the protocol that it protects.
+//!
+//! - [`ConnectionLimiter`] bounds a server's connections, and shares them fairly among source addresses.
+
+#![warn(missing_docs)]
+
+mod connections;
+
+pub use connections::{ConnectionLimiter, Origin};
