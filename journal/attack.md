@@ -137,7 +137,7 @@ port itself and accepts every handshake: its `accept_conn_limit` is not implemen
 | Send a bad module through the raw API. | Its job failed. | A notary vets it before signing for it, and the coordinator vets the parameters. | `the_grid_itself_refuses_an_unfit_module_before_there_is_a_job` |
 | Fill a module's segments and globals, which wasmtime compiles into one more function, or repeat `memory.grow`. | Admission counted none of these: see below. | Limits on each, and no arithmetic in constants. That made version 2 of the sandbox. | `what_sets_a_module_up_is_bounded_like_its_code` |
 | Open a WebSocket to the relay, and never show a key. | Its library waits for ever. 3,000 strangers took 3.3 GB in the process that held both ends, and were all still there 40 s later. | We accept its connections ourselves, under the HTTP servers' limits. The same crowd took 1.2 GB, and was hung up on. A member from another address still got in. | `a_stranger_that_never_shows_a_key_is_hung_up_on` |
-| Stay connected to the relay after a revocation. | It asked about a member only on connecting, so a revoked one went on using it. | It asks again, with five minutes between rounds. | `a_member_that_never_hangs_up_is_put_out_once_its_invitation_is_revoked` |
+| Stay connected to the relay after a revocation. | It asked about a member only on connecting, so a revoked one went on using it. | It asks again, with five minutes between rounds. | `a_member_that_never_hangs_up_is_disconnected_once_its_invitation_is_revoked` |
 | Subvert the relay. | It ran as the coordinator's user, and could read every key and the ledger. | It has a user of its own, with one file. This was tried with the stand-in for systemd, and not the real one. | [`runbook.sh`](../crates/nodes/assay/tests/hosts/runbook.sh) |
 | Write a pipeline whose files look like the k-mer job's, or whose stages' names steer a terminal. | `result verify` named neither the program nor the risk. The verdicts were shown, but no such module was written. | It names both. Names are printable, and so is the verdict. | `a_stages_name_is_printable`, `the_price_is_told_first_and_the_receipt_states_the_terms` |
 | Name result files that clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. | They were valid. A fetch would write one over the other, or always fail. | [`paths.rs`](../crates/core/dataflow/src/paths.rs) refuses them. | `no_file_of_a_result_can_take_anothers_place` |
@@ -174,7 +174,7 @@ One review read only what the earlier ones had changed. It found no deadlock amo
 
 | Fault | What it cost | The mend | The test |
 |---|---|---|---|
-| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_challenge` |
+| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retry` |
 | The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unasked` |
 | While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
 

@@ -46,10 +46,10 @@ waited. With cores of their own, the coordinators still lost their leader twice 
 A gateway with no leader also sheds its sessions, which turns a full fleet into that crowd. We cannot prove that the lost run
 went this way, but it had the same symptom.
 
-Now Raft and the gateways' links have a UDP port of their own, and the public socket has threads of its own (`porch.rs`). It costs
+Now Raft and the gateways' links have a UDP port of their own, and the public socket has threads of its own (`public_endpoint.rs`). It costs
 operators one more port, and coordinators can no longer reach each other through the relay. After that, all 25,000 workers were
 started within five seconds against coordinators with one core each. Up to 70,000 packets a second were dropped, the leader stayed, and
-all were in after 56 s. No later run lost a leader that was not killed. Its test blocks all of the porch's threads and expects an
+all were in after 56 s. No later run lost a leader that was not killed. Its test blocks all of those threads and expects an
 election; with the second socket on those threads, it fails.
 
 That left a weakness, which has [its own entry](connection-limiter.md): nothing shed handshakes in favour of sessions. With three cores for all coordinators, killing the leader at the

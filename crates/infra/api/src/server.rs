@@ -68,24 +68,24 @@ pub enum StartError {
 
 pub struct Server {
     listener: TcpListener,
-    door: Door,
+    acceptor: Acceptor,
 }
 
 #[derive(Clone)]
-struct Door {
+struct Acceptor {
     tls: Option<TlsAcceptor>,
     handshakes: Arc<RateLimiter>,
     /// Another protocol on the same port, and the byte that its connections begin with.
-    lodger: Option<(u8, Lodger)>,
+    other_protocol: Option<(u8, ProtocolHandler)>,
 }
 
-type Lodger = Arc<dyn Fn(TcpStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+type ProtocolHandler = Arc<dyn Fn(TcpStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
 impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
-        Ok(Self { listener, door: Door { tls, handshakes: Arc::default(), lodger: None } })
+        Ok(Self { listener, acceptor: Acceptor { tls, handshakes: Arc::default(), other_protocol: None } })
     }
 
     /// Serves TLS with certificates that may change while it runs: `certificates` is asked at each handshake.
@@ -93,7 +93,7 @@ impl Server {
         mut self,
         certificates: Arc<dyn ResolvesServerCert>,
     ) -> Result<Self, StartError> {
-        self.door.tls = Some(Arc::new(tls_builder()?.with_cert_resolver(certificates)).into());
+        self.acceptor.tls = Some(Arc::new(tls_builder()?.with_cert_resolver(certificates)).into());
         Ok(self)
     }
 
@@ -104,7 +104,7 @@ impl Server {
         first_byte: u8,
         serve: impl Fn(TcpStream) -> F + Send + Sync + 'static,
     ) -> Self {
-        self.door.lodger = Some((first_byte, Arc::new(move |stream| Box::pin(serve(stream)))));
+        self.acceptor.other_protocol = Some((first_byte, Arc::new(move |stream| Box::pin(serve(stream)))));
         self
     }
 
@@ -126,7 +126,7 @@ impl Server {
             };
             connections.spawn(
                 from.ip().into(),
-                greet(stream, from, self.door.clone(), router.clone(), crowded.subscribe()),
+                greet(stream, from, self.acceptor.clone(), router.clone(), crowded.subscribe()),
             );
             if connections.in_use() >= crowd {
                 crowded.send_replace(());
@@ -162,26 +162,26 @@ async fn dismissal(mut crowded: watch::Receiver<()>) {
 async fn greet(
     stream: TcpStream,
     from: SocketAddr,
-    door: Door,
+    acceptor: Acceptor,
     router: Router,
     crowded: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
     let mut dismissed = pin!(dismissal(crowded));
-    if let Some((first_byte, lodger)) = door.lodger {
+    if let Some((first_byte, other_protocol)) = acceptor.other_protocol {
         let mut first = [0];
         tokio::select! {
             peeked = tokio::time::timeout(GREETING_TIMEOUT, stream.peek(&mut first)) => if peeked.is_err() { return },
             () = &mut dismissed => return,
         }
         if first == [first_byte] {
-            return lodger(stream).await;
+            return other_protocol(stream).await;
         }
     }
-    let Some(tls) = door.tls else { return converse(stream, from, router, dismissed).await };
+    let Some(tls) = acceptor.tls else { return converse(stream, from, router, dismissed).await };
     // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
     let handshake = async {
-        while !door.handshakes.admit_or_delay(from.ip()).await {}
+        while !acceptor.handshakes.admit_or_delay(from.ip()).await {}
         tls.accept(stream).await
     };
     let handshake = tokio::select! {

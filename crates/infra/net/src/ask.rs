@@ -10,7 +10,7 @@ use std::{
 
 use assay_protocol::{Ask, Peer, Reply, alpn};
 
-use crate::{Endpoint, Error, Pool};
+use crate::{ConnectionPool, Endpoint, Error};
 
 /// The longest reply names a job's input parts, at about 40 bytes each.
 const REPLY_BYTES_MAX: usize = 64 << 20;
@@ -21,7 +21,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Asker {
-    pool: Pool,
+    pool: ConnectionPool,
     coordinators: Arc<dyn Fn() -> Vec<Peer> + Send + Sync>,
     answered_last: Arc<AtomicUsize>,
 }
@@ -40,7 +40,7 @@ impl Asker {
         Self {
             answered_last: Arc::new(usize::from(endpoint.id().as_bytes()[0]).into()),
             coordinators: Arc::new(coordinators),
-            pool: Pool::new(endpoint, alpn::ASK),
+            pool: ConnectionPool::new(endpoint, alpn::ASK),
         }
     }
 

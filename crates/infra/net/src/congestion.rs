@@ -19,23 +19,23 @@ const CREDIT_BYTES_MAX: u64 = 3 * 1500 * DELIVERED_PER_LOST;
 /// A round trip this many times the shortest has waited in a queue.
 const QUEUED_RATIO: f64 = 1.25;
 
-pub(crate) struct Factory;
+pub(crate) struct LossTolerantCubicFactory;
 
-impl ControllerFactory for Factory {
+impl ControllerFactory for LossTolerantCubicFactory {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        Box::new(Tolerant::new(now, packet_bytes))
+        Box::new(LossTolerantCubic::new(now, packet_bytes))
     }
 }
 
 #[derive(Clone, Debug)]
-struct Tolerant {
+struct LossTolerantCubic {
     cubic: Cubic,
     /// Deliveries that have not yet paid for a loss.
     credit_bytes: u64,
     is_queued: bool,
 }
 
-impl Tolerant {
+impl LossTolerantCubic {
     fn new(now: Instant, packet_bytes: u16) -> Self {
         let cubic = Cubic::new(Arc::new(CubicConfig::default()), now, packet_bytes);
         Self { cubic, credit_bytes: CREDIT_BYTES_MAX, is_queued: false }
@@ -54,7 +54,7 @@ impl Tolerant {
     }
 }
 
-impl Controller for Tolerant {
+impl Controller for LossTolerantCubic {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, pn: u64, idle: bool, rtt: &RttEstimator) {
         self.delivered(bytes, rtt.get() > rtt.min().mul_f64(QUEUED_RATIO));
         self.cubic.on_ack(now, sent, bytes, pn, idle, rtt);
@@ -112,7 +112,7 @@ mod tests {
     /// Whether the window shrinks on a path that loses `lost` packets after every `delivered`.
     fn yields(delivered: u64, lost: u64, is_queued: bool, is_ecn: bool) -> bool {
         let now = Instant::now();
-        let mut control = Tolerant::new(now, PACKET_BYTES as u16);
+        let mut control = LossTolerantCubic::new(now, PACKET_BYTES as u16);
         for pn in 0..20 {
             control.delivered(delivered * PACKET_BYTES, is_queued);
             control.on_congestion_event(now, now, false, is_ecn, lost * PACKET_BYTES, pn);

@@ -21,8 +21,8 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// All that a peer can make us buffer on one connection, or that we buffer for it.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
-const DEAFNESS_CHECKS: u32 = 20;
-const DEAFNESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
+const LIVENESS_CHECKS: u32 = 20;
+const LIVENESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 /// A connection to a peer that has proven its key. It closes when its last clone and stream are dropped.
 #[derive(Clone, Debug)]
@@ -75,13 +75,13 @@ impl Connection {
 
     /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
     /// peer acknowledges a packet however busy its application is. Works once for each connection.
-    pub(crate) async fn close_if_deaf(self) {
+    pub(crate) async fn close_if_unresponsive(self) {
         let heard = || self.quic.stats().udp_rx.datagrams;
         let before = heard();
         // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
         self.quic.set_max_concurrent_uni_streams(1u32.into());
-        for _ in 0..DEAFNESS_CHECKS {
-            tokio::time::sleep(DEAFNESS_CHECK_PERIOD).await;
+        for _ in 0..LIVENESS_CHECKS {
+            tokio::time::sleep(LIVENESS_CHECK_PERIOD).await;
             if heard() > before {
                 return;
             }

@@ -18,12 +18,12 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Error, Listener, Relay, Wire, congestion,
+    Connection, Error, Listener, RelayAddress, Wire, congestion,
     connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     error::with_causes,
     handshakes::HandshakeLimiter,
     listen::{self, Routes},
-    moved::OpenConnections,
+    stale_path::OpenConnections,
 };
 
 /// The most addresses that a node advertises, or is dialled at.
@@ -58,7 +58,7 @@ const PROBING_UPLOAD_MIN: u64 = 1_250_000;
 pub struct Config {
     /// The UDP address to use. Port 0 picks any.
     pub bind: SocketAddr,
-    /// The grid's [`Relay`], which carries traffic until a direct path is found.
+    /// The grid's [`RelayAddress`], which carries traffic until a direct path is found.
     pub relay: Option<String>,
     /// Open no UDP socket, and send everything through the relay.
     pub relay_only: bool,
@@ -107,7 +107,7 @@ pub struct Endpoint(Arc<Inner>);
 
 struct Inner {
     iroh: iroh::Endpoint,
-    relay: Option<Relay>,
+    relay: Option<RelayAddress>,
     routes: Arc<Routes>,
     open: Arc<OpenConnections>,
     rates: (Option<u64>, Option<u64>),
@@ -116,7 +116,7 @@ struct Inner {
 
 impl Endpoint {
     pub async fn bind(config: &Config, key: &SecretKey) -> Result<Self, Error> {
-        let relay = config.relay.as_deref().map(str::parse::<Relay>).transpose()?;
+        let relay = config.relay.as_deref().map(str::parse::<RelayAddress>).transpose()?;
         if config.relay_only && relay.is_none() {
             return Err(Error::Config("relay_only is set, but the grid has no relay".into()));
         }
@@ -167,7 +167,7 @@ impl Endpoint {
         let dialled = tokio::select! {
             biased;
             dialled = &mut dial => dialled,
-            () = self.0.open.clear_the_way(peer) => dial.await,
+            () = self.0.open.close_stale_paths(peer) => dial.await,
         };
         match dialled {
             Ok(Ok(connection)) => {
@@ -198,8 +198,8 @@ impl Endpoint {
     }
 
     /// How often a caller has found no room for its handshake, and was left to try again.
-    pub fn dials_put_off(&self) -> u64 {
-        self.0.routes.dials_put_off.load(Relaxed)
+    pub fn dials_ignored(&self) -> u64 {
+        self.0.routes.dials_ignored.load(Relaxed)
     }
 
     /// Closes every connection, and tells the peers so.
@@ -246,6 +246,6 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .mtu_discovery_config(
             config.upload.is_none_or(|rate| rate >= PROBING_UPLOAD_MIN).then_some(one_probe),
         )
-        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .congestion_controller_factory(Arc::new(congestion::LossTolerantCubicFactory))
         .build()
 }

@@ -104,7 +104,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowd_of_equals_waits_for_places_and_pushes_nobody_out() {
+    async fn a_crowd_of_equals_waits_for_slots_and_pushes_nobody_out() {
         let mut limiter = HandshakeLimiter::new(12);
         let first = flood(&mut limiter, |host| format!("192.0.2.{host}"), true);
         assert_eq!((first.len(), under_way(&first).await), (12, 12));

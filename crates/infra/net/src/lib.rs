@@ -2,7 +2,7 @@
 //!
 //! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
 //! only to the addresses and the relay that it is given: no public relay, directory or router is ever
-//! contacted. On top of that sit [frames](read_frame), [requests](Pool) and [rate limits](Wire). Trusted nodes
+//! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [rate limits](Wire). Trusted nodes
 //! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
 
 mod ask;
@@ -11,14 +11,14 @@ mod connection;
 mod endpoint;
 mod error;
 mod frame;
+#[cfg(feature = "testing")]
+mod half_open_flood;
 mod handshakes;
 mod limiter;
 mod listen;
-#[cfg(feature = "testing")]
-mod loiter;
-mod moved;
 mod relay;
 mod request;
+mod stale_path;
 mod tunnel;
 mod two_way;
 mod unasked;
@@ -31,14 +31,14 @@ pub use error::Error;
 pub use frame::{
     decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,
 };
+#[cfg(feature = "testing")]
+pub use half_open_flood::half_open_flood;
 pub use iroh::endpoint::{RecvStream, SendStream};
 pub use limiter::{Direction, Limiter, Meter};
 pub use listen::Listener;
-#[cfg(feature = "testing")]
-pub use loiter::loiter;
-pub use relay::{Relay, relay_url};
-pub use request::{Pool, serve_requests};
-pub use tunnel::{KNOCK, Tunnel, Tunnels};
+pub use relay::{RelayAddress, relay_url};
+pub use request::{ConnectionPool, serve_requests};
+pub use tunnel::{TUNNEL_MAGIC_BYTE, Tunnel, Tunnels};
 pub use two_way::TwoWay;
 pub use unasked::Awaited;
 pub use wire::Wire;

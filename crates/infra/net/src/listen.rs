@@ -20,7 +20,7 @@ use crate::{
     Connection,
     connection::CONNECTION_WINDOW_BYTES,
     handshakes::{HandshakeDecision, HandshakeLimiter, origin_of},
-    moved::OpenConnections,
+    stale_path::OpenConnections,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,7 +60,7 @@ type Admits = Box<dyn Fn(NodeId) -> bool + Send + Sync>;
 #[derive(Default)]
 pub(crate) struct Routes {
     by_alpn: Mutex<BTreeMap<Vec<u8>, Arc<Route>>>,
-    pub dials_put_off: AtomicU64,
+    pub dials_ignored: AtomicU64,
 }
 
 struct Route {
@@ -116,7 +116,7 @@ pub(crate) async fn accept(
             }
             HandshakeDecision::Retry => drop(tokio::spawn(challenge(incoming))),
             HandshakeDecision::Ignore => {
-                routes.dials_put_off.fetch_add(1, Relaxed);
+                routes.dials_ignored.fetch_add(1, Relaxed);
                 incoming.ignore();
             }
         }

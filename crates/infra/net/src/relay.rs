@@ -25,12 +25,12 @@ pub fn relay_url(host_and_port: &str, id: NodeId) -> String {
 }
 
 #[derive(Clone, Debug)]
-pub struct Relay {
+pub struct RelayAddress {
     pub id: NodeId,
     pub(crate) url: RelayUrl,
 }
 
-impl FromStr for Relay {
+impl FromStr for RelayAddress {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
@@ -41,7 +41,7 @@ impl FromStr for Relay {
     }
 }
 
-impl Relay {
+impl RelayAddress {
     pub(crate) fn configure(&self, builder: Builder, config: &Config) -> Builder {
         let discovery = self.url.port_or_known_default().filter(|_| !config.relay_only);
         let mut relay = RelayConfig::new(self.url.clone(), discovery.map(RelayQuicConfig::new));

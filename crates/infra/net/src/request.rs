@@ -26,7 +26,7 @@ const REQUESTS_AT_ONCE_MAX: usize = 128;
 
 /// At most one connection to each peer, for one protocol. Clones share them.
 #[derive(Clone)]
-pub struct Pool {
+pub struct ConnectionPool {
     endpoint: Endpoint,
     alpn: &'static [u8],
     slots: Arc<Mutex<HashMap<NodeId, Slot>>>,
@@ -57,7 +57,7 @@ impl Slot {
     }
 }
 
-impl Pool {
+impl ConnectionPool {
     pub fn new(endpoint: Endpoint, alpn: &'static [u8]) -> Self {
         Self { endpoint, alpn, slots: Arc::default(), dialled: None }
     }
@@ -134,7 +134,7 @@ impl Pool {
         let (peer, mut slots) = (connection.remote(), self.slots.lock().unwrap());
         if slots.get(&peer).is_some_and(|slot| slot.connection.get() == Some(connection)) {
             slots.remove(&peer);
-            tokio::spawn(connection.clone().close_if_deaf());
+            tokio::spawn(connection.clone().close_if_unresponsive());
         }
     }
 

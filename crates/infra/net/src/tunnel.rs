@@ -32,7 +32,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::{Error, endpoint::cryptography};
 
 /// The first byte of a tunnel. No HTTP request or TLS handshake begins with it, so they can all share a port.
-pub const KNOCK: u8 = 0xF5;
+pub const TUNNEL_MAGIC_BYTE: u8 = 0xF5;
 /// Short, since QUIC is there to fall back on, and since a stranger can keep us waiting this long.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// By itself, rustls would make a system call for every 16 KiB that it reads, and every 64 KiB that it writes.
@@ -77,7 +77,7 @@ impl Tunnels {
         config.resumption = Resumption::disabled();
         shake_hands(async {
             let mut socket = TcpStream::connect(address).await?;
-            socket.write_u8(KNOCK).await?;
+            socket.write_u8(TUNNEL_MAGIC_BYTE).await?;
             let nameless = ServerName::from(Ipv4Addr::UNSPECIFIED);
             Ok(TlsConnector::from(Arc::new(config)).connect(nameless, tuned(socket)?).await?.into())
         })

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Limiter,
     limiter::{Direction, Meter},
-    moved::OpenConnections,
+    stale_path::OpenConnections,
 };
 
 const TALLY_PERIOD: Duration = Duration::from_secs(1);

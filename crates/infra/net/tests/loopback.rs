@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use assay_commitment::SecretKey;
-use assay_net::{Asker, Config, Endpoint, Pool, TwoWay, loiter, serve_requests};
+use assay_net::{Asker, Config, ConnectionPool, Endpoint, TwoWay, half_open_flood, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -19,7 +19,7 @@ fn echo(listener: assay_net::Listener) {
     tokio::spawn(listener.serve(|connection| serve_requests(connection, 16, async |number: u32| number)));
 }
 
-async fn is_answered(pool: &Pool, server: &Endpoint) -> bool {
+async fn is_answered(pool: &ConnectionPool, server: &Endpoint) -> bool {
     pool.request::<u32, u32>(&server.peer(), &7, 16, PATIENCE).await.is_ok_and(|reply| reply == 7)
 }
 
@@ -29,8 +29,8 @@ async fn a_listener_turns_away_strangers_and_connections_beyond_its_bound() {
     let known = friend.id();
     echo(server.listen_to(ECHO, 1, move |id| id == known));
 
-    assert!(!is_answered(&Pool::new(stranger, ECHO), &server).await);
-    let (first, second) = (Pool::new(friend.clone(), ECHO), Pool::new(friend, ECHO));
+    assert!(!is_answered(&ConnectionPool::new(stranger, ECHO), &server).await);
+    let (first, second) = (ConnectionPool::new(friend.clone(), ECHO), ConnectionPool::new(friend, ECHO));
     assert!(is_answered(&first, &server).await);
     assert!(is_answered(&first, &server).await);
     assert!(!is_answered(&second, &server).await);
@@ -45,13 +45,13 @@ async fn a_long_reply_that_has_been_read_leaves_nothing_that_seems_unasked() {
     let (server, client, long) = (endpoint(1).await, endpoint(2).await, 50_000_000);
     let reply = move |connection| serve_requests(connection, 16, async move |()| "-".repeat(long));
     tokio::spawn(server.listen(ECHO, 1).serve(reply));
-    let (pool, peer) = (Pool::new(client, ECHO), server.peer());
+    let (pool, peer) = (ConnectionPool::new(client, ECHO), server.peer());
     let connection = pool.connection(&peer).await.unwrap();
     connection.count_reply(pool.request::<(), String>(&peer, &(), 2 * long, PATIENCE).await.unwrap().len());
     assert_eq!(connection.unasked_bytes(), 0);
 }
 
-async fn narrow_door(handshakes_max: usize) -> Endpoint {
+async fn server_with_slots(handshakes_max: usize) -> Endpoint {
     let config = Config { handshakes_max, ..Config::loopback() };
     let server = Endpoint::bind(&config, &SecretKey::from_bytes([1; 32])).await.unwrap();
     echo(server.listen(ECHO, 64));
@@ -60,33 +60,33 @@ async fn narrow_door(handshakes_max: usize) -> Endpoint {
 
 #[tokio::test]
 async fn a_host_that_never_finishes_its_handshakes_keeps_no_other_out() {
-    let (server, caller) = (narrow_door(4).await, endpoint(2).await);
-    tokio::spawn(loiter(server.peer(), ECHO, 64));
+    let (server, caller) = (server_with_slots(4).await, endpoint(2).await);
+    tokio::spawn(half_open_flood(server.peer(), ECHO, 64));
     let is_full = async {
-        while server.dials_put_off() == 0 {
+        while server.dials_ignored() == 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::time::timeout(PATIENCE, is_full).await.unwrap();
     for _ in 0..10 {
-        assert!(is_answered(&Pool::new(caller.clone(), ECHO), &server).await);
+        assert!(is_answered(&ConnectionPool::new(caller.clone(), ECHO), &server).await);
     }
 }
 
 #[tokio::test]
-async fn dials_that_are_put_off_get_in_later_without_an_error() {
-    let (server, caller) = (narrow_door(4).await, endpoint(2).await);
-    let pools = [(); 8].map(|()| Pool::new(caller.clone(), ECHO));
+async fn dials_that_are_ignored_get_in_later_without_an_error() {
+    let (server, caller) = (server_with_slots(4).await, endpoint(2).await);
+    let pools = [(); 8].map(|()| ConnectionPool::new(caller.clone(), ECHO));
     let answered = futures::future::join_all(pools.iter().map(|pool| is_answered(pool, &server))).await;
     assert_eq!(answered, [true; 8]);
-    assert!(server.dials_put_off() > 0);
+    assert!(server.dials_ignored() > 0);
 }
 
 #[tokio::test]
 async fn a_timeout_makes_the_next_request_dial_again() {
     let (server, client) = (endpoint(1).await, endpoint(2).await);
     let mut listener = server.listen(ECHO, 2);
-    let pool = Pool::new(client, ECHO);
+    let pool = ConnectionPool::new(client, ECHO);
     pool.connection(&server.peer()).await.unwrap();
     let _ignored = listener.accept().await.unwrap();
     echo(listener);
@@ -112,7 +112,7 @@ async fn an_ask_finds_the_one_coordinator_that_can_answer() {
 
 #[tokio::test]
 async fn a_forgotten_connection_is_closed_only_if_its_peer_is_dead() {
-    let (slow, pool) = (endpoint(1).await, Pool::new(endpoint(3).await, ECHO));
+    let (slow, pool) = (endpoint(1).await, ConnectionPool::new(endpoint(3).await, ECHO));
     let _never_answering = slow.listen(ECHO, 1);
     let to_slow = pool.connection(&slow.peer()).await.unwrap();
 
@@ -148,7 +148,7 @@ async fn a_peer_that_restarted_at_another_address_can_be_dialled() {
     let at = server.peer();
     let crash = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let pool = Pool::new(runtime.block_on(endpoint(2)), ECHO);
+        let pool = ConnectionPool::new(runtime.block_on(endpoint(2)), ECHO);
         runtime.block_on(pool.request::<u32, u32>(&at, &7, 16, PATIENCE)).unwrap();
         std::mem::forget((runtime, pool));
     };
@@ -157,20 +157,21 @@ async fn a_peer_that_restarted_at_another_address_can_be_dialled() {
     let successor = endpoint(2).await;
     echo(successor.listen(ECHO, 8));
     let _keeps_the_old_path_chosen = successor.connect(&server.peer(), ECHO).await.unwrap();
-    assert!(is_answered(&Pool::new(server, ECHO), &successor).await);
+    assert!(is_answered(&ConnectionPool::new(server, ECHO), &successor).await);
 }
 
 #[tokio::test]
 async fn a_callers_connection_carries_our_requests_for_as_long_as_it_leads_to_the_caller() {
     let (here, caller) = (endpoint(1).await, endpoint(2).await);
     let mut listener = here.listen(ECHO, 1);
-    let (theirs, mut dialled) = Pool::two_way(caller.clone(), ECHO);
+    let (theirs, mut dialled) = ConnectionPool::two_way(caller.clone(), ECHO);
     theirs.connection(&here.peer()).await.unwrap();
     let their_end = dialled.recv().await.unwrap();
     tokio::spawn(serve_requests(their_end.connection.clone(), 16, async |number: u32| number));
 
     // The caller does not listen, so a dial would fail.
-    let (ours, our_end) = (Pool::new(here, ECHO), TwoWay::accepted(listener.accept().await.unwrap()));
+    let (ours, our_end) =
+        (ConnectionPool::new(here, ECHO), TwoWay::accepted(listener.accept().await.unwrap()));
     ours.adopt(&our_end);
     assert!(is_answered(&ours, &caller).await);
 

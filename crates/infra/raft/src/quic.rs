@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use assay_net::{Connection, Endpoint, Pool, read_frame, serve_requests, write_frame};
+use assay_net::{Connection, ConnectionPool, Endpoint, read_frame, serve_requests, write_frame};
 use assay_protocol::Peer;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECTIONS_MAX: usize = MEMBERS_MAX * 32;
 
 pub struct Quic {
-    pool: Pool,
+    pool: ConnectionPool,
     seat: Seat,
     boot: u64,
     members: BTreeMap<Seat, Member>,
@@ -60,7 +60,7 @@ impl Quic {
     pub fn new(endpoint: &Endpoint, seat: Seat, listed: Vec<crate::Member>) -> Self {
         let member = |it: crate::Member| (it.seat, Member { peer: it.peer, process: Mutex::default() });
         let members = listed.into_iter().map(member).collect();
-        Self { pool: Pool::new(endpoint.clone(), ALPN), seat, boot: rand::random(), members }
+        Self { pool: ConnectionPool::new(endpoint.clone(), ALPN), seat, boot: rand::random(), members }
     }
 
     /// Starts listening now. The future answers the other members, and nobody else, until it is dropped.

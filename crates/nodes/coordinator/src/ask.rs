@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_net::{Endpoint, Relay, serve_requests};
+use assay_net::{Endpoint, RelayAddress, serve_requests};
 use assay_protocol::{Ask, Credit, Reply, alpn};
 use assay_raft::Unavailable;
 use assay_website::Ranking;
@@ -60,7 +60,7 @@ fn asker(shared: &Shared, node: NodeId) -> Option<Asker> {
     } else if shared.replica.peek(|ledger| ledger.members().account_of(node)).is_some() {
         Some(Asker::Worker(node))
     } else {
-        (roster.relay.as_ref()?.parse::<Relay>().ok()?.id == node).then_some(Asker::Relay)
+        (roster.relay.as_ref()?.parse::<RelayAddress>().ok()?.id == node).then_some(Asker::Relay)
     }
 }
 

@@ -7,7 +7,7 @@
 //! - `session`: one runner's stream, from `Join` to silence.
 //! - `vetting`: what a runner may say.
 //! - `allowance`: how much it may say.
-//! - `strain`: a longer heartbeat, while a crowd waits at the door.
+//! - `strain`: a longer heartbeat, while handshakes are being turned away.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
@@ -85,12 +85,12 @@ impl Gateway {
     }
 
     /// The side that faces the runners.
-    pub async fn serve(self: Arc<Self>, porch: Endpoint) {
-        let listener = porch.listen(alpn::SESSION, SESSIONS_MAX);
+    pub async fn serve(self: Arc<Self>, public: Endpoint) {
+        let listener = public.listen(alpn::SESSION, SESSIONS_MAX);
         tokio::select! {
             () = listener.serve(|connection| session::serve(self.clone(), connection)) => {}
             () = self.review_admissions() => {}
-            () = self.watch_door(&porch) => {}
+            () = self.watch_ignored_dials(&public) => {}
         }
     }
 
@@ -151,11 +151,11 @@ impl Gateway {
             .min(heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
     }
 
-    async fn watch_door(&self, porch: &Endpoint) {
+    async fn watch_ignored_dials(&self, public: &Endpoint) {
         let counted = &self.shared.metrics.dials_put_off;
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let put_off = porch.dials_put_off() - counted.get();
+            let put_off = public.dials_ignored() - counted.get();
             counted.inc_by(put_off);
             self.strain.note_second(put_off > 0);
         }

@@ -9,7 +9,7 @@
 //!
 //! Every coordinator runs a gateway and answers questions. The one that Raft has elected also runs the leader's
 //! loop. No job data passes through any of them. Raft and the links have a socket of their own, and
-//! everybody else comes to the `porch`.
+//! everybody else comes to the `public_endpoint`.
 
 mod ask;
 pub mod cli;
@@ -22,8 +22,8 @@ mod leader;
 mod link;
 mod metrics;
 mod old_members;
-mod porch;
 mod public_cache;
+mod public_endpoint;
 mod pulse;
 mod scrape;
 mod shared;
@@ -49,7 +49,9 @@ use tokio::{sync::watch, task::JoinSet};
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{config::Config, website::WebsiteConfig};
-use crate::{gateway::Gateway, leader::Lobby, porch::Porch, shared::Shared, threads::Threads};
+use crate::{
+    gateway::Gateway, leader::Lobby, public_endpoint::PublicEndpoint, shared::Shared, threads::Threads,
+};
 
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
@@ -67,7 +69,7 @@ pub struct Coordinator {
     shared: Arc<Shared>,
     raft_endpoint: Endpoint,
     parts: JoinSet<()>,
-    porch: Porch,
+    public: PublicEndpoint,
     _website: Option<Threads>,
 }
 
@@ -80,7 +82,7 @@ impl Coordinator {
         // Through the relay, a coordinator can be reached even from a network that blocks UDP.
         let net =
             assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let porch = Porch::open(net, config.key.clone()).await?;
+        let public = PublicEndpoint::open(net, config.key.clone()).await?;
         let raft_endpoint = Endpoint::bind(&assay_net::Config::at(config.raft_bind()), &config.key).await?;
         let members = config.raft_members().collect();
         let replica =
@@ -103,9 +105,9 @@ impl Coordinator {
 
         let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
         let gateway = Gateway::new(shared.clone());
-        parts.spawn_on(keep_time(shared.clone()), porch.threads());
-        parts.spawn_on(gateway.clone().serve(porch.endpoint.clone()), porch.threads());
-        parts.spawn_on(ask::serve(shared.clone(), porch.endpoint.clone()), porch.threads());
+        parts.spawn_on(keep_time(shared.clone()), public.threads());
+        parts.spawn_on(gateway.clone().serve(public.endpoint.clone()), public.threads());
+        parts.spawn_on(ask::serve(shared.clone(), public.endpoint.clone()), public.threads());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(old_members::refuse(shared.clone(), raft_endpoint.clone()));
         parts.spawn(log_health(shared.clone()));
@@ -115,7 +117,7 @@ impl Coordinator {
         parts.spawn(gateway.follow(raft_endpoint.clone(), lobby));
         let _website = website::start(&shared, api.clone(), &mut parts).await?;
         parts.spawn(server.serve(api));
-        Ok(Self { shared, raft_endpoint, parts, porch, _website })
+        Ok(Self { shared, raft_endpoint, parts, public, _website })
     }
 
     /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.
@@ -129,7 +131,11 @@ impl Coordinator {
     /// Tells runners to go elsewhere at once, and lets go of the folder and the ports.
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
-        tokio::join!(self.shared.replica.shutdown(), self.raft_endpoint.close(), self.porch.endpoint.close());
+        tokio::join!(
+            self.shared.replica.shutdown(),
+            self.raft_endpoint.close(),
+            self.public.endpoint.close()
+        );
     }
 }
 

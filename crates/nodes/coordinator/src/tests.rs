@@ -4,7 +4,7 @@ mod harness;
 
 use assay_commitment::Hash;
 use assay_ledger::{Admin, Command};
-use assay_net::{Asker, loiter};
+use assay_net::{Asker, half_open_flood};
 use assay_protocol::{
     Ask, Build, FetchCapability, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, ToCoordinator,
     ToRunner, Versions, alpn,
@@ -114,10 +114,10 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_crowd_at_the_door_stretches_the_heartbeat_and_keeps_no_other_address_out() {
+async fn a_flood_of_handshakes_stretches_the_heartbeat_and_keeps_no_other_address_out() {
     let grid = Grid::start().await;
     let (seat, invitation) = (grid.follower(), Some(grid.invite(None).await));
-    tokio::spawn(loiter(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
+    tokio::spawn(half_open_flood(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
     until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
     let welcomed_with_a_long_heartbeat = async {
         loop {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_net::{Connection, Endpoint, Pool, Tunnel, Tunnels};
+use assay_net::{Connection, ConnectionPool, Endpoint, Tunnel, Tunnels};
 use assay_protocol::{Member, Roster};
 use assay_store::{Dial, Duplex, Store};
 use axum::http::Uri;
@@ -27,7 +27,7 @@ const WINDOW_BYTES: u32 = 256 << 20;
 const DETOUR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Links {
-    pool: Pool,
+    pool: ConnectionPool,
     tunnels: Tunnels,
     notaries: BTreeMap<NodeId, Member>,
     in_use: Mutex<BTreeMap<NodeId, Connection>>,
@@ -39,7 +39,7 @@ impl Links {
         let notaries: BTreeMap<_, _> =
             roster.notaries.iter().map(|member| (member.peer.id, member.clone())).collect();
         let (pool, tunnels) =
-            (Pool::new(endpoint.clone(), ALPN), Tunnels::new(key, notaries.keys().copied()));
+            (ConnectionPool::new(endpoint.clone(), ALPN), Tunnels::new(key, notaries.keys().copied()));
         Self { pool, tunnels, notaries, in_use: Mutex::default(), tunnel_failed: Mutex::default() }
     }
 
@@ -123,7 +123,7 @@ mod tests {
     use assay_api::server::Server;
     use assay_commitment::Piece;
     use assay_dataflow::JobId;
-    use assay_net::{Config, KNOCK};
+    use assay_net::{Config, TUNNEL_MAGIC_BYTE};
     use assay_store::Kind;
 
     use super::*;
@@ -147,8 +147,9 @@ mod tests {
             let store = Arc::new(store.unwrap());
             stores.push(store.clone());
             if is_tunnelled {
-                server = server
-                    .share_port(KNOCK, move |socket| links.clone().answer_tunnel(socket, store.clone()));
+                server = server.share_port(TUNNEL_MAGIC_BYTE, move |socket| {
+                    links.clone().answer_tunnel(socket, store.clone())
+                });
             } else {
                 tokio::spawn(serve(&endpoint, &roster, store));
             }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use assay_api::server::Server;
-use assay_net::{Asker, Endpoint, KNOCK};
+use assay_net::{Asker, Endpoint, TUNNEL_MAGIC_BYTE};
 use assay_program::Catalog;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};
 use assay_store::Store;
@@ -54,8 +54,9 @@ impl Node {
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
         let answering = store.clone();
-        let server =
-            server.share_port(KNOCK, move |socket| links.clone().answer_tunnel(socket, answering.clone()));
+        let server = server.share_port(TUNNEL_MAGIC_BYTE, move |socket| {
+            links.clone().answer_tunnel(socket, answering.clone())
+        });
 
         let asker =
             Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));

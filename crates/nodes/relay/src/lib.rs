@@ -3,10 +3,10 @@
 //! What passes through is encrypted from end to end, so the relay is trusted with nothing but the secrets of
 //! the invitations that it is shown. It keeps no state, and can be restarted or moved at any time.
 
+mod accept;
+mod access;
 pub mod cli;
 mod directory;
-mod door;
-mod lobby;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -19,7 +19,7 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, task::JoinSet};
 
-use crate::door::Door;
+use crate::access::MemberAccess;
 
 /// Four times the fleet. The library's default reserves room for a million.
 const KEYS_CACHED_MAX: usize = 100_000;
@@ -47,24 +47,24 @@ pub struct Config {
 pub struct Relay {
     server: Server,
     service: RelayService,
-    door: Arc<Door>,
-    lobby: JoinSet<()>,
+    access: Arc<MemberAccess>,
+    services: JoinSet<()>,
 }
 
 impl Relay {
     pub async fn start(config: Config) -> anyhow::Result<Self> {
         let Config { key, bind, roster, signed_roster, former_coordinators } = config;
         let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
-        let expected = named.parse::<assay_net::Relay>()?.id;
+        let expected = named.parse::<assay_net::RelayAddress>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
 
         let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
         let endpoint = Endpoint::bind(&asking, &key).await?;
-        let (door, tls) = (Arc::new(Door::new(endpoint, roster, former_coordinators)), tls(&key)?);
+        let (access, tls) = (Arc::new(MemberAccess::new(endpoint, roster, former_coordinators)), tls(&key)?);
         // The library insists on a TCP port of its own. Nobody uses it.
         let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
         relay.key_cache_capacity = Some(KEYS_CACHED_MAX);
-        relay.access = door.clone();
+        relay.access = access.clone();
         let mut discovery = QuicConfig::new(bind);
         discovery.server_config = Some(tls.clone());
         let mut server = ServerConfig::default();
@@ -74,17 +74,17 @@ impl Relay {
         let listener = TcpListener::bind(bind).await.with_context(taken)?;
         let server = Server::spawn(server).await.with_context(taken)?;
         let service = server.relay_service().expect("it was configured to relay").clone();
-        let mut lobby = JoinSet::new();
-        lobby.spawn(lobby::serve(
+        let mut services = JoinSet::new();
+        services.spawn(accept::serve(
             listener,
             Arc::new(tls).into(),
             service.clone(),
             server.metrics().server.clone(),
         ));
         if let Some(roster) = signed_roster {
-            lobby.spawn(directory::serve(&key, bind, roster).await?);
+            services.spawn(directory::serve(&key, bind, roster).await?);
         }
-        Ok(Self { server, service, door, lobby })
+        Ok(Self { server, service, access, services })
     }
 
     /// Returns only if the relay fails.
@@ -92,19 +92,19 @@ impl Relay {
         let review = async {
             loop {
                 tokio::time::sleep(REVIEW_PAUSE).await;
-                self.door.put_out_the_lapsed(self.service.clients()).await;
+                self.access.disconnect_revoked(self.service.clients()).await;
             }
         };
         tokio::select! {
             ended = self.server.join() => Ok(ended??),
-            Some(ended) = self.lobby.join_next() => Ok(ended?),
+            Some(ended) = self.services.join_next() => Ok(ended?),
             never = review => never,
         }
     }
 
     /// Hangs up on those who would no longer be admitted, as [`Self::run`] does every few minutes.
-    pub async fn put_out_the_lapsed(&self) {
-        self.door.put_out_the_lapsed(self.service.clients()).await;
+    pub async fn disconnect_revoked(&self) {
+        self.access.disconnect_revoked(self.service.clients()).await;
     }
 }
 

@@ -59,7 +59,7 @@ impl Runner {
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
         let limits = setup.limits;
         let listener = setup.endpoint.listen(peer::ALPN, limits.connections);
-        let (pool, dialled) = assay_net::Pool::two_way(setup.endpoint.clone(), peer::ALPN);
+        let (pool, dialled) = assay_net::ConnectionPool::two_way(setup.endpoint.clone(), peer::ALPN);
         let started = Instant::now();
         let node = Arc::new(Node {
             key: setup.key,

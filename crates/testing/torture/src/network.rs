@@ -3,7 +3,7 @@
 //! Rules are only ever made inside a network namespace of our own, where they can touch nobody else's traffic. They
 //! name UDP ports, which is how nodes talk to each other. Clients use TCP, and so still reach a coordinator that is
 //! cut off: just what it takes to draw a stale answer from it. The exception is the notaries' tunnels, which share a
-//! TCP port with clients, and are told from them by their knock.
+//! TCP port with clients, and are told from them by their first byte.
 
 use std::{
     cell::Cell,
@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_net::KNOCK;
+use assay_net::TUNNEL_MAGIC_BYTE;
 use tokio::process::Command;
 
 use crate::grid::output;
@@ -22,8 +22,8 @@ use crate::grid::output;
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
 const CAME_FROM: &str = "ASSAY_TORTURE_CAME_FROM";
 const UNSHARE: [&str; 4] = ["--net", "--mount", "sh", "-c"];
-/// 20 bytes of IP header, 32 of TCP header, and the knock, which is sent alone.
-const KNOCK_PACKET_BYTES: u32 = 53;
+/// 20 bytes of IP header, 32 of TCP header, and the magic byte, which is sent alone.
+const MAGIC_PACKET_BYTES: u32 = 53;
 
 /// Proof that this process has a network and mounts of its own.
 pub struct Network {
@@ -77,7 +77,7 @@ impl Network {
                 Rule::Datagrams { from, to, percent } => {
                     (format!("udp sport {} udp dport {}", ports(from, to), ports(to, from)), percent)
                 }
-                Rule::Tunnels { percent } => (format!("ct mark {KNOCK}"), percent),
+                Rule::Tunnels { percent } => (format!("ct mark {TUNNEL_MAGIC_BYTE}"), percent),
             };
             script += &format!("; add rule {chain} {packets} numgen random mod 100 <= {} drop", percent - 1);
         }
@@ -92,11 +92,12 @@ impl Cut {
     }
 }
 
-/// Marks each tunnel as it knocks, so that a cut also finds those that are open already.
+/// Marks each tunnel by its magic byte, so that a cut also finds those that are open already.
 fn set_up() -> String {
-    let knock = format!("ip protocol tcp ip length {KNOCK_PACKET_BYTES} @th,256,8 {KNOCK}");
-    let chain =
-        format!("chain knocks {{ type filter hook input priority -1; {knock} ct mark set {KNOCK}; }}");
+    let magic = format!("ip protocol tcp ip length {MAGIC_PACKET_BYTES} @th,256,8 {TUNNEL_MAGIC_BYTE}");
+    let chain = format!(
+        "chain tunnels {{ type filter hook input priority -1; {magic} ct mark set {TUNNEL_MAGIC_BYTE}; }}"
+    );
     format!("ip link set lo up && echo 'table inet torture {{ {chain}; }}' | nft -f -")
 }
 

@@ -1,4 +1,4 @@
-//! Making room for a crowd at the door, by asking less of those who are in.
+//! Making room for a burst of handshakes, by asking less of the runners that are connected.
 //!
 //! Heartbeats take the same CPU however many runners are connected, since fewer runners heartbeat faster. A gateway that fell
 //! behind therefore stayed behind: it lost sessions, and had no more time for their handshakes than before. So while

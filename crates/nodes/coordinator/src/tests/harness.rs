@@ -108,7 +108,7 @@ impl Grid {
     pub async fn swamp_all_but(&self, spared: usize) -> impl Sized + use<> {
         let mut releases = Vec::new();
         let swamped = self.coordinators.iter().flatten().filter(|node| node.shared.config.seat() != spared);
-        for threads in swamped.map(|node| node.porch.threads()) {
+        for threads in swamped.map(|node| node.public.threads()) {
             for _ in 0..threads.metrics().num_workers() {
                 let ((release, released), (begin, begun)) =
                     (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());

@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_net::{Limiter, Pool};
+use assay_net::{ConnectionPool, Limiter};
 
 pub use self::{
     downlink::{Downlink, Share},
@@ -21,7 +21,7 @@ pub use self::{
 const DOUBT: Duration = Duration::from_secs(30);
 
 pub struct Peers {
-    pub pool: Pool,
+    pub pool: ConnectionPool,
     pub metered: Link,
     pub unmetered: Link,
     doubted: Mutex<HashMap<NodeId, Instant>>,
@@ -34,7 +34,7 @@ pub struct Link {
 }
 
 impl Peers {
-    pub fn new(pool: Pool, up: Limiter, down: Limiter) -> Self {
+    pub fn new(pool: ConnectionPool, up: Limiter, down: Limiter) -> Self {
         Self {
             pool,
             metered: Link { up: up.into(), down: down.into() },

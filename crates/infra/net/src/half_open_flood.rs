@@ -15,7 +15,7 @@ const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const RETRY: u8 = 0b1011_0000;
 
 /// Keeps so many dials under way, until it is dropped.
-pub async fn loiter(victim: Peer, alpn: &[u8], dials: usize) {
+pub async fn half_open_flood(victim: Peer, alpn: &[u8], dials: usize) {
     let endpoint = Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes([0xee; 32])).await.unwrap();
     let filter = UdpSocket::bind((ADDRESS, 0)).await.unwrap();
     let filtered = Peer { id: victim.id, addresses: vec![filter.local_addr().unwrap()] };

@@ -14,15 +14,15 @@ use crate::threads::Threads;
 /// round trip of 100 ms they still let in 1,300 a second, which is all that a whole core can do.
 const HANDSHAKES_MAX: usize = 128;
 
-pub(crate) struct Porch {
+pub(crate) struct PublicEndpoint {
     pub endpoint: Endpoint,
     threads: Threads,
 }
 
-impl Porch {
+impl PublicEndpoint {
     pub async fn open(config: assay_net::Config, key: SecretKey) -> anyhow::Result<Self> {
         let config = assay_net::Config { handshakes_max: HANDSHAKES_MAX, ..config };
-        let threads = Threads::start(Builder::new_multi_thread().thread_name("porch"))?;
+        let threads = Threads::start(Builder::new_multi_thread().thread_name("public"))?;
         // An endpoint's tasks run on the runtime that bound it.
         let endpoint = threads.handle().spawn(async move { Endpoint::bind(&config, &key).await }).await??;
         Ok(Self { endpoint, threads })

@@ -19,17 +19,17 @@ const CONNECTIONS_PER_KEY_MAX: usize = 8;
 /// A newcomer's keys are free. This is two for each of the workers that an invitation can enrol.
 const CONNECTIONS_PER_INVITATION_MAX: usize = 20_000;
 
-pub(crate) struct Door {
+pub(crate) struct MemberAccess {
     own_id: NodeId,
     roster: Roster,
     former_coordinators: Vec<NodeId>,
     coordinators: Asker,
     questions: Semaphore,
-    inside: Mutex<HashMap<ConnectionId, Papers>>,
+    inside: Mutex<HashMap<ConnectionId, ClientIdentity>>,
 }
 
 #[derive(Clone, Copy)]
-struct Papers {
+struct ClientIdentity {
     key: EndpointId,
     invitation: Option<Hash>,
 }
@@ -40,7 +40,7 @@ enum Denial {
     Undecided(String),
 }
 
-impl Door {
+impl MemberAccess {
     pub fn new(endpoint: Endpoint, roster: Roster, former_coordinators: Vec<NodeId>) -> Self {
         let own_id = endpoint.id();
         let coordinators = Asker::new(endpoint, roster.coordinators.iter().map(|member| member.peer.clone()));
@@ -55,26 +55,26 @@ impl Door {
     }
 
     /// Asks about one connection at a time, so that a whole fleet is no burden to the coordinators.
-    pub async fn put_out_the_lapsed(&self, clients: &Clients) {
+    pub async fn disconnect_revoked(&self, clients: &Clients) {
         let inside = self.inside.lock().unwrap().clone();
-        for (connection, papers) in inside {
-            if let Err(Denial::Refused(why)) = self.admits(papers).await {
-                tracing::debug!(node = %papers.key, why, "put out");
-                clients.disconnect(papers.key, Some(connection));
+        for (connection, client) in inside {
+            if let Err(Denial::Refused(why)) = self.admits(client).await {
+                tracing::debug!(node = %client.key, why, "put out");
+                clients.disconnect(client.key, Some(connection));
             }
         }
     }
 
-    fn seat(&self, connection: ConnectionId, papers: Papers) -> Result<(), Denial> {
+    fn seat(&self, connection: ConnectionId, client: ClientIdentity) -> Result<(), Denial> {
         let mut inside = self.inside.lock().unwrap();
-        if !papers.has_room_among(inside.values()) {
+        if !client.has_room_among(inside.values()) {
             return Err(Denial::Undecided("this key, or its invitation, has too many connections".into()));
         }
-        inside.insert(connection, papers);
+        inside.insert(connection, client);
         Ok(())
     }
 
-    async fn admits(&self, Papers { key, invitation }: Papers) -> Result<(), Denial> {
+    async fn admits(&self, ClientIdentity { key, invitation }: ClientIdentity) -> Result<(), Denial> {
         let node = NodeId::from_bytes(*key.as_bytes());
         if node == self.own_id || self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
@@ -94,7 +94,7 @@ impl Door {
     }
 }
 
-impl Papers {
+impl ClientIdentity {
     fn has_room_among<'a>(&self, inside: impl Iterator<Item = &'a Self>) -> bool {
         let (mut same_key, mut same_invitation) = (0, 0);
         for other in inside {
@@ -105,14 +105,14 @@ impl Papers {
     }
 }
 
-impl AccessControl for Door {
+impl AccessControl for MemberAccess {
     async fn on_connect(&self, request: &ClientRequest) -> Access {
         let invitation = request.auth_token().and_then(|token| token.parse().ok());
-        let papers = Papers { key: request.endpoint_id(), invitation };
-        match self.admits(papers).await.and_then(|()| self.seat(request.connection_id(), papers)) {
+        let client = ClientIdentity { key: request.endpoint_id(), invitation };
+        match self.admits(client).await.and_then(|()| self.seat(request.connection_id(), client)) {
             Ok(()) => Access::Allow,
             Err(Denial::Refused(why) | Denial::Undecided(why)) => {
-                tracing::debug!(node = %papers.key, why, "turned away");
+                tracing::debug!(node = %client.key, why, "turned away");
                 Access::Deny { reason: Some(why) }
             }
         }
@@ -123,9 +123,9 @@ impl AccessControl for Door {
     }
 }
 
-impl fmt::Debug for Door {
+impl fmt::Debug for MemberAccess {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_struct("Door").finish_non_exhaustive()
+        f.debug_struct("MemberAccess").finish_non_exhaustive()
     }
 }
 
@@ -133,15 +133,15 @@ impl fmt::Debug for Door {
 mod tests {
     use super::*;
 
-    fn papers(seed: u8, invitation: Option<Hash>) -> Papers {
-        Papers { key: iroh::SecretKey::from_bytes(&[seed; 32]).public(), invitation }
+    fn client(seed: u8, invitation: Option<Hash>) -> ClientIdentity {
+        ClientIdentity { key: iroh::SecretKey::from_bytes(&[seed; 32]).public(), invitation }
     }
 
     #[test]
     fn fresh_keys_get_an_invitation_no_more_connections() {
         let (crowded, other) = (Some(Hash([1; 32])), Some(Hash([2; 32])));
-        let inside = [papers(0, crowded), papers(1, None)].repeat(CONNECTIONS_PER_INVITATION_MAX);
-        let has_room = |invitation| papers(2, invitation).has_room_among(inside.iter());
+        let inside = [client(0, crowded), client(1, None)].repeat(CONNECTIONS_PER_INVITATION_MAX);
+        let has_room = |invitation| client(2, invitation).has_room_among(inside.iter());
         assert_eq!([crowded, other, None].map(has_room), [false, true, true]);
     }
 }

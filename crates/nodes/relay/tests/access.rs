@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, SecretKey};
-use assay_net::{Endpoint, Pool, relay_url, serve_requests};
+use assay_net::{ConnectionPool, Endpoint, relay_url, serve_requests};
 use assay_protocol::{Ask, Member, Peer, Reply, Roster, alpn};
 use assay_relay::{Config, Relay};
 use iroh::{RelayUrl, dns::DnsResolver};
@@ -89,7 +89,7 @@ async fn relayed(seed: u8, relay: &str, invitation: Hash) -> Endpoint {
 }
 
 async fn reaches(from: Endpoint, to: &Peer) -> bool {
-    Pool::new(from, ECHO).request::<u8, u8>(to, &1, 16, Duration::from_secs(10)).await.is_ok()
+    ConnectionPool::new(from, ECHO).request::<u8, u8>(to, &1, 16, Duration::from_secs(10)).await.is_ok()
 }
 
 #[tokio::test]
@@ -119,18 +119,18 @@ async fn whoever_has_a_former_coordinators_key_and_an_invitation_cannot_be_reach
 }
 
 #[tokio::test]
-async fn a_member_that_never_hangs_up_is_put_out_once_its_invitation_is_revoked() {
+async fn a_member_that_never_hangs_up_is_disconnected_once_its_invitation_is_revoked() {
     let Grid { relay, url, holder, revoked, .. } = &Grid::start().await;
     let (stays, lapses) = (relayed(4, url, INVITATION).await, relayed(5, url, REVOCABLE).await);
     let both = async || tokio::join!(reaches(stays.clone(), holder), reaches(lapses.clone(), holder));
     assert_eq!(both().await, (true, true));
     revoked.store(true, Relaxed);
-    relay.put_out_the_lapsed().await;
+    relay.disconnect_revoked().await;
     assert_eq!(both().await, (true, false));
 }
 
 #[tokio::test]
-async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_challenge() {
+async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retry() {
     let Grid { url, holder, .. } = &Grid::start().await;
     let on_both_paths = async |seed| {
         let (relay, invitation) = (Some(url.clone()), Some(INVITATION));
@@ -164,7 +164,7 @@ async fn a_member_gets_only_a_few_connections() {
 }
 
 /// Gets as far as being asked for its key.
-async fn knock(relay: SocketAddr) -> TlsStream<TcpStream> {
+async fn upgrade_to_websocket(relay: SocketAddr) -> TlsStream<TcpStream> {
     let pkcs8 = [b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20", &[2; 32][..]].concat();
     let signer = rcgen::KeyPair::try_from(&PrivatePkcs8KeyDer::from(pkcs8)).unwrap();
     let mut roots = RootCertStore::empty();
@@ -186,7 +186,7 @@ async fn knock(relay: SocketAddr) -> TlsStream<TcpStream> {
 #[tokio::test]
 async fn a_stranger_that_never_shows_a_key_is_hung_up_on() {
     let grid = Grid::start().await;
-    let mut stranger = knock(grid.bind).await;
+    let mut stranger = upgrade_to_websocket(grid.bind).await;
     let hung_up =
         tokio::time::timeout(Duration::from_secs(60), stranger.read_to_end(&mut Vec::new())).await.is_ok();
     assert!(hung_up, "it may stay for ever, and pin a frame's worth of memory");

@@ -1,4 +1,4 @@
-//! Connections that the [`Door`](crate::door::Door) has yet to admit.
+//! Connections that the [`MemberAccess`](crate::access::MemberAccess) has yet to admit.
 //!
 //! Left to itself, the library takes any number, and once one has become a WebSocket it waits for its key for ever,
 //! with up to a frame of 1 MiB in memory. So we accept them, and hang up on those that linger or crowd others out.
@@ -25,7 +25,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 /// Strangers can pin about a gigabyte. With four round trips of 100 ms each, 2,500 members a second can still get in.
-const SEATS: usize = 1024;
+const PENDING_MAX: usize = 1024;
 /// An endpoint itself gives up after this long.
 const STAY_MAX: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
@@ -36,7 +36,7 @@ pub(crate) async fn serve(
     relay: RelayService,
     metrics: Arc<Metrics>,
 ) {
-    let mut pending = ConnectionLimiter::new(SEATS);
+    let mut pending = ConnectionLimiter::new(PENDING_MAX);
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             sleep(ACCEPT_RETRY).await;
@@ -59,7 +59,7 @@ async fn greet(
     if socket.peek(&mut first).await? == 1 && first == *b"G" {
         return show_metrics(socket, &metrics).await;
     }
-    let (socket, leash) = Leash::put_on(socket)?;
+    let (socket, guard) = ShutdownGuard::attach(socket)?;
     let stream = TokioIo::new(MaybeTlsStream::Tls(tls.accept(socket).await?));
     let relay = RelayServiceWithNotify::new(relay, Arc::default());
     // The library hands the request to a task of its own, which drops it when the door has decided.
@@ -70,7 +70,7 @@ async fn greet(
     });
     http1::Builder::new().serve_connection(stream, service).with_upgrades().await?;
     decided.recv().await;
-    leash.take_off();
+    guard.disarm();
     Ok(())
 }
 
@@ -89,21 +89,21 @@ async fn show_metrics(socket: TcpStream, metrics: &Metrics) -> anyhow::Result<()
 }
 
 /// A second handle on a socket. Dropping it ends the connection, whichever task has the first.
-struct Leash(Option<std::net::TcpStream>);
+struct ShutdownGuard(Option<std::net::TcpStream>);
 
-impl Leash {
-    fn put_on(socket: TcpStream) -> io::Result<(TcpStream, Self)> {
+impl ShutdownGuard {
+    fn attach(socket: TcpStream) -> io::Result<(TcpStream, Self)> {
         let socket = socket.into_std()?;
-        let leash = Self(Some(socket.try_clone()?));
-        Ok((TcpStream::from_std(socket)?, leash))
+        let guard = Self(Some(socket.try_clone()?));
+        Ok((TcpStream::from_std(socket)?, guard))
     }
 
-    fn take_off(mut self) {
+    fn disarm(mut self) {
         self.0 = None;
     }
 }
 
-impl Drop for Leash {
+impl Drop for ShutdownGuard {
     fn drop(&mut self) {
         let _or_it_has_ended = self.0.as_ref().map(|socket| socket.shutdown(Shutdown::Both));
     }

@@ -53,7 +53,7 @@ impl OpenConnections {
 
     /// Runs beside a dial. If that is going down a silent path to some other address, closes every connection to
     /// the peer. Live ones go too, since any one of them keeps iroh's choice in force; their users dial again.
-    pub async fn clear_the_way(&self, peer: &Peer) {
+    pub async fn close_stale_paths(&self, peer: &Peer) {
         let before = self.astray(peer);
         tokio::time::sleep(SILENCE).await;
         if self.astray(peer).iter().any(|seen| before.contains(seen)) {
