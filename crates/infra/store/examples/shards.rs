@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::{NodeId, Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, ResultFile};
-use assay_store::{Dial, Duplex, Error, Kind, Needed, Needs, Store};
+use assay_store::{Dial, Duplex, Error, Kind, LedgerQueries, Needed, Store};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 
 const JOB: JobId = JobId(1);
@@ -29,7 +29,7 @@ impl Dial for Pipes {
 
 struct Ledger(Needed);
 
-impl Needs for Ledger {
+impl LedgerQueries for Ledger {
     fn of(&self, _: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
         Box::pin(async { Ok(self.0) })
     }

@@ -1,12 +1,13 @@
-//! Answering the other notaries. [`Peer`](crate::peer::Peer) is the other end.
+//! The server side of the protocol between notaries' stores. [`PeerStore`](crate::peer::PeerStore) is the client
+//! side.
 
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
 
 use crate::{
-    Duplex, Error, Store, Unfit,
-    wire::{self, Reply, Request},
+    Duplex, Error, Store, Withdrawal,
+    wire::{self, StoreReply, StoreRequest},
 };
 
 impl Store {
@@ -15,7 +16,7 @@ impl Store {
     pub async fn answer(&self, stream: impl Duplex) -> Result<(), Error> {
         tokio::select! {
             biased;
-            why = self.until_unfit(|why| matches!(why, Unfit::Disk(_))) => Err(Error::Unavailable(why.to_string())),
+            why = self.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))) => Err(Error::Unavailable(why.to_string())),
             answered = self.answer_from_volume(stream) => answered,
         }
     }
@@ -30,35 +31,39 @@ impl Store {
     /// Says whether another request may follow.
     async fn answer_one(&self, stream: &Arc<Mutex<impl Duplex>>) -> Result<bool, Error> {
         let volume = &self.volume;
-        let request: Request = wire::receive(&mut *stream.lock().await).await?;
+        let request: StoreRequest = wire::receive(&mut *stream.lock().await).await?;
         let is_bulk = request.is_bulk();
         let reply = match request {
-            Request::Ping { behind, started } => {
+            StoreRequest::Ping { behind, started } => {
                 self.peers
                     .iter()
                     .filter(|peer| Some(peer.id) == started)
                     .for_each(|peer| peer.has_restarted());
                 if behind {
-                    volume.damage.report();
+                    volume.repair_trigger.report();
                 }
-                Ok(Reply::Pong { disk_delay: self.disk.delay() })
+                Ok(StoreReply::Pong { disk_delay: self.disk.delay() })
             }
-            Request::Put { key, bytes } => volume
+            StoreRequest::Put { key, bytes } => volume
                 .put(key, wire::receive_object(stream.clone().lock_owned().await, key, bytes))
                 .await
-                .map(|()| Reply::Done),
-            Request::Get(key) => match volume.get(key).await {
+                .map(|()| StoreReply::Done),
+            StoreRequest::Get(key) => match volume.get(key).await {
                 Ok(object) => {
                     let mut to = stream.lock().await;
-                    wire::send(&mut *to, &Reply::Object { bytes: object.bytes }).await?;
+                    wire::send(&mut *to, &StoreReply::Object { bytes: object.bytes }).await?;
                     return wire::send_object(&mut *to, object, &self.served_bytes).await.map(|()| false);
                 }
                 Err(error) => Err(error),
             },
-            Request::Confirm { key, bytes } => volume.confirm(key, bytes).await.map(|()| Reply::Done),
-            Request::Names(job, kind) => volume.good_copies(job, kind).await.map(Reply::Names),
+            StoreRequest::Confirm { key, bytes } => {
+                volume.confirm(key, bytes).await.map(|()| StoreReply::Done)
+            }
+            StoreRequest::Names(job, kind) => volume.good_copies(job, kind).await.map(StoreReply::Names),
         };
         let goes_on = is_bulk && reply.is_ok();
-        wire::send(&mut *stream.lock().await, &reply.unwrap_or_else(Reply::Failed)).await.map(|()| goes_on)
+        wire::send(&mut *stream.lock().await, &reply.unwrap_or_else(StoreReply::Failed))
+            .await
+            .map(|()| goes_on)
     }
 }

@@ -13,15 +13,20 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// Few enough that a wrong address is reported within seconds.
 const RETRIES_MAX: usize = 4;
 
-/// What is left out is taken from the usual `AWS_*` variables, or from the instance's role.
+/// How to reach an S3 bucket. What is left out is taken from the usual `AWS_*` variables, or from the instance's
+/// role.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bucket {
+    /// The bucket's name.
     pub name: String,
     /// For servers other than Amazon's, such as `https://s3.example.org`.
     pub endpoint: Option<String>,
+    /// Its region, such as `eu-west-1`.
     pub region: Option<String>,
+    /// The public half of the credentials.
     pub access_key_id: Option<String>,
+    /// The secret half. It is never logged.
     pub secret_access_key: Option<String>,
 }
 

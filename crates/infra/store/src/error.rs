@@ -6,13 +6,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::Key;
 
+/// Why a save or a read failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// Every notary answered, and none has it.
     #[error("the store does not hold {0}")]
     Missing(Key),
+    /// Every notary answered, and the only copies found failed their hash check.
     #[error("a copy of {0} does not match its name")]
-    Rotten(Key),
+    Corrupt(Key),
+    /// A disk has no room, or its quota is used up.
     #[error("a notary's disk is full: free some space on it, or add notaries")]
     Full,
     /// It may work later, or through another notary.
@@ -23,13 +26,13 @@ pub enum Error {
 impl Error {
     /// Of two notaries' failures, the one to report. `Missing` stands only if all say so.
     pub(crate) fn worse(self, other: Self) -> Self {
-        let gravity = |error: &Self| match error {
+        let severity = |error: &Self| match error {
             Self::Missing(_) => 0,
-            Self::Rotten(_) => 1,
+            Self::Corrupt(_) => 1,
             Self::Unavailable(_) => 2,
             Self::Full => 3,
         };
-        if gravity(&other) > gravity(&self) { other } else { self }
+        if severity(&other) > severity(&self) { other } else { self }
     }
 }
 

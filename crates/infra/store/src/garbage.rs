@@ -1,4 +1,7 @@
-//! Deleting what ended jobs no longer need. Only the ledger's explicit word deletes: silence never does.
+//! Garbage collection: deleting what ended jobs no longer need.
+//!
+//! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
+//! reached, nothing is deleted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,22 +14,26 @@ use futures::future::BoxFuture;
 
 use crate::{Error, Kind, Store};
 
-/// For deleted results, for jobs whose end we were not told of, and for writes that landed after it.
+/// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
+/// end.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
 
 /// What the store must hold for a job. It only ever shrinks, so acting on an old answer is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Needed {
+    /// Every object: the job is being uploaded or is running.
     Everything,
-    /// The listing, and the files that it names.
+    /// Only the result: the job is finalized.
     Result {
+        /// The listing, which is kept with the files that it names.
         listing: PieceRef,
     },
+    /// No object: the job failed, or was deleted.
     Nothing,
 }
 
-/// The ledger, as the store sees it.
-pub trait Needs: Send + Sync {
+/// The questions that the store puts to the ledger.
+pub trait LedgerQueries: Send + Sync {
     /// What one job needs.
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>>;
 
@@ -39,28 +46,29 @@ pub trait Needs: Send + Sync {
 
 impl Store {
     /// Brings the next collection forward.
-    pub fn a_job_ended(&self) {
-        self.job_ended.notify_one();
+    pub fn collect_garbage_soon(&self) {
+        self.collection_wanted.notify_one();
     }
 
-    pub(crate) async fn keep_collecting(&self, needs: &dyn Needs) {
+    pub(crate) async fn keep_collecting_garbage(&self, ledger: &dyn LedgerQueries) {
         loop {
-            if let Err(error) = self.collect(needs).await {
+            if let Err(error) = self.collect(ledger).await {
                 tracing::debug!(%error, "garbage is left for later");
             }
-            tokio::time::timeout(COLLECT_EVERY, self.job_ended.notified()).await.ok();
+            tokio::time::timeout(COLLECT_EVERY, self.collection_wanted.notified()).await.ok();
         }
     }
 
     /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
-    pub async fn collect(&self, needs: &dyn Needs) -> Result<(), Error> {
+    pub async fn collect(&self, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let (mut outcome, here) = (Ok(()), self.volume.jobs().await?);
         let lost: Vec<_> = self.health().lost.into_keys().collect();
         if here.is_empty() && lost.is_empty() {
             return outcome;
         }
-        // A tidy result may have been deleted since. Absence from this list only makes us ask about it.
-        let listed: BTreeSet<_> = needs
+        // A collected job's result may have been deleted since. Absence from this list deletes nothing: it only
+        // makes us ask about that job.
+        let listed: BTreeSet<_> = ledger
             .jobs()
             .await?
             .into_iter()
@@ -68,16 +76,16 @@ impl Store {
             .map(|(job, _)| job)
             .collect();
         if lost.iter().any(|job| !listed.contains(job)) {
-            self.volume.damage.look_again();
+            self.volume.repair_trigger.look_again();
         }
-        for job in here.into_iter().filter(|job| !self.volume.is_tidy(*job) || !listed.contains(job)) {
-            outcome = outcome.and(self.collect_job(job, needs).await);
+        for job in here.into_iter().filter(|job| !self.volume.is_collected(*job) || !listed.contains(job)) {
+            outcome = outcome.and(self.collect_job(job, ledger).await);
         }
         outcome
     }
 
-    async fn collect_job(&self, job: JobId, needs: &dyn Needs) -> Result<(), Error> {
-        let kept = match needs.of(job).await? {
+    async fn collect_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<(), Error> {
+        let kept = match ledger.of(job).await? {
             Needed::Everything => return Ok(()),
             Needed::Nothing => return self.volume.erase(job).await,
             Needed::Result { listing } => self.result_files(job, listing).await?,
@@ -92,7 +100,7 @@ impl Store {
         listing: PieceRef,
     ) -> Result<BTreeMap<Hash, u64>, Error> {
         let key = Kind::Result.key(job, listing.hash);
-        let files = Listing::decode(&self.load(key).await?).ok_or(Error::Rotten(key))?;
+        let files = Listing::decode(&self.load(key).await?).ok_or(Error::Corrupt(key))?;
         let names = files.files().iter().map(|file| file.piece).chain([listing]);
         Ok(names.map(|name| (name.hash, name.bytes)).collect())
     }

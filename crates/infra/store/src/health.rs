@@ -15,7 +15,7 @@ use crate::{Error, Store};
 
 /// The state of one notary's share.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Health {
+pub struct ShareHealth {
     /// Whether it has compared its volume with the ledger and the other notaries since it started, and since it last
     /// had reason to suspect damage. Until then the figures below may be too low.
     pub is_checked: bool,
@@ -31,7 +31,7 @@ pub struct Health {
     pub obstacle: Option<Error>,
 }
 
-impl Health {
+impl ShareHealth {
     /// Whether the notary holds all of its share that still exists.
     pub fn is_caught_up(&self) -> bool {
         self.is_checked && self.missing_objects == 0
@@ -45,23 +45,23 @@ impl Health {
 
 /// What the rounds of repair have found so far.
 #[derive(Default)]
-pub(crate) struct Findings {
-    pub health: Health,
-    /// [`Damage::reports`] when the last survey began.
+pub(crate) struct RepairState {
+    pub health: ShareHealth,
+    /// [`RepairTrigger::reports`] when the last survey began.
     pub reports_examined: u64,
-    /// Whether any survey since the start has seen all that this notary should hold. From then on its disk has not
-    /// been swapped, and whoever finds that it missed a write says so.
+    /// Whether any survey since this process started has seen all that this notary should hold. After that, only a
+    /// missed write can leave it short of an object, and the writer reports those.
     pub has_seen_all: bool,
 }
 
-/// Reasons to run a round of repair.
+/// Wakes the repair loop, and counts the reports that this volume lacks something.
 #[derive(Default)]
-pub(crate) struct Damage {
+pub(crate) struct RepairTrigger {
     reports: AtomicU64,
     wake: Notify,
 }
 
-impl Damage {
+impl RepairTrigger {
     /// The volume lacks something. It does not count as checked until a survey has begun after this.
     pub fn report(&self) {
         self.reports.fetch_add(1, SeqCst);
@@ -84,10 +84,10 @@ impl Damage {
 
 impl Store {
     /// How this notary's share stands now. It costs no I/O.
-    pub fn health(&self) -> Health {
-        let findings = self.findings.lock().unwrap();
-        let mut health = findings.health.clone();
-        health.is_checked &= findings.reports_examined == self.volume.damage.reports();
+    pub fn health(&self) -> ShareHealth {
+        let repair_state = self.repair_state.lock().unwrap();
+        let mut health = repair_state.health.clone();
+        health.is_checked &= repair_state.reports_examined == self.volume.repair_trigger.reports();
         health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.is_behind());
         health
     }

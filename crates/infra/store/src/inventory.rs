@@ -1,4 +1,4 @@
-//! A look at a notary's disk from outside, for those who check on it while it runs.
+//! Listing the objects on a notary's disk from outside its process, for tests and fault checks.
 
 use std::{collections::BTreeSet, fs, path::Path, str::FromStr};
 

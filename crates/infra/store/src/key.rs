@@ -7,6 +7,7 @@ use assay_dataflow::JobId;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
+/// What an object is for. It decides the object's folder, and how many copies it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
     /// Input parts and attachments.
@@ -19,16 +20,22 @@ pub enum Kind {
     Result,
 }
 
+/// An object's address in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
+    /// The job that it belongs to.
     pub job: JobId,
+    /// What it is for.
     pub kind: Kind,
+    /// The hash of its bytes, except for a [`Kind::Tally`].
     pub name: Hash,
 }
 
 impl Kind {
+    /// Every kind, the least replaceable first.
     pub const ALL: [Self; 4] = [Self::Result, Self::Input, Self::Table, Self::Tally];
 
+    /// The key of a job's object of this kind.
     pub fn key(self, job: JobId, name: Hash) -> Key {
         Key { job, kind: self, name }
     }

@@ -1,4 +1,5 @@
-//! An object on the move, and the check that it passes whenever it leaves a disk or a wire.
+//! Objects as streams of chunks, and the hash check that each passes when it is read from a disk or from the
+//! network.
 
 use std::io::{self, Read};
 
@@ -20,7 +21,9 @@ pub(crate) const CHECKSUM_BYTES: usize = 32;
 /// A stream of an object's bytes. If they are wrong, it ends in an error before its last chunk, so whoever
 /// has received `bytes` bytes has the right ones.
 pub struct Object {
+    /// The object's size.
     pub bytes: u64,
+    /// Its contents, in order.
     pub chunks: BoxStream<'static, Result<Bytes, Error>>,
 }
 
@@ -55,18 +58,18 @@ impl Object {
 
     /// Checks the bytes against `key` as they pass.
     pub(crate) fn verified(self, key: Key) -> Self {
-        let start = (self.chunks, Some(Check::new(key)), self.bytes);
+        let start = (self.chunks, Some(Verifier::new(key)), self.bytes);
         let chunks = stream::try_unfold(start, move |(mut chunks, check, left)| async move {
             let Some(mut check) = check else { return Ok(None) };
             let chunk = match chunks.try_next().await? {
                 Some(chunk) => chunk,
                 None if left == 0 => Bytes::new(),
-                None => return Err(Error::Rotten(key)),
+                None => return Err(Error::Corrupt(key)),
             };
             check.update(&chunk);
             match left.checked_sub(chunk.len() as u64) {
                 Some(0) if check.passes() => Ok(Some((chunk, (chunks, None, 0)))),
-                Some(0) | None => Err(Error::Rotten(key)),
+                Some(0) | None => Err(Error::Corrupt(key)),
                 Some(left) => Ok(Some((chunk, (chunks, Some(check), left)))),
             }
         });
@@ -99,19 +102,21 @@ pub(crate) fn with_checksum(key: Key, contents: &[u8]) -> Vec<u8> {
     [blake3::keyed_hash(&key.name.0, contents).as_bytes(), contents].concat()
 }
 
-pub(crate) fn is_sound(key: Key, stored: &[u8]) -> bool {
-    let mut check = Check::new(key);
+/// Whether these are the stored bytes of the object `key`.
+pub(crate) fn matches_key(key: Key, stored: &[u8]) -> bool {
+    let mut check = Verifier::new(key);
     check.update(stored);
     check.passes()
 }
 
-struct Check {
+/// Hashes an object's stored bytes as they arrive, to compare them with its key.
+struct Verifier {
     /// The name, or as much of a tally's leading checksum as has come.
     expected: Vec<u8>,
     hasher: Box<blake3::Hasher>,
 }
 
-impl Check {
+impl Verifier {
     fn new(key: Key) -> Self {
         match key.kind {
             Kind::Tally => {

@@ -1,8 +1,8 @@
 //! A pack: the small objects of one job and kind, end to end in one file, so that one sync saves many.
 //!
 //! A record is a marker, a length, a name and the object. It counts only if the object matches the name, so the
-//! file needs no index or checksum of its own: a torn tail, a stretch that has rotted and a bad sector are all
-//! passed over, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
+//! file needs no index or checksum of its own: a torn tail, a corrupt stretch and a bad sector are all
+//! skipped, and cost only the objects that lay there. Bytes that only look like a record cannot forge one.
 
 use std::{
     collections::BTreeMap,
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use crate::{
     Key, Kind,
     folders::{remove_empty_folders, sync_folders},
-    object::is_sound,
+    object::matches_key,
 };
 
 /// Opening a pack reads all of it: for 400,000 objects, 6.6 GB at the very most.
@@ -30,20 +30,20 @@ const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;
 const SCAN_BYTES: u64 = 256 << 10;
 const SECTOR_BYTES: usize = 4096;
 
-/// All its methods block. The file is open only during one of them.
+/// One pack file, and an index of it in memory. All its methods block. The file is open only during one of them.
 pub(crate) struct Pack {
     job: JobId,
     kind: Kind,
     path: PathBuf,
-    /// Only of records that are synced.
-    places: BTreeMap<Hash, Place>,
+    /// The index. It has only records that are synced.
+    spans: BTreeMap<Hash, RecordSpan>,
     /// A read failed while it was scanned. The fault may pass, so the file is not rewritten from what was seen.
     has_unread: bool,
 }
 
 /// Where an object's bytes lie.
 #[derive(Clone, Copy)]
-struct Place {
+struct RecordSpan {
     offset: u64,
     bytes: u32,
 }
@@ -52,7 +52,7 @@ impl Pack {
     /// Reads the pack of a job and kind under the volume's `dir`. One that does not exist is empty.
     pub fn read(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
         let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
-        let mut pack = Self { job, kind, path, places: BTreeMap::new(), has_unread: false };
+        let mut pack = Self { job, kind, path, spans: BTreeMap::new(), has_unread: false };
         match File::open(&pack.path) {
             Ok(file) => pack.scan(file.metadata()?.len(), file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -64,7 +64,7 @@ impl Pack {
     /// Like [`read`](Self::read), and syncs what a writer that crashed may have left only in the system's cache.
     pub fn open(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
         let pack = Self::read(dir, job, kind)?;
-        if !pack.places.is_empty() {
+        if !pack.spans.is_empty() {
             File::options().append(true).open(&pack.path)?.sync_data()?;
             sync_folders(&pack.path)?;
         }
@@ -79,9 +79,9 @@ impl Pack {
             self.has_unread |= !salvage(&mut file, offset, &mut window[carried..]);
             let mut at = 0;
             while at + if is_last { HEADER_BYTES } else { RECORD_BYTES_MAX } <= window.len() {
-                match parse(&window[at..]).filter(|&(name, object)| is_sound(self.key(name), object)) {
+                match parse(&window[at..]).filter(|&(name, object)| matches_key(self.key(name), object)) {
                     Some((name, object)) => {
-                        self.places.insert(name, Place::of(object, window_offset + at as u64));
+                        self.spans.insert(name, RecordSpan::of(object, window_offset + at as u64));
                         at += HEADER_BYTES + object.len();
                     }
                     None => at += 1,
@@ -93,17 +93,17 @@ impl Pack {
     }
 
     pub fn names(&self) -> impl Iterator<Item = Hash> {
-        self.places.keys().copied()
+        self.spans.keys().copied()
     }
 
     pub fn objects(&self) -> impl Iterator<Item = PieceRef> {
-        self.places.iter().map(|(&hash, place)| PieceRef { hash, bytes: place.bytes.into() })
+        self.spans.iter().map(|(&hash, span)| PieceRef { hash, bytes: span.bytes.into() })
     }
 
     /// The bytes that now lie where the object was put. The caller checks them.
     pub fn get(&self, name: Hash) -> Option<io::Result<Bytes>> {
-        let place = self.places.get(&name)?;
-        Some(File::open(&self.path).and_then(|file| place.read(&file)))
+        let span = self.spans.get(&name)?;
+        Some(File::open(&self.path).and_then(|file| span.read(&file)))
     }
 
     /// Adds objects with one sync. Those that are here already, and still good, take no more room.
@@ -114,41 +114,41 @@ impl Pack {
         }
         let file = self.create()?;
         let start = file.metadata()?.len();
-        let appended = append(&file, start, objects.into_iter().map(Ok)).and_then(|places| {
-            if start == 0 || self.places.is_empty() {
+        let appended = append(&file, start, objects.into_iter().map(Ok)).and_then(|spans| {
+            if start == 0 || self.spans.is_empty() {
                 sync_folders(&self.path)?;
             }
-            Ok(places)
+            Ok(spans)
         });
         // After a failed sync the system may show bytes that it will never write, so they must go.
-        self.places.extend(appended.inspect_err(|_| drop(file.set_len(start)))?);
+        self.spans.extend(appended.inspect_err(|_| drop(file.set_len(start)))?);
         Ok(())
     }
 
     /// Drops all other objects. A crash leaves the old file or the new one.
     pub fn retain(&mut self, keep: impl Fn(Hash) -> bool) -> io::Result<()> {
         if self.has_unread {
-            self.places.retain(|&name, _| keep(name));
+            self.spans.retain(|&name, _| keep(name));
             return Ok(());
         }
         if !self.names().any(&keep) {
-            self.places.clear();
+            self.spans.clear();
             return self.remove();
         }
         if self.names().all(&keep) {
             return Ok(());
         }
         let (old, unfinished) = (File::open(&self.path)?, self.path.with_file_name(format!("{FILE_NAME}#1")));
-        let kept = self.places.iter().filter(|&(&name, _)| keep(name));
+        let kept = self.spans.iter().filter(|&(&name, _)| keep(name));
         let copied = File::create(&unfinished)
-            .and_then(|new| append(&new, 0, kept.map(|(&name, place)| Ok((name, place.read(&old)?)))))
-            .and_then(|places| fs::rename(&unfinished, &self.path).map(|()| places));
-        self.places = copied.inspect_err(|_| drop(fs::remove_file(&unfinished)))?.into_iter().collect();
+            .and_then(|new| append(&new, 0, kept.map(|(&name, span)| Ok((name, span.read(&old)?)))))
+            .and_then(|spans| fs::rename(&unfinished, &self.path).map(|()| spans));
+        self.spans = copied.inspect_err(|_| drop(fs::remove_file(&unfinished)))?.into_iter().collect();
         sync_folders(&self.path)
     }
 
     fn holds(&self, name: Hash) -> bool {
-        self.get(name).is_some_and(|read| read.is_ok_and(|object| is_sound(self.key(name), &object)))
+        self.get(name).is_some_and(|read| read.is_ok_and(|object| matches_key(self.key(name), &object)))
     }
 
     fn key(&self, name: Hash) -> Key {
@@ -170,7 +170,7 @@ impl Pack {
     }
 }
 
-impl Place {
+impl RecordSpan {
     fn of(object: &[u8], record_offset: u64) -> Self {
         Self { offset: record_offset + HEADER_BYTES as u64, bytes: object.len() as u32 }
     }
@@ -200,19 +200,19 @@ fn append(
     file: &File,
     mut offset: u64,
     objects: impl Iterator<Item = io::Result<(Hash, Bytes)>>,
-) -> io::Result<Vec<(Hash, Place)>> {
-    let (mut to, mut places) = (BufWriter::with_capacity(4 * RECORD_BYTES_MAX, file), Vec::new());
+) -> io::Result<Vec<(Hash, RecordSpan)>> {
+    let (mut to, mut spans) = (BufWriter::with_capacity(4 * RECORD_BYTES_MAX, file), Vec::new());
     for object in objects {
         let (name, object) = object?;
         for field in [&MARKER[..], &(object.len() as u32).to_le_bytes(), &name.0, &object] {
             to.write_all(field)?;
         }
-        places.push((name, Place::of(&object, offset)));
+        spans.push((name, RecordSpan::of(&object, offset)));
         offset += (HEADER_BYTES + object.len()) as u64;
     }
     to.flush()?;
     file.sync_data()?;
-    Ok(places)
+    Ok(spans)
 }
 
 fn parse(record: &[u8]) -> Option<(Hash, &[u8])> {
@@ -243,7 +243,7 @@ mod tests {
     }
 
     #[test]
-    fn saving_again_takes_no_room_unless_the_copy_has_rotted() {
+    fn saving_again_takes_no_room_unless_the_copy_is_corrupt() {
         let dir = TempDir::new().unwrap();
         let mut pack = open(&dir);
         let record = add(&mut pack, b"shard");
@@ -254,9 +254,9 @@ mod tests {
     }
 
     /// A file whose second sector cannot be read.
-    struct Scratched(io::Cursor<Vec<u8>>);
+    struct BadSector(io::Cursor<Vec<u8>>);
 
-    impl Read for Scratched {
+    impl Read for BadSector {
         fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
             let start = self.0.position() as usize;
             let is_bad = start < 2 * SECTOR_BYTES && start + into.len() > SECTOR_BYTES;
@@ -264,7 +264,7 @@ mod tests {
         }
     }
 
-    impl Seek for Scratched {
+    impl Seek for BadSector {
         fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
             self.0.seek(to)
         }
@@ -277,8 +277,8 @@ mod tests {
         let objects = [1, 2, 3].map(|byte| [byte; SECTOR_BYTES - HEADER_BYTES]);
         objects.iter().for_each(|object| _ = add(&mut pack, object));
         let file = fs::read(&pack.path).unwrap();
-        pack.places.clear();
-        pack.scan(file.len() as u64, Scratched(io::Cursor::new(file)));
+        pack.spans.clear();
+        pack.scan(file.len() as u64, BadSector(io::Cursor::new(file)));
         assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
         pack.retain(|name| name != Hash::of(&objects[0])).unwrap();
         assert!(open(&dir).holds(Hash::of(&objects[1])), "it was lost although the fault has passed");
@@ -287,11 +287,11 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
-        fn a_torn_tail_or_rot_costs_only_the_objects_that_lay_there(
+        fn a_torn_tail_or_corruption_costs_only_the_objects_that_lay_there(
             sizes in vec(prop_oneof![0..100usize, Just(PACKED_BYTES_MAX - 1)], 1..60),
             torn_at: Index,
-            rot_at: Index,
-            rot in vec(prop_oneof![Just(MARKER), any::<[u8; 4]>(), Just([0; 4])], 0..50),
+            corrupt_at: Index,
+            noise in vec(prop_oneof![Just(MARKER), any::<[u8; 4]>(), Just([0; 4])], 0..50),
         ) {
             let dir = TempDir::new().unwrap();
             let mut pack = open(&dir);
@@ -300,8 +300,8 @@ mod tests {
 
             let whole = fs::read(&pack.path).unwrap();
             let mut harmed = whole[..=torn_at.index(whole.len())].to_vec();
-            let rot_at = rot_at.index(harmed.len());
-            harmed[rot_at..].iter_mut().zip(rot.as_flattened()).for_each(|(byte, rot)| *byte = *rot);
+            let corrupt_at = corrupt_at.index(harmed.len());
+            harmed[corrupt_at..].iter_mut().zip(noise.as_flattened()).for_each(|(byte, noise)| *byte = *noise);
             fs::write(&pack.path, &harmed).unwrap();
             add(&mut open(&dir), b"after the restart");
 

@@ -1,5 +1,7 @@
-//! The packs of one volume. Each has a keeper, which takes all the errands that have come during its last sync
-//! and runs them together. So a lone save waits for one sync, and a thousand at once wait for two.
+//! The packs of one volume, with group commit.
+//!
+//! Each open pack has one writer task. It takes all the operations that arrived during its last sync, and runs them
+//! as one batch. So a single save waits for one sync, and a thousand at once wait for two.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,34 +23,35 @@ use tokio::{
 use crate::{Error, Key, Kind, pack::Pack};
 
 /// How long an unused pack stays open. One of 400,000 objects takes about 35 MB of memory.
-const LINGER: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// At most 16 MiB between two syncs.
-const ERRANDS_AT_ONCE_MAX: usize = 1024;
+const BATCH_OPS_MAX: usize = 1024;
 
-type Keeper = mpsc::UnboundedSender<Errand>;
-type Reply<T> = oneshot::Sender<Result<T, Error>>;
+type PackWriter = mpsc::UnboundedSender<PackOp>;
+type Responder<T> = oneshot::Sender<Result<T, Error>>;
 type Visit = Box<dyn FnOnce(Result<&mut Pack, Error>) + Send>;
 
-/// Whoever sends one waits for it, so the queue is no longer than the requests that the notary admits.
-enum Errand {
-    Add(Hash, Bytes, Reply<()>),
+/// An operation on a pack. Its sender waits for it, so the queue is no longer than the requests that the notary
+/// admits.
+enum PackOp {
+    Add(Hash, Bytes, Responder<()>),
     Visit(Visit),
 }
 
 #[derive(Clone)]
 pub(crate) struct Packs {
     dir: Arc<Path>,
-    keepers: Arc<Mutex<BTreeMap<(JobId, Kind), Keeper>>>,
+    writers: Arc<Mutex<BTreeMap<(JobId, Kind), PackWriter>>>,
 }
 
 impl Packs {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), keepers: Arc::default() }
+        Self { dir: dir.into(), writers: Arc::default() }
     }
 
     /// Returns once the object is synced.
     pub async fn add(&self, key: Key, object: Bytes) -> Result<(), Error> {
-        self.send(key.job, key.kind, |reply| Errand::Add(key.name, object, reply)).await
+        self.send(key.job, key.kind, |reply| PackOp::Add(key.name, object, reply)).await
     }
 
     /// Unchecked bytes, of an object that is synced.
@@ -70,42 +73,42 @@ impl Packs {
         kind: Kind,
         work: impl FnOnce(&mut Pack) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let errand = |reply: Reply<T>| {
-            Errand::Visit(Box::new(|pack| drop(reply.send(pack.and_then(|pack| Ok(work(pack)?))))))
+        let op = |reply: Responder<T>| {
+            PackOp::Visit(Box::new(|pack| drop(reply.send(pack.and_then(|pack| Ok(work(pack)?))))))
         };
-        self.send(job, kind, errand).await
+        self.send(job, kind, op).await
     }
 
     async fn send<T>(
         &self,
         job: JobId,
         kind: Kind,
-        errand: impl FnOnce(Reply<T>) -> Errand,
+        op: impl FnOnce(Responder<T>) -> PackOp,
     ) -> Result<T, Error> {
         let (reply, answer) = oneshot::channel();
-        let hire = || {
-            let (keeper, errands) = mpsc::unbounded_channel();
-            tokio::spawn(self.clone().keep(job, kind, errands));
-            keeper
+        let spawn_writer = || {
+            let (writer, ops) = mpsc::unbounded_channel();
+            tokio::spawn(self.clone().run_writer(job, kind, ops));
+            writer
         };
-        self.keepers.lock().unwrap().entry((job, kind)).or_insert_with(hire).send(errand(reply)).ok();
+        self.writers.lock().unwrap().entry((job, kind)).or_insert_with(spawn_writer).send(op(reply)).ok();
         answer.await.map_err(io::Error::other)?
     }
 
-    async fn keep(self, job: JobId, kind: Kind, mut errands: mpsc::UnboundedReceiver<Errand>) {
+    async fn run_writer(self, job: JobId, kind: Kind, mut ops: mpsc::UnboundedReceiver<PackOp>) {
         let mut pack = None;
         loop {
             let mut batch = Vec::new();
-            if timeout(LINGER, errands.recv_many(&mut batch, ERRANDS_AT_ONCE_MAX)).await.is_ok() {
+            if timeout(IDLE_TIMEOUT, ops.recv_many(&mut batch, BATCH_OPS_MAX)).await.is_ok() {
                 let dir = self.dir.clone();
                 let open = move || pack.map_or_else(|| Pack::open(&dir, job, kind), Ok).map_err(Error::from);
                 pack = spawn_blocking(move || run(open(), batch)).await.ok().flatten();
                 continue;
             }
-            // Errands are sent under this lock, so none is lost, and a pack never has two keepers.
-            let mut keepers = self.keepers.lock().unwrap();
-            if errands.is_empty() {
-                keepers.remove(&(job, kind));
+            // Operations are sent under this lock, so none is lost, and a pack never has two writers.
+            let mut writers = self.writers.lock().unwrap();
+            if ops.is_empty() {
+                writers.remove(&(job, kind));
                 return;
             }
         }
@@ -113,12 +116,12 @@ impl Packs {
 }
 
 /// Gives the pack back, if it could be opened.
-fn run(mut pack: Result<Pack, Error>, errands: Vec<Errand>) -> Option<Pack> {
+fn run(mut pack: Result<Pack, Error>, ops: Vec<PackOp>) -> Option<Pack> {
     let (mut objects, mut savers) = (BTreeMap::new(), Vec::new());
-    for errand in errands {
-        match errand {
-            Errand::Visit(visit) => visit(pack.as_mut().map_err(|error| error.clone())),
-            Errand::Add(name, object, reply) => {
+    for op in ops {
+        match op {
+            PackOp::Visit(visit) => visit(pack.as_mut().map_err(|error| error.clone())),
+            PackOp::Add(name, object, reply) => {
                 objects.insert(name, object);
                 savers.push(reply);
             }

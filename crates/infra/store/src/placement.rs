@@ -1,7 +1,7 @@
-//! Which notaries hold an object, and how to get enough of them to act without waiting for the slowest.
+//! Which notaries hold an object, and how to get answers from enough of them without waiting for the slowest.
 //!
-//! [Rendezvous hashing](assay_protocol::placement) ranks the notaries for each name. The first few are its *owners*, and
-//! the rest stand in when an owner is down.
+//! [Rendezvous hashing](assay_protocol::placement) ranks the notaries for each name. The first few are the object's
+//! *owners*. When an owner is down, the next in rank is a *stand-in*, and takes its copy (a sloppy quorum).
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,16 +9,16 @@ use assay_commitment::{Hash, NodeId};
 use assay_protocol::placement::{INPUT_COPIES, score};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
-use crate::{Error, Key, Kind, Object, Store, peer::Peer, volume::Volume};
+use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
 
 /// How many notaries keep an object that is not input.
 const COPIES: usize = 3;
 /// How many copies make an object saved.
 pub(crate) const SYNCED_COPIES: usize = 2;
-/// With no news for this long, one more notary is tried beside those that are slow.
+/// When no notary has answered for this long, one more is asked beside those that are slow.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
-/// A write waits a second longer for each of these. Large writes are slow when links or disks are full, and one more
-/// copy would only fill them further. A notary that is gone is found out by its pings instead.
+/// A write's hedge delay grows by a second for each of these. Large writes are slow when links or disks are full,
+/// and one more copy would only fill them further. A dead notary is detected by its missed pings instead.
 const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;
 
 impl Kind {
@@ -28,89 +28,91 @@ impl Kind {
     }
 }
 
+/// A place where a copy can be: this notary's volume, or another notary's.
 #[derive(Clone)]
-pub(crate) enum Holder {
-    Here(Arc<Volume>),
-    There(Arc<Peer>),
+pub(crate) enum Location {
+    Local(Arc<Volume>),
+    Remote(Arc<PeerStore>),
 }
 
-impl Holder {
-    pub fn peer(&self) -> Option<&Peer> {
+impl Location {
+    pub fn peer(&self) -> Option<&PeerStore> {
         match self {
-            Self::Here(_) => None,
-            Self::There(peer) => Some(peer),
+            Self::Local(_) => None,
+            Self::Remote(peer) => Some(peer),
         }
     }
 
     pub fn is_silent(&self) -> bool {
-        self.peer().is_some_and(Peer::is_silent)
+        self.peer().is_some_and(PeerStore::is_silent)
     }
 
     /// How often it has restarted, as far as we have heard. Each time, its disk may have been swapped.
     pub fn restarts(&self) -> u64 {
-        self.peer().map_or(0, Peer::restarts)
+        self.peer().map_or(0, PeerStore::restarts)
     }
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
         match self {
-            Self::Here(volume) => volume.put(key, object).await,
-            Self::There(peer) => peer.put(key, object).await,
+            Self::Local(volume) => volume.put(key, object).await,
+            Self::Remote(peer) => peer.put(key, object).await,
         }
     }
 
     pub async fn get(&self, key: Key) -> Result<Object, Error> {
         match self {
-            Self::Here(volume) => volume.get(key).await,
-            Self::There(peer) => peer.get(key).await,
+            Self::Local(volume) => volume.get(key).await,
+            Self::Remote(peer) => peer.get(key).await,
         }
     }
 
     pub async fn confirm(&self, key: Key, bytes: u64) -> Result<(), Error> {
         match self {
-            Self::Here(volume) => volume.confirm(key, bytes).await,
-            Self::There(peer) => peer.confirm(key, bytes).await,
+            Self::Local(volume) => volume.confirm(key, bytes).await,
+            Self::Remote(peer) => peer.confirm(key, bytes).await,
         }
     }
 
-    /// Sees to it that this holder goes looking for what it lacks.
+    /// Makes this notary survey its volume for objects that it lacks.
     pub fn missed_a_write(&self) {
         match self {
-            Self::Here(volume) => volume.damage.report(),
-            Self::There(peer) => peer.missed_a_write(),
+            Self::Local(volume) => volume.repair_trigger.report(),
+            Self::Remote(peer) => peer.missed_a_write(),
         }
     }
 }
 
 impl Store {
-    /// Every notary, owners first. Those that are written off or draining own nothing, and come last.
-    pub(crate) fn ranked(&self, name: Hash) -> Vec<Holder> {
-        let peers = self.peers.iter().cloned().map(Holder::There);
-        let mut holders: Vec<_> = peers.chain([Holder::Here(self.volume.clone())]).collect();
-        holders.sort_by_cached_key(|holder| {
+    /// Every notary, owners first. Those that are draining, or have been silent for so long that they count as gone,
+    /// own nothing and come last.
+    pub(crate) fn ranked(&self, name: Hash) -> Vec<Location> {
+        let peers = self.peers.iter().cloned().map(Location::Remote);
+        let mut locations: Vec<_> = peers.chain([Location::Local(self.volume.clone())]).collect();
+        locations.sort_by_cached_key(|location| {
             (
-                self.is_draining(holder),
-                holder.peer().is_some_and(Peer::is_gone),
-                score(self.id_of(holder), name),
+                self.is_draining(location),
+                location.peer().is_some_and(PeerStore::is_gone),
+                score(self.id_of(location), name),
             )
         });
-        holders
+        locations
     }
 
-    /// The same, without those whose copies would not count for long.
-    pub(crate) fn writable(&self, name: Hash) -> Vec<Holder> {
-        self.ranked(name).into_iter().filter(|holder| !self.is_draining(holder)).collect()
+    /// Like [`ranked`](Self::ranked), without the draining notaries, whose disks are about to be removed.
+    pub(crate) fn writable(&self, name: Hash) -> Vec<Location> {
+        self.ranked(name).into_iter().filter(|location| !self.is_draining(location)).collect()
     }
 
     pub(crate) fn owns(&self, key: Key) -> bool {
-        self.writable(key.name).iter().take(key.kind.copies()).any(|holder| holder.peer().is_none())
+        self.writable(key.name).iter().take(key.kind.copies()).any(|location| location.peer().is_none())
     }
 
-    fn id_of(&self, holder: &Holder) -> NodeId {
-        holder.peer().map_or(self.me, |peer| peer.id)
+    fn id_of(&self, location: &Location) -> NodeId {
+        location.peer().map_or(self.me, |peer| peer.id)
     }
 
-    fn is_draining(&self, holder: &Holder) -> bool {
-        self.draining.contains(&self.id_of(holder))
+    fn is_draining(&self, location: &Location) -> bool {
+        self.draining.contains(&self.id_of(location))
     }
 
     pub(crate) fn quorum(&self) -> usize {
@@ -119,25 +121,25 @@ impl Store {
 }
 
 /// One request, put to holders in order until enough have met it.
-pub(crate) struct Canvass<T, F> {
-    waiting: std::vec::IntoIter<Holder>,
+pub(crate) struct QuorumRequest<T, F> {
+    waiting: std::vec::IntoIter<Location>,
     request: F,
     pub running: FuturesUnordered<BoxFuture<'static, Result<T, Error>>>,
     failure: Option<Error>,
     hedge_after: Duration,
 }
 
-impl<T, F: FnMut(Holder) -> BoxFuture<'static, Result<T, Error>>> Canvass<T, F> {
-    pub fn start(holders: Vec<Holder>, at_once: usize, request: F) -> Self {
-        let mut canvass = Self {
-            waiting: holders.into_iter(),
+impl<T, F: FnMut(Location) -> BoxFuture<'static, Result<T, Error>>> QuorumRequest<T, F> {
+    pub fn start(locations: Vec<Location>, at_once: usize, request: F) -> Self {
+        let mut request = Self {
+            waiting: locations.into_iter(),
             request,
             running: FuturesUnordered::new(),
             failure: None,
             hedge_after: HEDGE_AFTER,
         };
-        (0..at_once).for_each(|_| canvass.widen());
-        canvass
+        (0..at_once).for_each(|_| request.widen());
+        request
     }
 
     /// Allows for a request that moves or reads this many bytes before it is answered.

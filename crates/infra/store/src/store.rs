@@ -1,4 +1,7 @@
-//! Saving and reading. A bucket is simply a store with one volume and no peers.
+//! Saving and reading objects.
+//!
+//! A save writes to the object's owners at once, and returns when two copies are synced. A read takes the first copy
+//! that matches its name. A store in a bucket is the special case of one volume and no peers.
 
 use std::{
     path::{Path, PathBuf},
@@ -20,35 +23,37 @@ use tokio::{
 };
 
 use crate::{
-    Bucket, Dial, Error, Key, Kind, Needs, Object, Unfit,
-    fitness::DiskProbe,
-    health::Findings,
+    Bucket, Dial, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
+    health::RepairState,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
-    peer::Peer,
-    placement::{Canvass, Holder},
+    peer::PeerStore,
+    placement::{Location, QuorumRequest},
+    self_check::DiskProbe,
     volume::Volume,
 };
 
-/// Third copies finish after their save has returned. Beyond this many, a slow notary is left to repair itself.
+/// A third copy finishes in the background, after its save has returned. This bounds the memory of those writes.
+/// Beyond it they are dropped, and the slow notary repairs itself later.
 const TRAILING_KIB_MAX: u32 = 256 << 10;
 /// What a trailing copy counts for at the least, so that there are at most 1,024.
 const TRAILING_KIB_MIN: u32 = 256;
 /// How long to look for something that the caller can do without.
-const FIND_PATIENCE: Duration = Duration::from_secs(5);
+const FIND_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// One notary's access to the store: its own volume, and those of the other notaries.
 pub struct Store {
     pub(crate) me: NodeId,
     pub(crate) volume: Arc<Volume>,
-    pub(crate) peers: Vec<Arc<Peer>>,
+    pub(crate) peers: Vec<Arc<PeerStore>>,
     /// The notaries that are to hold nothing, which may include this one.
     pub(crate) draining: Vec<NodeId>,
-    pub(crate) job_ended: Notify,
-    pub(crate) findings: Mutex<Findings>,
+    pub(crate) collection_wanted: Notify,
+    pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
-    pub(crate) unfit: watch::Sender<Option<Unfit>>,
-    /// Of the objects that other notaries have read from us.
+    pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
+    /// The bytes of objects that other notaries have read from this one.
     pub(crate) served_bytes: AtomicU64,
-    /// What the stamp says. 0 until it has been read.
+    /// The format that the volume's stamp file names, or 0 until that has been read.
     pub(crate) format: AtomicU32,
     trailing_kib: Arc<Semaphore>,
 }
@@ -56,17 +61,18 @@ pub struct Store {
 impl Store {
     /// A store spread over `notaries`, of which this is `me`, with its share in `dir`.
     pub fn on_disks(dir: &Path, me: NodeId, notaries: &[NodeId], dial: Arc<dyn Dial>) -> Result<Self, Error> {
-        let peers = notaries.iter().filter(|&&id| id != me).map(|&id| Arc::new(Peer::new(id, dial.clone())));
+        let peers =
+            notaries.iter().filter(|&&id| id != me).map(|&id| Arc::new(PeerStore::new(id, dial.clone())));
         Ok(Self::new(me, Volume::on_disk(dir)?, peers.collect()))
     }
 
     /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their
-    /// shares, and once every notary's [`Health`](crate::Health) is complete, they can be taken away.
+    /// shares, and once every notary's [`ShareHealth`](crate::ShareHealth) is complete, they can be taken away.
     pub fn without(self, draining: &[NodeId]) -> Self {
         Self { draining: draining.to_vec(), ..self }
     }
 
-    /// Fails unless the bucket can be both read and written.
+    /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be both read and written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
         let objects = bucket.connect().await?;
         let probe = format!("probe-{me}").into();
@@ -75,31 +81,31 @@ impl Store {
         Ok(Self::new(me, Volume::in_bucket(objects), Vec::new()))
     }
 
-    fn new(me: NodeId, volume: Volume, peers: Vec<Arc<Peer>>) -> Self {
+    fn new(me: NodeId, volume: Volume, peers: Vec<Arc<PeerStore>>) -> Self {
         let trailing_kib = Arc::new(Semaphore::new(TRAILING_KIB_MAX as usize));
         Self {
             me,
             volume: Arc::new(volume),
             peers,
             draining: Vec::new(),
-            job_ended: Notify::new(),
-            findings: Mutex::default(),
+            collection_wanted: Notify::new(),
+            repair_state: Mutex::default(),
             disk: DiskProbe::default(),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
-            unfit: watch::Sender::new(None),
+            withdrawal: watch::Sender::new(None),
             trailing_kib,
         }
     }
 
     /// Watches the other notaries, restores copies and collects garbage. It never returns.
-    pub async fn maintain(&self, needs: &dyn Needs) {
+    pub async fn maintain(&self, ledger: &dyn LedgerQueries) {
         let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(self.me, &self.volume)));
         tokio::join!(
             watching,
-            self.keep_repairing(needs),
+            self.keep_repairing(ledger),
             self.keep_scrubbing(),
-            self.keep_collecting(needs)
+            self.keep_collecting_garbage(ledger)
         );
     }
 
@@ -131,36 +137,39 @@ impl Store {
         Ok(())
     }
 
-    /// Says whether the copies count. They do not if a notary restarted after we began to write to it, and before the
-    /// other copy was synced: it may have come back on an empty disk.
+    /// Writes until a quorum of copies is synced, and returns whether those copies count. They do not if one of
+    /// their notaries has restarted since its write began: it may have come back on an empty disk, and finished its
+    /// repair before the other copy existed.
     async fn write_copies(&self, key: Key, piece: &Piece) -> Result<bool, Error> {
-        let mut holders = self.writable(key.name);
-        // Holders that miss this write are told so when this function ends. If they were told at once, they could look
-        // for the object before any copy of it exists, find nothing, and report their share complete.
-        let silent_owners = holders.iter().take(key.kind.copies()).filter(|owner| owner.is_silent());
+        let mut locations = self.writable(key.name);
+        // Notaries that miss this write are told so when this function ends. If they were told at once, they could
+        // look for the object before any copy of it exists, find nothing, and report their share complete.
+        let silent_owners = locations.iter().take(key.kind.copies()).filter(|owner| owner.is_silent());
         let missed = Arc::new(Mutex::new(Vec::from_iter(silent_owners.cloned().map(UnfinishedCopy::on))));
-        holders.sort_by_key(Holder::is_silent);
-        // Silent notaries are tried only once the others are slow or fail: what we know of both may be stale.
-        let (answering, quorum) = (holders.iter().filter(|it| !it.is_silent()).count(), self.quorum());
-        let mut copies = Canvass::start(holders, answering.clamp(quorum, key.kind.copies()), |holder| {
-            let (copy, object) = (UnfinishedCopy::on(holder.clone()), Object::from_piece(piece));
-            let (restarts, missed) = (holder.restarts(), Arc::downgrade(&missed));
-            async move {
-                if let Err(error) = holder.put(key, object).await {
-                    missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
-                    return Err(error);
+        locations.sort_by_key(Location::is_silent);
+        // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
+        // died.
+        let (answering, quorum) = (locations.iter().filter(|it| !it.is_silent()).count(), self.quorum());
+        let mut copies =
+            QuorumRequest::start(locations, answering.clamp(quorum, key.kind.copies()), |location| {
+                let (copy, object) = (UnfinishedCopy::on(location.clone()), Object::from_piece(piece));
+                let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
+                async move {
+                    if let Err(error) = location.put(key, object).await {
+                        missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
+                        return Err(error);
+                    }
+                    copy.finish();
+                    Ok((location, restarts))
                 }
-                copy.finish();
-                Ok((holder, restarts))
-            }
-            .boxed()
-        })
-        .of_size(piece.name().bytes);
+                .boxed()
+            })
+            .of_size(piece.name().bytes);
         let mut synced = Vec::new();
         while synced.len() < quorum {
             synced.push(copies.next().await?);
         }
-        if synced.iter().any(|(holder, restarts)| holder.restarts() != *restarts) {
+        if synced.iter().any(|(location, restarts)| location.restarts() != *restarts) {
             return Ok(false);
         }
         let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
@@ -173,21 +182,22 @@ impl Store {
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
     pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
         let key = kind.key(job, name.hash);
-        let mut copies = Canvass::start(self.readable(key, Effort::Brief), self.quorum(), |holder| {
-            async move { holder.confirm(key, name.bytes).await }.boxed()
-        });
+        let mut copies =
+            QuorumRequest::start(self.readable(key, ReadScope::SkipSilent), self.quorum(), |location| {
+                async move { location.confirm(key, name.bytes).await }.boxed()
+            });
         let confirmed = async {
             for _ in 0..self.quorum() {
                 copies.next().await?;
             }
             Ok::<_, Error>(())
         };
-        matches!(timeout(FIND_PATIENCE, confirmed).await, Ok(Ok(())))
+        matches!(timeout(FIND_TIMEOUT, confirmed).await, Ok(Ok(())))
     }
 
     /// Streams an object of any size. If a long one breaks off, reading again gets it from another copy.
     pub async fn read(&self, key: Key) -> Result<Object, Error> {
-        self.first_good(key, Effort::Full, |object| async move {
+        self.first_good(key, ReadScope::Everywhere, |object| async move {
             if object.bytes > CHUNK_BYTES {
                 return Ok(object);
             }
@@ -198,30 +208,33 @@ impl Store {
 
     /// Reads a whole object into memory.
     pub async fn load(&self, key: Key) -> Result<Bytes, Error> {
-        self.gather(key, Effort::Full).await
+        self.gather(key, ReadScope::Everywhere).await
     }
 
     /// Like [`load`](Self::load), for what the caller can do without: it waits for no silent notary.
     pub async fn find(&self, key: Key) -> Option<Bytes> {
-        timeout(FIND_PATIENCE, self.gather(key, Effort::Brief)).await.ok()?.ok()
+        timeout(FIND_TIMEOUT, self.gather(key, ReadScope::SkipSilent)).await.ok()?.ok()
     }
 
-    /// Where our own copy would be, unless it is packed, for a caller that checks what it reads and reports to [`Store::distrust`].
+    /// The path of this notary's own copy, for a caller that reads it directly. There may be no file there, since
+    /// small objects are packed. The caller must check what it reads, and report a mismatch to
+    /// [`Store::mark_corrupt`].
     pub fn file(&self, key: Key) -> Option<PathBuf> {
-        self.volume.file(key).filter(|_| !self.volume.is_rotten(key))
+        self.volume.file(key).filter(|_| !self.volume.is_corrupt(key))
     }
 
     /// Brings the next round of repair forward, as when something that should be here could not be found.
     pub fn survey_soon(&self) {
-        self.volume.damage.look_again();
+        self.volume.repair_trigger.look_again();
     }
 
-    pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
-        self.volume.distrust(key, cause);
+    /// Records that this notary's copy failed a check, so that repair replaces it.
+    pub fn mark_corrupt(&self, key: Key, cause: &dyn std::error::Error) {
+        self.volume.mark_corrupt(key, cause);
     }
 
-    async fn gather(&self, key: Key, effort: Effort) -> Result<Bytes, Error> {
-        let stored = self.first_good(key, effort, Object::gather).await?;
+    async fn gather(&self, key: Key, scope: ReadScope) -> Result<Bytes, Error> {
+        let stored = self.first_good(key, scope, Object::gather).await?;
         Ok(if key.kind == Kind::Tally { stored.slice(CHECKSUM_BYTES..) } else { stored })
     }
 
@@ -229,11 +242,11 @@ impl Store {
     pub(crate) async fn first_good<T, F: Future<Output = Result<T, Error>>>(
         &self,
         key: Key,
-        effort: Effort,
+        scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
-        let mut copies = Canvass::start(self.readable(key, effort), 1, |holder| {
-            async move { holder.get(key).await }.boxed()
+        let mut copies = QuorumRequest::start(self.readable(key, scope), 1, |location| {
+            async move { location.get(key).await }.boxed()
         });
         loop {
             match take(copies.next().await?).await {
@@ -243,33 +256,36 @@ impl Store {
         }
     }
 
-    /// Whom to ask for an object: our own volume first, unless its copy is known to be bad.
-    fn readable(&self, key: Key, effort: Effort) -> Vec<Holder> {
-        let mut holders = self.ranked(key.name);
-        holders.retain(|holder| effort == Effort::Full || !holder.is_silent());
-        holders.sort_by_key(|holder| match holder {
-            Holder::Here(volume) if volume.is_rotten(key) => 2,
-            Holder::Here(_) => 0,
-            Holder::There(peer) if peer.is_silent() => 3,
-            Holder::There(_) => 1,
+    /// The order in which to ask for an object: our own volume first, unless its copy is known to be corrupt.
+    fn readable(&self, key: Key, scope: ReadScope) -> Vec<Location> {
+        let mut locations = self.ranked(key.name);
+        locations.retain(|location| scope == ReadScope::Everywhere || !location.is_silent());
+        locations.sort_by_key(|location| match location {
+            Location::Local(volume) if volume.is_corrupt(key) => 2,
+            Location::Local(_) => 0,
+            Location::Remote(peer) if peer.is_silent() => 3,
+            Location::Remote(_) => 1,
         });
-        holders
+        locations
     }
 }
 
+/// Which notaries a read may ask.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Effort {
+pub(crate) enum ReadScope {
     /// Silent notaries are left out, so a failure does not show that the object is missing.
-    Brief,
-    Full,
+    SkipSilent,
+    /// Every notary is asked, the silent ones last.
+    Everywhere,
 }
 
-/// A write under way. However it ends short, by failing or by being dropped, its holder is told to catch up.
-struct UnfinishedCopy(Option<Holder>);
+/// A write under way. If it is dropped before [`finish`](Self::finish), its notary is told to look for what it
+/// lacks.
+struct UnfinishedCopy(Option<Location>);
 
 impl UnfinishedCopy {
-    fn on(holder: Holder) -> Self {
-        Self(Some(holder))
+    fn on(location: Location) -> Self {
+        Self(Some(location))
     }
 
     fn finish(mut self) {
@@ -279,6 +295,6 @@ impl UnfinishedCopy {
 
 impl Drop for UnfinishedCopy {
     fn drop(&mut self) {
-        self.0.iter().for_each(Holder::missed_a_write);
+        self.0.iter().for_each(Location::missed_a_write);
     }
 }

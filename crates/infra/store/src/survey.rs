@@ -1,8 +1,9 @@
-//! Finding out what this notary's volume lacks.
+//! The survey: finding out what this notary's volume lacks.
 //!
 //! The ledger names every job that has something to keep, the input of each running job, and the listing of each
-//! result. So an object is missed even if no notary has a trace of it left, which is how a loss comes to light. What
-//! only the notaries know of (piece tables, tallies, an unfinished upload) is found by listing their volumes.
+//! result. So the survey notices an object's absence even if no notary has a trace of it, which is how a loss is
+//! detected. Objects that the ledger does not name (piece tables, tallies, an unfinished upload) are found by
+//! listing the other notaries' volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +11,9 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use futures::{StreamExt, future::try_join_all, stream};
 
-use crate::{Error, Key, Kind, Needed, Needs, Store};
+use crate::{Error, Key, Kind, LedgerQueries, Needed, Store};
 
-/// Small jobs wait mostly for round trips.
+/// How many jobs are surveyed at once. A small job's survey is mostly round trips.
 const JOBS_AT_ONCE: usize = 8;
 
 /// Objects and their sizes.
@@ -26,7 +27,7 @@ pub(crate) struct Survey {
     /// For each job, how many objects the ledger relies on that no notary has a good copy of.
     pub lost: BTreeMap<JobId, u64>,
     /// A silent notary may hold objects of an unfinished job that nobody else knows of.
-    pub has_blind_spot: bool,
+    pub may_have_missed_objects: bool,
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
     /// The jobs that the ledger needs something for, if it answered.
@@ -35,35 +36,40 @@ pub(crate) struct Survey {
 
 impl Store {
     /// A job that cannot be surveyed holds up no other.
-    pub(crate) async fn survey(&self, needs: &dyn Needs) -> Survey {
+    pub(crate) async fn survey(&self, ledger: &dyn LedgerQueries) -> Survey {
         let failed = |error| Survey { failure: Some(error), ..Survey::default() };
-        let jobs = match needs.jobs().await {
+        let jobs = match ledger.jobs().await {
             Ok(jobs) => jobs,
             Err(error) => return failed(error),
         };
         let mut all =
             Survey { listed: Some(jobs.iter().map(|&(job, _)| job).collect()), ..Survey::default() };
         let mut surveys = stream::iter(jobs)
-            .map(|(job, needed)| self.survey_job(job, needed, needs))
+            .map(|(job, needed)| self.survey_job(job, needed, ledger))
             .buffer_unordered(JOBS_AT_ONCE);
         while let Some(one) = surveys.next().await {
             let one = one.unwrap_or_else(failed);
             all.missing.extend(one.missing);
             all.lost.extend(one.lost);
-            all.has_blind_spot |= one.has_blind_spot;
+            all.may_have_missed_objects |= one.may_have_missed_objects;
             all.failure = all.failure.or(one.failure);
         }
         all
     }
 
-    async fn survey_job(&self, job: JobId, needed: Needed, needs: &dyn Needs) -> Result<Survey, Error> {
+    async fn survey_job(
+        &self,
+        job: JobId,
+        needed: Needed,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<Survey, Error> {
         let survey = match needed {
             Needed::Nothing => Survey::default(),
-            Needed::Everything => self.survey_unfinished(job, needs.input(job).await?).await?,
+            Needed::Everything => self.survey_unfinished(job, ledger.input(job).await?).await?,
             Needed::Result { listing } => self.survey_result(job, listing).await?,
         };
         // A job that ended meanwhile has had its objects deleted, which is no loss.
-        if !survey.lost.is_empty() && needs.of(job).await? != needed {
+        if !survey.lost.is_empty() && ledger.of(job).await? != needed {
             return Err(Error::Unavailable(format!("job {job} ended while its copies were counted")));
         }
         Ok(survey)
@@ -76,7 +82,7 @@ impl Store {
             let required = input.iter().filter(|_| kind == Kind::Input).map(|name| (name.hash, name.bytes));
             let expected = theirs.objects.iter().map(|(&name, &bytes)| (name, bytes)).chain(required);
             self.compare(&mut survey, job, kind, expected.collect(), &ours, &theirs);
-            survey.has_blind_spot |= theirs.awaits_an_answer;
+            survey.may_have_missed_objects |= theirs.awaits_an_answer;
         }
         Ok(survey)
     }
@@ -85,7 +91,7 @@ impl Store {
         let files = match self.result_files(job, listing).await {
             Ok(files) => files,
             // Every notary has answered, and none has a good copy. The files are no use without it.
-            Err(Error::Missing(_) | Error::Rotten(_)) => {
+            Err(Error::Missing(_) | Error::Corrupt(_)) => {
                 return Ok(Survey { lost: [(job, 1)].into(), ..Survey::default() });
             }
             Err(error) => return Err(error),
@@ -117,9 +123,9 @@ impl Store {
         }
     }
 
-    /// A rotten copy is overwritten even where it is a spare one, so that nobody trips over it again.
+    /// A corrupt copy is overwritten even on a notary that does not own it, so that no reader tries it again.
     fn should_hold(&self, key: Key) -> bool {
-        self.owns(key) || self.volume.is_rotten(key)
+        self.owns(key) || self.volume.is_corrupt(key)
     }
 
     async fn held_here(&self, job: JobId, kind: Kind) -> Result<BTreeSet<Hash>, Error> {
@@ -142,6 +148,6 @@ struct Holdings {
     objects: BTreeMap<Hash, u64>,
     /// Every one of them answered. Only then can an object be called lost.
     is_complete: bool,
-    /// One that did not has not been written off yet.
+    /// One of them is silent, and does not count as gone yet.
     awaits_an_answer: bool,
 }

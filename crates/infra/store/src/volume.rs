@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use crate::{
     Error, Key, Kind, Object,
     folders::{remove_unfinished, sync_folders},
-    health::Damage,
+    health::RepairTrigger,
     object::CHUNK_BYTES,
     pack::PACKED_BYTES_MAX,
     packs::Packs,
@@ -34,6 +34,7 @@ const UPLOAD_PARTS_AT_ONCE: usize = 2;
 const DISK_WRITES_AT_ONCE: usize = 8;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
 
+/// A disk folder or a bucket, with what this process knows about the objects in it.
 pub(crate) struct Volume {
     pub objects: Arc<dyn ObjectStore>,
     /// These two are `None` for a bucket.
@@ -41,12 +42,12 @@ pub(crate) struct Volume {
     packs: Option<Packs>,
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
-    rotten: Mutex<BTreeSet<Key>>,
-    /// Ended jobs with no garbage here. A late write takes its job out again.
-    tidy: Mutex<BTreeSet<JobId>>,
+    corrupt: Mutex<BTreeSet<Key>>,
+    /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
+    collected: Mutex<BTreeSet<JobId>>,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
-    pub damage: Damage,
+    pub repair_trigger: RepairTrigger,
 }
 
 impl Volume {
@@ -66,16 +67,16 @@ impl Volume {
     }
 
     pub fn in_bucket(objects: Arc<dyn ObjectStore>) -> Self {
-        let (rotten, tidy, synced, damage) = Default::default();
+        let (corrupt, collected, synced, repair_trigger) = Default::default();
         Self {
             objects,
             dir: None,
             packs: None,
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
-            rotten,
-            tidy,
+            corrupt,
+            collected,
             synced,
-            damage,
+            repair_trigger,
         }
     }
 
@@ -85,8 +86,8 @@ impl Volume {
             Some(packs) => packs.add(key, object.gather().await?).await?,
             None => self.put_alone(key, object).await?,
         }
-        self.rotten.lock().unwrap().remove(&key);
-        self.tidy.lock().unwrap().remove(&key.job);
+        self.corrupt.lock().unwrap().remove(&key);
+        self.collected.lock().unwrap().remove(&key.job);
         Ok(())
     }
 
@@ -144,10 +145,11 @@ impl Volume {
     }
 
     pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
-        // A copy that failed once proves itself before it is sent, so that no reader trips over it twice.
-        if self.is_rotten(key) {
+        // A copy that failed once is checked in full before it is sent, so that no reader fails halfway through it
+        // again.
+        if self.is_corrupt(key) {
             self.open(key).await?.drain().await?;
-            self.rotten.lock().unwrap().remove(&key);
+            self.corrupt.lock().unwrap().remove(&key);
         }
         self.open(key).await
     }
@@ -158,12 +160,12 @@ impl Volume {
             None => Ok(None),
         };
         let object = match packed {
-            Ok(Some(read)) => Object::from_chunk(read.inspect_err(|error| self.distrust(key, error))?),
+            Ok(Some(read)) => Object::from_chunk(read.inspect_err(|error| self.mark_corrupt(key, error))?),
             Ok(None) => self.open_alone(key).await?,
             Err(unopened) => self.open_alone(key).await.map_err(|error| error.worse(unopened))?,
         };
         let (volume, bytes) = (self.clone(), object.bytes);
-        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.distrust(key, error));
+        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.mark_corrupt(key, error));
         Ok(Object { bytes, chunks: chunks.boxed() })
     }
 
@@ -195,15 +197,15 @@ impl Volume {
         }
     }
 
-    pub fn distrust(&self, key: Key, cause: &dyn std::error::Error) {
-        if self.rotten.lock().unwrap().insert(key) {
+    pub fn mark_corrupt(&self, key: Key, cause: &dyn std::error::Error) {
+        if self.corrupt.lock().unwrap().insert(key) {
             tracing::warn!(%key, %cause, "a stored copy is bad");
-            self.damage.report();
+            self.repair_trigger.report();
         }
     }
 
-    pub fn is_rotten(&self, key: Key) -> bool {
-        self.rotten.lock().unwrap().contains(&key)
+    pub fn is_corrupt(&self, key: Key) -> bool {
+        self.corrupt.lock().unwrap().contains(&key)
     }
 
     pub fn file(&self, key: Key) -> Option<PathBuf> {
@@ -223,11 +225,11 @@ impl Volume {
         Ok(names)
     }
 
-    /// Like [`names`](Self::names), without the copies that are known to be rotten.
+    /// Like [`names`](Self::names), without the copies that are known to be corrupt.
     pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         let mut names = self.names(job, kind).await?;
-        let rotten = self.rotten.lock().unwrap();
-        names.retain(|name| !rotten.contains(&kind.key(job, name.hash)));
+        let corrupt = self.corrupt.lock().unwrap();
+        names.retain(|name| !corrupt.contains(&kind.key(job, name.hash)));
         Ok(names)
     }
 
@@ -240,25 +242,25 @@ impl Volume {
         Ok(names.try_collect().await?)
     }
 
-    /// Deletes the job's objects but for those that `keep` picks, and notes it as tidy.
+    /// Deletes the job's objects, except those that `keep` picks, and marks the job as collected.
     pub async fn prune(&self, job: JobId, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
-        // First, so that a write which the listing misses undoes it.
-        self.tidy.lock().unwrap().insert(job);
+        // Marked before the listing, so that a write which the listing misses removes the mark again.
+        self.collected.lock().unwrap().insert(job);
         for kind in Kind::ALL {
             if let Err(error) = self.prune_kind(job, kind, &keep).await {
-                self.tidy.lock().unwrap().remove(&job);
+                self.collected.lock().unwrap().remove(&job);
                 return Err(error);
             }
             self.synced.lock().unwrap().remove(&(job, kind));
         }
-        self.rotten.lock().unwrap().retain(|&key| key.job != job || keep(key));
+        self.corrupt.lock().unwrap().retain(|&key| key.job != job || keep(key));
         Ok(())
     }
 
     /// Deletes all that is here of a job, even a pack that is too damaged to be listed.
     pub async fn erase(&self, job: JobId) -> Result<(), Error> {
         self.prune(job, |_| false).await?;
-        self.tidy.lock().unwrap().remove(&job);
+        self.collected.lock().unwrap().remove(&job);
         let Some(folder) = self.dir.as_ref().map(|dir| dir.join(job.to_string())) else { return Ok(()) };
         match tokio::task::spawn_blocking(|| fs::remove_dir_all(folder)).await.map_err(io::Error::other)? {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
@@ -284,7 +286,7 @@ impl Volume {
         Ok(())
     }
 
-    pub fn is_tidy(&self, job: JobId) -> bool {
-        self.tidy.lock().unwrap().contains(&job)
+    pub fn is_collected(&self, job: JobId) -> bool {
+        self.collected.lock().unwrap().contains(&job)
     }
 }

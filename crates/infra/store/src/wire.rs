@@ -27,7 +27,7 @@ const MESSAGE_BYTES_MAX: u32 = 256 << 20;
 const BULK_BYTES_MIN: u64 = 256 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum StoreRequest {
     /// `behind`: the receiver missed a write, and should look for what it lacks.
     /// `started`: the sender's id, until the receiver has answered a ping since the sender started.
     Ping {
@@ -48,7 +48,7 @@ pub(crate) enum Request {
     Names(JobId, Kind),
 }
 
-impl Request {
+impl StoreRequest {
     /// The size of what is asked for is not known yet, but parts are the only large objects that are often read.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Put { bytes: BULK_BYTES_MIN.., .. } | Self::Get(Key { kind: Kind::Input, .. }))
@@ -56,7 +56,7 @@ impl Request {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Reply {
+pub(crate) enum StoreReply {
     Done,
     /// The answer to a ping: how long the notary's disk now takes to sync a block.
     Pong {
@@ -132,7 +132,7 @@ pub(crate) fn receive_object(
     Object { bytes, chunks: chunks.boxed() }.verified(key)
 }
 
-impl Reply {
+impl StoreReply {
     /// The error in a reply that was not the expected one.
     pub fn into_error(self) -> Error {
         match self {
@@ -150,8 +150,8 @@ mod tests {
     fn the_stores_requests_keep_their_released_format() {
         use assay_schema::{Schema, VersionedBy};
         Schema::default()
-            .with::<Request>("request")
-            .with::<Reply>("reply")
+            .with::<StoreRequest>("request")
+            .with::<StoreReply>("reply")
             .check("store", VersionedBy::Format);
     }
 }

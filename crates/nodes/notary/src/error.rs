@@ -68,7 +68,8 @@ impl From<Error> for io::Error {
         let kind = match &error {
             Error::Attempt(error) => error.kind,
             Error::Invalid(_) => FailureKind::Program,
-            Error::Lost(_) | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Rotten(_)) => {
+            Error::Lost(_)
+            | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
                 FailureKind::InputsLost
             }
             Error::Store(_) | Error::Phase { .. } | Error::Refused(_) | Error::Local(_) => {

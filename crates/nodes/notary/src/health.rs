@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
 use assay_protocol::{Ask, Reply, Trouble};
-use assay_store::Unfit;
+use assay_store::Withdrawal;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,8 +19,8 @@ impl Notary {
     /// A notary that is still catching up serves all the same, from the others' copies. It is "not ready" so that
     /// an operator who waits for it does not take away the disk that it is copying from.
     pub fn health(&self) -> Health {
-        let (share, unfit) = (self.store.health(), self.store.unfit());
-        let not_ready = match &unfit {
+        let (share, withdrawal) = (self.store.health(), self.store.withdrawal());
+        let not_ready = match &withdrawal {
             Some(why) => Some(why.to_string()),
             None if !self.has_session.load(Relaxed) => {
                 Some("it has no session with a coordinator".to_owned())
@@ -28,7 +28,7 @@ impl Notary {
             None => (!share.is_caught_up()).then(|| catching_up(&share)),
         };
         let store = StoreHealth {
-            all_copies: share.is_complete() && unfit.is_none(),
+            all_copies: share.is_complete() && withdrawal.is_none(),
             missing_objects: share.missing_objects,
             missing_bytes: share.missing_bytes,
             lost_jobs: share.lost.len() as u64,
@@ -59,9 +59,9 @@ impl Notary {
     }
 
     /// Waits until the work that this notary is given would be better left to the others.
-    pub async fn until_in_the_way(&self) -> Unfit {
+    pub async fn until_in_the_way(&self) -> Withdrawal {
         loop {
-            let why = self.store.until_unfit(|_| true).await;
+            let why = self.store.until_withdrawn(|_| true).await;
             if self.is_in_the_way(&why).await {
                 return why;
             }
@@ -71,7 +71,7 @@ impl Notary {
 
     /// Waits until that is no longer so.
     pub async fn until_useful(&self) {
-        while let Some(why) = self.store.unfit()
+        while let Some(why) = self.store.withdrawal()
             && self.is_in_the_way(&why).await
         {
             sleep(RECONSIDER_EVERY).await;
@@ -80,8 +80,8 @@ impl Notary {
 
     /// A notary that reaches no other may be cut off, or may be the last one alive. The coordinators know which. The
     /// last one keeps its session: it still serves what it holds, and its failures tell users what their jobs wait for.
-    async fn is_in_the_way(&self, why: &Unfit) -> bool {
-        if *why != Unfit::CutOff {
+    async fn is_in_the_way(&self, why: &Withdrawal) -> bool {
+        if *why != Withdrawal::CutOff {
             return true;
         }
         let Ok(Ok(Reply::NotariesOnline(online))) =
@@ -94,7 +94,7 @@ impl Notary {
     }
 }
 
-fn catching_up(share: &assay_store::Health) -> String {
+fn catching_up(share: &assay_store::ShareHealth) -> String {
     let progress = match share.missing_objects {
         0 => "checking which copies it lacks".to_owned(),
         objects => {

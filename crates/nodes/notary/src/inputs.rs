@@ -37,7 +37,7 @@ impl Notary {
         if let Err(cause) = &verified
             && Mismatch::caused(cause)
         {
-            self.store.distrust(key, cause);
+            self.store.mark_corrupt(key, cause);
         }
         verified.ok().map(Piece::sent_unchecked)
     }

@@ -6,7 +6,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline};
 use assay_program::Program;
 use assay_protocol::{Ask, JobState, Reply};
-use assay_store::{Kind, Needed, Needs};
+use assay_store::{Kind, LedgerQueries, Needed};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::{error::Elapsed, timeout};
 
@@ -95,10 +95,10 @@ impl Notary {
     }
 
     /// Makes an error of a failure to read something that the ledger relies on. The store calls an object missing or
-    /// rotten only when every notary has answered, so either means that it is lost.
+    /// corrupt only when every notary has answered, so either means that it is lost.
     pub fn lost_or(&self, error: assay_store::Error) -> Error {
         match error {
-            assay_store::Error::Missing(key) | assay_store::Error::Rotten(key) => {
+            assay_store::Error::Missing(key) | assay_store::Error::Corrupt(key) => {
                 self.store.survey_soon();
                 Error::Lost(key)
             }
@@ -118,7 +118,7 @@ impl Notary {
     }
 }
 
-impl Needs for Notary {
+impl LedgerQueries for Notary {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
             let needed = match self.job_state(job).await.map_err(unanswered)? {

@@ -50,7 +50,7 @@ impl Node {
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
         services.spawn(links::serve(&endpoint, roster, store.clone()));
-        services.spawn(store.clone().watch_fitness(&config.dir).with_context(unusable)?);
+        services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
         let answering = store.clone();

@@ -71,6 +71,6 @@ impl NotaryService for Notary {
     /// This is only a hint to the store, which asks the ledger before it deletes anything.
     fn forget(&self, job: JobId) {
         self.caches.evict(job);
-        self.store.a_job_ended();
+        self.store.collect_garbage_soon();
     }
 }

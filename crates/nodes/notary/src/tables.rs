@@ -17,7 +17,7 @@ impl Notary {
         let load = async {
             let key = Kind::Table.key(job, root.0);
             let table = PieceTable::decode(&self.store.load(key).await?);
-            Ok(Arc::new(table.ok_or(assay_store::Error::Rotten(key))?))
+            Ok(Arc::new(table.ok_or(assay_store::Error::Corrupt(key))?))
         };
         self.caches.tables.get(job, root, load).await
     }

@@ -150,7 +150,7 @@ impl Notary {
                 other => other.into(),
             })?;
             let tallies = keys.decrypt(Subject::Implied(task), &stored);
-            Ok(tallies.ok_or(assay_store::Error::Rotten(key))?.into())
+            Ok(tallies.ok_or(assay_store::Error::Corrupt(key))?.into())
         };
         self.caches.tallies.get(keys.job, (keys.round, Implier::Task(task)), load).await
     }

@@ -13,7 +13,7 @@ use std::{
 
 use assay_commitment::{Hash, NodeId, Piece, PieceRef};
 use assay_dataflow::JobId;
-use assay_store::{Dial, Duplex, Error, Key, Kind, Needed, Needs, Store};
+use assay_store::{Dial, Duplex, Error, Key, Kind, LedgerQueries, Needed, Store};
 use futures::{FutureExt, future::BoxFuture};
 use tempfile::TempDir;
 use tokio::{
@@ -27,7 +27,7 @@ pub struct Cluster {
     dir: TempDir,
     pub ids: Vec<NodeId>,
     nodes: Vec<Option<Arc<Store>>>,
-    upkeep: BTreeMap<usize, JoinHandle<()>>,
+    maintenance: BTreeMap<usize, JoinHandle<()>>,
     pub world: Arc<World>,
 }
 
@@ -79,7 +79,7 @@ impl Dial for World {
     }
 }
 
-impl Needs for World {
+impl LedgerQueries for World {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
         let needed = if job == JOB { *self.needed.lock().unwrap() } else { Some(Needed::Everything) };
         async move { needed.ok_or(Error::Unavailable("no majority".into())) }.boxed()
@@ -101,7 +101,7 @@ impl Cluster {
     pub fn of(notaries: u8) -> Self {
         let ids: Vec<_> = (0..notaries).map(|at| NodeId::from_bytes([at; 32])).collect();
         let (dir, nodes) = (TempDir::new().unwrap(), vec![None; ids.len()]);
-        let mut cluster = Self { dir, ids, nodes, upkeep: BTreeMap::new(), world: Arc::default() };
+        let mut cluster = Self { dir, ids, nodes, maintenance: BTreeMap::new(), world: Arc::default() };
         cluster.ledger_says(Some(Needed::Everything));
         (0..notaries).for_each(|at| cluster.start(at.into()));
         cluster
@@ -115,12 +115,12 @@ impl Cluster {
 
     pub fn maintain(&mut self, at: usize) {
         let (store, world) = (self.nodes[at].clone().unwrap(), self.world.clone());
-        self.upkeep.insert(at, tokio::spawn(async move { store.maintain(&*world).await }));
+        self.maintenance.insert(at, tokio::spawn(async move { store.maintain(&*world).await }));
     }
 
     pub fn stop(&mut self, at: usize) {
         self.world.links.lock().unwrap().remove(&self.ids[at]);
-        self.upkeep.remove(&at).iter().for_each(JoinHandle::abort);
+        self.maintenance.remove(&at).iter().for_each(JoinHandle::abort);
         self.nodes[at] = None;
     }
 
@@ -212,7 +212,7 @@ impl Cluster {
         (0..self.ids.len()).filter(|&at| self.find(at, key).is_some()).collect()
     }
 
-    pub fn rot(&self, at: usize, key: Key) {
+    pub fn corrupt(&self, at: usize, key: Key) {
         let (path, start) = self.find(at, key).unwrap();
         let mut bytes = fs::read(&path).unwrap();
         bytes[start] ^= 1;
@@ -242,5 +242,5 @@ pub async fn until(holds: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came to pass");
+    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("the condition never became true");
 }

@@ -142,16 +142,16 @@ async fn one_stream_carries_part_after_part_but_none_after_a_failure() {
 }
 
 #[tokio::test]
-async fn a_rotten_copy_of_a_part_of_any_size_is_never_read_or_counted() {
+async fn a_corrupt_copy_of_a_part_of_any_size_is_never_read_or_counted() {
     let cluster = Cluster::of(3);
     for part in [100, 16 << 10, (16 << 10) + 1, (1 << 20) + 1, 3 << 20].map(|bytes| piece(1, bytes)) {
         let key = cluster.save_fully(Kind::Input, &part).await;
-        let [rotten, sound] = cluster.holders(key)[..] else { panic!("a part has two copies") };
+        let [corrupt, sound] = cluster.holders(key)[..] else { panic!("a part has two copies") };
         assert!(cluster.node(sound).is_saved(JOB, Kind::Input, part.name()).await);
-        cluster.rot(rotten, key);
-        assert_eq!(cluster.node(rotten).load(key).await.unwrap(), part.to_bytes().unwrap());
+        cluster.corrupt(corrupt, key);
+        assert_eq!(cluster.node(corrupt).load(key).await.unwrap(), part.to_bytes().unwrap());
         assert!(!cluster.node(sound).is_saved(JOB, Kind::Input, part.name()).await);
-        cluster.rot(sound, key);
-        assert!(cluster.node(rotten).load(key).await.is_err());
+        cluster.corrupt(sound, key);
+        assert!(cluster.node(corrupt).load(key).await.is_err());
     }
 }

@@ -147,29 +147,29 @@ async fn missing_is_said_only_when_every_notary_says_so() {
 }
 
 #[tokio::test]
-async fn rotten_copies_are_never_read_or_counted() {
+async fn corrupt_copies_are_never_read_or_counted() {
     let cluster = Cluster::of(3);
     for piece in [piece(1, 100), piece(2, 3 << 20)] {
         let key = cluster.save_fully(Kind::Result, &piece).await;
-        cluster.rot(0, key);
-        cluster.rot(1, key);
+        cluster.corrupt(0, key);
+        cluster.corrupt(1, key);
         assert_eq!(cluster.node(0).load(key).await.unwrap(), piece.to_bytes().unwrap());
         assert!(!cluster.node(2).is_saved(JOB, Kind::Result, piece.name()).await);
         let streamed: Vec<_> = cluster.node(1).read(key).await.unwrap().chunks.try_collect().await.unwrap();
         assert_eq!(streamed.concat(), piece.to_bytes().unwrap());
-        cluster.rot(2, key);
+        cluster.corrupt(2, key);
         assert!(cluster.node(0).load(key).await.is_err());
     }
 }
 
 #[tokio::test]
-async fn a_rotten_disk_is_mended_though_nobody_reads_from_it() {
+async fn a_corrupt_disk_is_repaired_though_nobody_reads_from_it() {
     let mut cluster = Cluster::of(3);
     let packed = cluster.save_fully(Kind::Result, &piece(1, 5000)).await;
     let alone = cluster.save_fully(Kind::Result, &piece(1, 50_000)).await;
     cluster.stop(1);
-    cluster.rot(1, packed);
-    cluster.rot(1, alone);
+    cluster.corrupt(1, packed);
+    cluster.corrupt(1, alone);
     cluster.start(1);
     cluster.maintain(1);
     until(|| cluster.holders(packed).len() == 3 && cluster.holders(alone).len() == 3).await;
@@ -204,11 +204,11 @@ async fn a_tally_cannot_be_passed_off_under_another_name() {
     cluster.node(0).save_tally(JOB, one.name, &ciphertext).await.unwrap();
     assert_eq!(cluster.node(0).load(one).await.unwrap(), &ciphertext[..]);
     fs::copy(cluster.path(0, one), cluster.path(0, other)).unwrap();
-    assert_eq!(cluster.node(0).load(other).await, Err(Error::Rotten(other)));
+    assert_eq!(cluster.node(0).load(other).await, Err(Error::Corrupt(other)));
 }
 
 #[tokio::test]
-async fn only_the_ledgers_word_deletes_and_repair_brings_no_garbage_back() {
+async fn only_the_ledger_can_cause_deletion_and_repair_brings_no_garbage_back() {
     collect_and_repair_objects_of(100).await;
     collect_and_repair_objects_of(20_000).await;
 }
@@ -271,7 +271,7 @@ async fn a_discarded_job_leaves_nothing_even_after_a_late_write() {
 }
 
 #[tokio::test]
-async fn a_write_that_fails_or_is_cut_off_leaves_no_litter() {
+async fn a_write_that_fails_or_is_cut_off_leaves_no_partial_file() {
     let mut cluster = Cluster::of(1);
     let (source, whole) = (cluster.dir(0).with_file_name("source"), piece(1, 30 << 20));
     fs::write(&source, &whole.to_bytes().unwrap()[..25 << 20]).unwrap();

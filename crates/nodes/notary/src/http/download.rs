@@ -94,7 +94,7 @@ async fn prepare(
 async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Error> {
     let error = match notary.store.read(Kind::Result.key(job, name.hash)).await {
         Ok(file) => return Ok(file),
-        Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Rotten(_))) => error,
+        Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_))) => error,
         Err(error) => return Err(error.into()),
     };
     notary.check_not_deleted(job).await?;

@@ -1,11 +1,11 @@
-//! Refusing clients while the notary is [unfit](Unfit), so that they go to another at once.
+//! Refusing clients while the notary is [withdrawn](Withdrawal), so that they go to another at once.
 //!
 //! Requests that are under way end too, as they would if the notary had died.
 
 use std::{io, sync::Arc};
 
 use assay_api::Cause;
-use assay_store::{Store, Unfit};
+use assay_store::{Store, Withdrawal};
 use axum::{
     body::{Body, HttpBody},
     extract::{Request, State},
@@ -16,23 +16,23 @@ use futures::{StreamExt, stream};
 
 /// Middleware for the routes that save.
 pub async fn refuse_saves(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
-    unless_unfit(store, |_| true, next.run(request)).await
+    unless_withdrawn(store, |_| true, next.run(request)).await
 }
 
 /// Middleware for the routes that read. The last notary standing must still hand out results.
 pub async fn refuse_reads(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
-    unless_unfit(store, |why| matches!(why, Unfit::Disk(_)), next.run(request)).await
+    unless_withdrawn(store, |why| matches!(why, Withdrawal::Disk(_)), next.run(request)).await
 }
 
-async fn unless_unfit(
+async fn unless_withdrawn(
     store: Arc<Store>,
-    matters: fn(&Unfit) -> bool,
+    matters: fn(&Withdrawal) -> bool,
     answer: impl Future<Output = Response>,
 ) -> Response {
-    let mut unfit = Box::pin(async move { store.until_unfit(matters).await });
+    let mut withdrawal = Box::pin(async move { store.until_withdrawn(matters).await });
     let response = tokio::select! {
         biased;
-        why = &mut unfit => return Cause::Unavailable.because(why).into_response(),
+        why = &mut withdrawal => return Cause::Unavailable.because(why).into_response(),
         response = answer => response,
     };
     if response.body().size_hint().exact().is_some() {
@@ -40,13 +40,13 @@ async fn unless_unfit(
     }
     response.map(|body| {
         Body::from_stream(stream::try_unfold(
-            (body.into_data_stream(), unfit),
-            async |(mut body, mut unfit)| {
+            (body.into_data_stream(), withdrawal),
+            async |(mut body, mut withdrawal)| {
                 let chunk = tokio::select! {
-                    why = &mut unfit => return Err(io::Error::other(why)),
+                    why = &mut withdrawal => return Err(io::Error::other(why)),
                     chunk = body.next() => chunk.transpose().map_err(io::Error::other)?,
                 };
-                Ok(chunk.map(|chunk| (chunk, (body, unfit))))
+                Ok(chunk.map(|chunk| (chunk, (body, withdrawal))))
             },
         ))
     })

@@ -1,8 +1,9 @@
-//! Whether this notary can do its work at all.
+//! Detecting that this notary cannot do its work, so that it withdraws from service.
 //!
-//! Everybody knows how to get past a dead notary. One that accepts work and then sits on it is far more costly: others
-//! wait for their longest timeouts, and it blames the workers whose bytes it cannot take in. So a notary watches its
-//! own disk and its own reach, and while either fails it withdraws, which looks like death to everybody else.
+//! Other nodes get past a dead notary quickly. One that accepts work and then hangs costs far more: others wait for
+//! their longest timeouts, and it blames the workers whose bytes it cannot take in. So each notary checks its own
+//! disk, and whether it reaches the other notaries. While either check fails it withdraws, and the others treat it
+//! as dead.
 
 use std::{
     fs::File,
@@ -20,26 +21,27 @@ use tokio::{
 use crate::Store;
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
-const JUDGE_EVERY: Duration = Duration::from_millis(250);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A disk that takes this long to sync one block is hung, provided that the other notaries' disks are quick.
 const HUNG_ALONE: Duration = Duration::from_secs(3);
-/// What counts as quick. If all disks stall together, the others' delays are above this by the time that ours
-/// reaches [`HUNG_ALONE`], although we learn of them a probe and a ping late.
+/// Another notary's disk counts as quick if it syncs within this time. It is well below [`HUNG_ALONE`] because we
+/// hear of the others' delays one probe and one ping late. If all disks stall together, none then counts as quick.
 const QUICK: Duration = Duration::from_secs(1);
 /// Beyond this it is hung, however the others fare.
 const HUNG: Duration = Duration::from_secs(15);
-/// A notary that has restarted misses one ping. This leaves time for the next.
+/// How long no other notary may answer before this one withdraws. A notary that restarts misses one ping, and this
+/// leaves time for the next.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// Why a notary has withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unfit {
+pub enum Withdrawal {
     /// It can neither save nor be relied on to read.
     #[error("withdrawn, because its disk {0}")]
     Disk(String),
     /// It cannot save, but can still serve what its own disk holds.
     #[error(
-        "withdrawn, because no other notary answers and so nothing can be saved: start one, or mend the network"
+        "withdrawn, because no other notary answers and so nothing can be saved: start one, or fix the network"
     )]
     CutOff,
 }
@@ -92,43 +94,43 @@ fn write_and_sync(file: &mut File) -> io::Result<()> {
 }
 
 impl Store {
-    /// Probes the disk that holds the notary's folder `dir`, and keeps [`unfit`](Self::unfit) up to date for as long as
+    /// Probes the disk that holds the notary's folder `dir`, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
     /// the future is polled.
-    pub fn watch_fitness(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
+    pub fn run_self_checks(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
         let file = File::options().write(true).create(true).truncate(false).open(dir.join("probe"))?;
         Ok(async move {
-            tokio::join!(self.disk.keep_probing(file), self.keep_judging());
+            tokio::join!(self.disk.keep_probing(file), self.keep_checking());
         })
     }
 
     /// Why this notary has withdrawn, if it has.
-    pub fn unfit(&self) -> Option<Unfit> {
-        self.unfit.borrow().clone()
+    pub fn withdrawal(&self) -> Option<Withdrawal> {
+        self.withdrawal.borrow().clone()
     }
 
     /// Waits until this notary is withdrawn for a reason that `matters` to the caller, which it may be already.
-    pub async fn until_unfit(&self, matters: impl Fn(&Unfit) -> bool) -> Unfit {
-        let mut unfit = self.unfit.subscribe();
-        let found = unfit.wait_for(|unfit| unfit.as_ref().is_some_and(&matters)).await;
+    pub async fn until_withdrawn(&self, matters: impl Fn(&Withdrawal) -> bool) -> Withdrawal {
+        let mut withdrawal = self.withdrawal.subscribe();
+        let found = withdrawal.wait_for(|withdrawal| withdrawal.as_ref().is_some_and(&matters)).await;
         found.expect("the store holds the sender").clone().expect("that is what was waited for")
     }
 
-    async fn keep_judging(&self) {
+    async fn keep_checking(&self) {
         let mut last_in_reach = Instant::now();
         loop {
-            sleep(JUDGE_EVERY).await;
+            sleep(CHECK_EVERY).await;
             // Pings are lost on a link that is merely full, so data that still arrives counts too.
             if 1 + self.peers.iter().filter(|peer| peer.shows_life()).count() >= self.quorum() {
                 last_in_reach = Instant::now();
             }
-            let cut_off = (last_in_reach.elapsed() > CUT_OFF_AFTER).then_some(Unfit::CutOff);
-            let unfit = self.disk_fault().map(Unfit::Disk).or(cut_off);
-            if unfit != self.unfit() {
-                if unfit.is_none() {
+            let cut_off = (last_in_reach.elapsed() > CUT_OFF_AFTER).then_some(Withdrawal::CutOff);
+            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off);
+            if withdrawal != self.withdrawal() {
+                if withdrawal.is_none() {
                     // Whatever was saved meanwhile was saved without us.
-                    self.volume.damage.report();
+                    self.volume.repair_trigger.report();
                 }
-                self.unfit.send_replace(unfit);
+                self.withdrawal.send_replace(withdrawal);
             }
         }
     }
@@ -140,7 +142,7 @@ impl Store {
         // Withdrawing helps only if others can do better. When every disk is slow, all should carry on slowly.
         let quick_peers =
             self.peers.iter().filter(|peer| peer.disk_delay().is_some_and(|delay| delay < QUICK));
-        let is_withdrawn = matches!(self.unfit(), Some(Unfit::Disk(_)));
+        let is_withdrawn = matches!(self.withdrawal(), Some(Withdrawal::Disk(_)));
         let limit = if is_withdrawn || quick_peers.count() >= self.quorum() { HUNG_ALONE } else { HUNG };
         (self.disk.waited() > limit).then(|| "does not answer".to_owned())
     }
