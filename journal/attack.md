@@ -59,20 +59,20 @@ These were staged in the simulator or against the ledger alone, and not on real 
 | Complain of honest holders from two accounts. | By reading: 16 restorations a minute. | This stayed open until the rule for slowness, which does not believe so few readers. | `two_readers_cannot_have_honest_outputs_copied_by_saying_that_they_lack_them` |
 | Stall four restorations whose holders have been forgiven. | They used up the stage's allowance of rivals, so a fifth staller was never late. | † Such a restoration ended when it was late. | `stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges` |
 | Stay silent as an auditor. These were the slowest recoveries in [the fault test](torture.md). | One cost a task of milliseconds 40 s, and a second 80. | † Once most had answered, the rest got 10 s and four times the expected time. | `an_auditor_whose_peers_have_answered_is_not_waited_for_long` |
-| Three ways to stall or steer a spot check, of which two were staged. | See [spot-checks.md](spot-checks.md#what-an-independent-attack-did-to-it). | The same page has the mends. | `a_mapper_whose_spot_check_comes_by_the_drop_is_made_anew_once_the_others_have_passed` |
+| Three ways to stall or steer a spot check, of which two were staged. | See [spot-checks.md](spot-checks.md#what-an-independent-attack-did-to-it). | The same page has the mends. | `a_mapper_that_slows_its_spot_check_is_made_anew_once_the_others_have_passed` |
 
 ### Sending slowly
 
 | Attack | What it cost | The mend | The test |
 |---|---|---|---|
-| Commit a table 1,000 times too large, and serve it just too fast to be complained of. | A notary's timeout grew with the claimed size: 1 TB bought 2.5 years. | † Sizes counted up to 4 shares of the job's input, or 64 MiB. Once half a stage was read, the timeout followed those reads. | `claiming_a_huge_output_buys_no_patience`, `a_table_that_comes_by_the_drop_is_made_anew_once_the_others_are_sealed` |
+| Commit a table 1,000 times too large, and serve it just too fast to be complained of. | A notary's timeout grew with the claimed size: 1 TB bought 2.5 years. | † Sizes counted up to 4 shares of the job's input, or 64 MiB. Once half a stage was read, the timeout followed those reads. | `claiming_a_huge_output_buys_no_extra_time`, `a_table_that_is_sent_very_slowly_is_made_anew_once_the_others_are_sealed` |
 | Pad most of a mapper's pieces, so that the median is padded too. | With few reducers, a spot check often read none of them. This was shown in the draw alone. | The measure became the pieces that were drawn. Each piece now has [a proven limit](output-limits.md). | `an_output_that_is_too_long_is_refused_without_being_fetched` |
 | Drip to a reader that has over eight slow transfers, or a third holder that it never asked. | The reader neither hedged nor complained. | † After two minutes it asked the next holder regardless, and complained when none was left. | `no_holders_can_keep_a_reader_from_an_honest_one` |
 | Withhold, and change address every second. | That wiped the readers' record of its failures, so nobody complained. On real processes the job stalled for good. | † Failures outlasted a move. | `a_failing_holder_is_retried_ever_more_rarely_however_often_it_is_listed_anew` |
 | Two holders take turns to send a little and hang up, or five to be listed. By reading, one account with two keys can be both. | One always looked hopeful, so no reader complained, and across a shuffle nothing else helped. This was shown in the reader's plan, and not on real processes. | † Tries were counted for each piece. | `holders_that_take_turns_to_be_listed_get_one_try_each` |
 | Drip to a notary that is regenerating an output. | Its run ended whenever the slow holder was forgiven, after three hours at most. Simulated, a run that was stretched beyond that **never ended**. | † The run went on, as a worker's did, and its own inputs stayed wanted. | `a_notary_goes_on_making_an_output_anew_though_its_holder_is_forgiven` |
-| Claim an output again after being struck off for dripping. | Simulated: the whole wait, three more times. | † No new claim was believed once a notary had failed at the task. | `a_dripper_that_was_struck_off_cannot_claim_its_table_again` |
-| Pass a table from dripper to dripper. | A notary's wait doubled with each. Simulated: seven waits for three drippers. | † Only the guess from its peers' times doubled, since a poorer line would be complained of. The next row's rule then replaced that. | `drippers_that_pass_a_table_on_get_no_longer_for_it` |
+| Claim an output again after being struck off for dripping. | Simulated: the whole wait, three more times. | † No new claim was believed once a notary had failed at the task. | `a_slow_sender_that_was_replaced_cannot_claim_its_table_again` |
+| Pass a table from dripper to dripper. | A notary's wait doubled with each. Simulated: seven waits for three drippers. | † Only the guess from its peers' times doubled, since a poorer line would be complained of. The next row's rule then replaced that. | `slow_senders_that_pass_a_table_on_get_no_longer_for_it` |
 | Have a wait of hours multiplied by factors that were meant for seconds. | Simulated: [up to 50 hours](#waits-of-hours) for a job. | † All factors together added at most an hour to a wait. | `an_auditors_wait_of_hours_is_not_multiplied`, `a_notarys_wait_of_hours_is_not_multiplied` |
 
 The withholder that moved was one of two stalls that were staged on real processes. After the mends their jobs, which had been stuck after 420 s, finalized in 4 s and 1 s.
@@ -260,7 +260,7 @@ Every figure in this section is **simulated**, and is of the scheduler and reade
 |---|---|
 | Three workers misuse their sessions, up to ten times a second each: they rejoin, replay tickets, claim and drop outputs, and complain of everybody (`no_misuse_of_sessions_keeps_a_job_from_finalizing`). | All 3,000 seeds finalized rightly, and 200 ran with the tests. With the limit on claims taken out, seed 123 was the first to stall. |
 | Up to 13 colluders each keep a random set of *steady* habits, since random misuse had never kept anything up for long enough. | The scheduler stalled on 321 seeds before we stopped the search. With the mends all 40,000 finalized, the slowest in 5.7 hours. Drippers were left out, as 14 of 3,000 seeds stalled with them in. |
-| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`habits.rs`](../crates/testing/sim/tests/habits.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
+| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`periodic_misuse.rs`](../crates/testing/sim/tests/periodic_misuse.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
 | The real reader's plan, with up to four holders that each have their own rate and their own moment to hang up. | In 20,000 cases the piece came, or a complaint went, within three tries a holder. Under 128 B/s a transfer failed, under 20 kB/s it was complained of after two minutes, and above that it ended. |
 
 Honest runs got no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before the mends for drippers, and 1.59, 1.69 and 1.66 after. The reader changed between the two as well.

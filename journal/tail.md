@@ -11,7 +11,7 @@
 `T` is a job's time with no checks, liars or churn. A *dial* is the opening of a connection. [measuring.md](../docs/measuring.md) describes the benchmarks.
 
 ## The problem
-Sealed, `home` took 48 to 50 s against 33 unchecked, and its worst run was over the aim of 1.5. We had [put that down to dials](crew.md).
+Sealed, `home` took 48 to 50 s against 33 unchecked, and its worst run was over the aim of 1.5. We had [put that down to dials](shuffle-group.md).
 A capture of every packet says that this was half of the story.
 
 | Of what workers sent in an unchecked run | MB |

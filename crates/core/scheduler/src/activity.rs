@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Forecast, Outage,
-    forecast::Workload,
-    state::{JobState, Pool, StageState, State},
+    forecast::ResourceNeeds,
+    state::{JobState, SlotPool, StageState, State},
 };
 
 /// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
@@ -24,7 +24,7 @@ pub fn task_range(index: u32, tasks: u32) -> u32 {
 
 /// The fleet, and what each running job is doing on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Activity {
+pub struct FleetActivity {
     /// Workers that take work.
     pub workers: u32,
     /// Their cores, by their own word.
@@ -73,10 +73,11 @@ pub struct StageActivity {
     pub running_ranges: u128,
 }
 
-impl Activity {
+impl FleetActivity {
     pub(crate) fn of(state: &State) -> Self {
         let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
-        let mut activity = Self { accounts: state.fleet.answering().len() as u32, jobs, ..Self::default() };
+        let mut activity =
+            Self { accounts: state.fleet.eligible_accounts().len() as u32, jobs, ..Self::default() };
         for runner in state.fleet.iter() {
             if runner.is_notary() && runner.away_until.is_none() {
                 activity.notary_builds.insert(runner.id(), runner.build.clone());
@@ -108,7 +109,7 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
     let (now, mut cores) = (state.now, None);
     for job in ledger.running_jobs() {
         if state.jobs.get(&job.id).is_some_and(|soft| soft.forecaster.is_due(now)) {
-            let workload = Workload::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
+            let workload = ResourceNeeds::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
             state.job_mut(job.id).forecaster.observe(now, workload);
         }
     }
@@ -121,7 +122,7 @@ fn working_cores(state: &State) -> u64 {
 
 impl JobActivity {
     fn of(state: &State, id: JobId, job: &JobState) -> Self {
-        let [narrow, gather, notary] = job.queues.each_ref().map(|queue| queue.len() as u32);
+        let [narrow, wide, notary] = job.queues.each_ref().map(|queue| queue.len() as u32);
         let stage = |stage: &StageState| StageActivity {
             running: stage.running,
             speculated: stage.speculated,
@@ -129,10 +130,10 @@ impl JobActivity {
             running_ranges: 0,
         };
         Self {
-            queued_for_workers: narrow + gather,
+            queued_for_workers: narrow + wide,
             queued_for_notaries: notary,
-            able_workers: state.fleet.ranked(id, Pool::Narrow).len() as u32,
-            able_notaries: state.fleet.ranked(id, Pool::Notary).len() as u32,
+            able_workers: state.fleet.ranked(id, SlotPool::Narrow).len() as u32,
+            able_notaries: state.fleet.ranked(id, SlotPool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
             forecast: job.forecaster.latest(),

@@ -14,8 +14,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::workload::Workload;
-use self::workload::{Item, Resource};
+pub(crate) use self::workload::ResourceNeeds;
+use self::workload::{Resource, ResourceItem};
 
 /// How often a job is measured.
 const PERIOD: Duration = Duration::from_millis(250);
@@ -44,14 +44,14 @@ pub(crate) struct Forecaster {
     began: Option<Duration>,
     next_due: Duration,
     /// Earlier measurements, the oldest first. Rates are measured from that one.
-    history: VecDeque<(Duration, Workload)>,
+    history: VecDeque<(Duration, ResourceNeeds)>,
     /// The highest rate seen on each resource. It is all that is known about the notaries' links.
     peak_rates: [f64; Resource::ALL.len()],
     latest: Option<Forecast>,
 }
 
 /// A job's use of one resource. Times are at its full capacity.
-struct Usage {
+struct ResourceUsage {
     resource: Resource,
     done_s: f64,
     left_s: f64,
@@ -69,7 +69,7 @@ impl Forecaster {
     }
 
     /// Takes in the job's state at `now`, and renews the forecast.
-    pub fn observe(&mut self, now: Duration, workload: Workload) {
+    pub fn observe(&mut self, now: Duration, workload: ResourceNeeds) {
         let age = now - *self.began.get_or_insert(now);
         let window = (age / 2).clamp(WINDOW_MIN, WINDOW_MAX);
         while self.history.get(1).is_some_and(|(at, _)| *at + window <= now) {
@@ -88,10 +88,15 @@ impl Forecaster {
     }
 
     /// `None` if the resource's capacity is not known yet.
-    fn usage(&mut self, resource: Resource, now: Duration, workload: &Workload) -> Option<Usage> {
+    fn usage(
+        &mut self,
+        resource: Resource,
+        now: Duration,
+        workload: &ResourceNeeds,
+    ) -> Option<ResourceUsage> {
         let items = workload.items(resource);
         // Earlier progress is valued at today's sizes, so that a better estimate of a size is not taken for progress.
-        let done = |then: &[Item]| -> f64 {
+        let done = |then: &[ResourceItem]| -> f64 {
             items.iter().zip(then).map(|(now, then)| now.size * then.share_done).sum()
         };
         let earlier = self.history.front().filter(|(at, _)| *at + WINDOW_MIN <= now);
@@ -101,7 +106,7 @@ impl Forecaster {
         *peak_rate = peak_rate.max(rate);
         let (capacity, total) =
             (peak_rate.max(workload.capacity(resource)), items.iter().map(|it| it.size).sum::<f64>());
-        (capacity > 0.0).then(|| Usage {
+        (capacity > 0.0).then(|| ResourceUsage {
             resource,
             done_s: done(items) / capacity,
             left_s: (total - done(items)) / capacity,
@@ -110,13 +115,13 @@ impl Forecaster {
     }
 }
 
-fn work_done_percent(usages: &[Usage]) -> u8 {
+fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
     let (done_s, left_s) =
         usages.iter().fold((0.0, 0.0), |(done, left), it| (done + it.done_s, left + it.left_s));
     if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
 }
 
-fn eta_s(usages: &[Usage], workload: &Workload) -> Option<u64> {
+fn eta_s(usages: &[ResourceUsage], workload: &ResourceNeeds) -> Option<u64> {
     let bottleneck = usages.iter().max_by(|one, other| one.left_s.total_cmp(&other.left_s))?;
     let utilization = usages.iter().map(|usage| usage.utilization).fold(0.0, f64::max);
     // A fleet cannot keep all its uplinks busy to the end: the last task's bytes travel over one line at a time.
@@ -133,7 +138,7 @@ mod tests {
     fn forecast_after(seconds: u64, sent: impl Fn(f64) -> f64) -> Forecast {
         let mut forecaster = Forecaster::default();
         for second in 0..=seconds {
-            let mut workload = Workload::with_capacities([20.0, 0.0, 0.0]);
+            let mut workload = ResourceNeeds::with_capacities([20.0, 0.0, 0.0]);
             workload.add(Resource::WorkerUplinks, 1000.0, sent(second as f64) / 1000.0);
             forecaster.observe(Duration::from_secs(second), workload);
             assert!(forecaster.history.len() <= 2 * SAMPLES_PER_WINDOW as usize);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// Something that happened. Every signature in it has been checked, and the ledger passed with it is at least as new.
 #[derive(Debug)]
-pub enum Event {
+pub enum SchedulerEvent {
     /// An admitted runner has a session.
     Present {
         /// Who it is.
@@ -40,7 +40,7 @@ pub enum Event {
     /// The fate of an [`Effect::Propose`].
     Decided {
         /// Which proposal.
-        proposal: Proposal,
+        proposal: ProposalId,
         /// `None` if it is unknown whether the command was logged.
         outcome: Option<Outcome>,
     },
@@ -74,10 +74,10 @@ pub enum Effect {
         /// The message.
         message: ToRunner,
     },
-    /// Append the command to the log, in this order, and report back with [`Event::Decided`].
+    /// Append the command to the log, in this order, and report back with [`SchedulerEvent::Decided`].
     Propose {
         /// What to name in that event.
-        proposal: Proposal,
+        proposal: ProposalId,
         /// What to log.
         command: Command,
     },
@@ -85,7 +85,7 @@ pub enum Effect {
 
 /// What a proposed command was for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Proposal {
+pub enum ProposalId {
     /// An attempt's answer or finding.
     Outcome(AttemptId),
     /// The draw of a task's auditors.
@@ -97,7 +97,7 @@ pub enum Proposal {
 }
 
 /// What a new leader starts from, besides the ledger.
-pub struct Start {
+pub struct TermStart {
     /// The leader's term. It keeps attempts' names apart from those of other leaders.
     pub term: u64,
     /// Secret and fresh: whoever knows it knows the draws.

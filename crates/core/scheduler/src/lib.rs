@@ -31,10 +31,10 @@ mod step;
 
 use std::time::Duration;
 
-pub use activity::{Activity, JobActivity, StageActivity, TASK_RANGES, task_range};
+pub use activity::{FleetActivity, JobActivity, StageActivity, TASK_RANGES, task_range};
 use assay_ledger::Ledger;
 pub use forecast::Forecast;
-pub use interface::{Effect, Event, Outage, Proposal, Start};
+pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
 use rand::{SeedableRng, rngs::StdRng};
 use state::State;
 
@@ -46,7 +46,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// A scheduler that knows the ledger's running jobs, and no runner yet.
-    pub fn new(start: Start, ledger: &Ledger) -> Self {
+    pub fn new(start: TermStart, ledger: &Ledger) -> Self {
         let mut state = State::new(&start, ledger);
         ledger.running_jobs().for_each(|job| state.open_job(job));
         Self { state, rng: StdRng::from_seed(start.seed) }
@@ -58,7 +58,7 @@ impl Scheduler {
     }
 
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
-    pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: Event) {
+    pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;
         events::handle(&mut self.state, &mut self.rng, ledger, event);
     }
@@ -72,7 +72,7 @@ impl Scheduler {
     }
 
     /// Figures for people to watch. It visits every runner, so ask a few times a second rather than at each step.
-    pub fn activity(&self) -> Activity {
-        Activity::of(&self.state)
+    pub fn activity(&self) -> FleetActivity {
+        FleetActivity::of(&self.state)
     }
 }

@@ -86,9 +86,9 @@ pub const WORKERS_OVER_MEDIAN: usize = 2;
 pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
 /// How far past its usual load a runner may be taken: because it has the connections, because others wait for the
 /// task, or because it holds the task's input and sending that elsewhere would take longer than running it.
-pub const STRETCH_FOR_GROUP: u32 = 4;
-pub const STRETCH_FOR_REPAIR: u32 = 8;
-pub const STRETCH_FOR_LOCALITY: u32 = 64;
+pub const OVERCOMMIT_FOR_GROUP: u32 = 4;
+pub const OVERCOMMIT_FOR_REPAIR: u32 = 8;
+pub const OVERCOMMIT_FOR_LOCALITY: u32 = 64;
 /// The least busy this many workers that have room are compared for a task, out of at most so many that are looked at.
 pub const CANDIDATES_MAX: usize = 64;
 pub const SCANNED_MAX: usize = 1024;
@@ -102,8 +102,8 @@ pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// This many pieces that are yet to be made take the room of one in that window.
 pub const UNMADE_PIECES_PER_PIECE: u64 = 6;
 /// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
-pub const RUNS_FROM_TASKS_PER_ACCOUNT: usize = 8;
-pub const RUNS_FROM_TASKS: usize = 4096;
+pub const BATCH_FROM_TASKS_PER_ACCOUNT: usize = 8;
+pub const BATCH_FROM_TASKS: usize = 4096;
 /// A worker with less than one part in this many of its disk free gives up its spare copies.
 pub const DISK_RESERVE_ONE_IN: u64 = 4;
 /// A piece this small costs less than the request for it, so reducers wait until they can ask for dozens at once.
@@ -194,6 +194,8 @@ const _: () = {
     // Fewer reducers than this could not take all that their holders can send.
     assert!((HOLDERS_PER_REDUCER as u64) < DOWNLINK_WIDTH);
     assert!(MAPPERS_AHEAD <= ATTEMPTS_PER_CORE && CANDIDATES_MAX <= SCANNED_MAX);
-    assert!(STRETCH_FOR_GROUP <= STRETCH_FOR_REPAIR && STRETCH_FOR_REPAIR <= STRETCH_FOR_LOCALITY);
+    assert!(
+        OVERCOMMIT_FOR_GROUP <= OVERCOMMIT_FOR_REPAIR && OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY
+    );
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };

@@ -22,18 +22,18 @@ use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_protocol::{AttemptId, Missing, ToRunner, Welcome};
 
 pub(crate) use self::{
-    attempt::{Attempt, Cost},
-    demand::{Credence, Demand, Reading},
-    fleet::{Fleet, Rank, Uplinks},
-    job::{JobState, Queued, StageState, StageSummary, TaskState, Turns},
+    attempt::{AttemptCost, AttemptState},
+    demand::{Credibility, Demand, ReadProgress},
+    fleet::{FleetState, FleetUplinks, RunnerRank},
+    job::{JobState, Queued, StageState, StageSummary, TaskState, UplinkSharing},
     meter::RateSample,
-    prefetch::{Lease, Prefetches},
+    prefetch::{PrefetchLease, Prefetches},
     read_order::is_ordered_read,
-    runner::{POOLS, Party, Pool, Runner, Uplink},
+    runner::{POOLS, Principal, RunnerState, SlotPool, UplinkEstimate},
     takeover::Takeover,
 };
 use crate::{
-    Effect, Proposal, Start,
+    Effect, ProposalId, TermStart,
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
 };
 
@@ -44,9 +44,9 @@ pub(crate) struct State {
     pub heartbeat: Duration,
     pub notary_failures_max: u8,
     pub takeover: Takeover,
-    pub fleet: Fleet,
+    pub fleet: FleetState,
     pub jobs: BTreeMap<JobId, JobState>,
-    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub attempts: BTreeMap<AttemptId, AttemptState>,
     pub last_attempt: AttemptId,
     pub prefetches: Prefetches,
     /// Tasks whose needs may have changed.
@@ -54,16 +54,16 @@ pub(crate) struct State {
     /// Tasks that wait for time to pass or a runner to come. Each tick makes them dirty again.
     pub parked: BTreeSet<(JobId, TaskId)>,
     /// Draws, ends of audits and failures on their way into the log.
-    pub proposed: BTreeSet<Proposal>,
+    pub proposed: BTreeSet<ProposalId>,
     /// Attempts that a runner brought with it, which may have missed updates of their sources.
-    pub uninformed: BTreeSet<AttemptId>,
+    pub lacking_sources: BTreeSet<AttemptId>,
     pub last_tick: Duration,
     pub next_tick: Duration,
     pub effects: Vec<Effect>,
 }
 
 impl State {
-    pub fn new(start: &Start, ledger: &Ledger) -> Self {
+    pub fn new(start: &TermStart, ledger: &Ledger) -> Self {
         let first_attempt = AttemptId(start.term << 40);
         Self {
             now: Duration::ZERO,
@@ -71,7 +71,7 @@ impl State {
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
             takeover: Takeover::new(ledger, first_attempt),
-            fleet: Fleet::default(),
+            fleet: FleetState::default(),
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,
@@ -79,7 +79,7 @@ impl State {
             dirty: BTreeSet::new(),
             parked: BTreeSet::new(),
             proposed: BTreeSet::new(),
-            uninformed: BTreeSet::new(),
+            lacking_sources: BTreeSet::new(),
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,
             effects: Vec::new(),
@@ -112,7 +112,7 @@ impl State {
     }
 
     /// Proposes a command, unless the same proposal is still on its way.
-    pub fn propose_once(&mut self, proposal: Proposal, command: Command) {
+    pub fn propose_once(&mut self, proposal: ProposalId, command: Command) {
         if self.proposed.insert(proposal) {
             self.effects.push(Effect::Propose { proposal, command });
         }
@@ -134,7 +134,7 @@ impl State {
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
         self.prefetches.forget_job(id);
-        self.proposed.remove(&Proposal::Fail(id));
+        self.proposed.remove(&ProposalId::Fail(id));
         // Any runner may have pieces of it, whether or not it holds an output.
         let everybody = self.fleet.forget_job(id);
         self.send(everybody, ToRunner::Forget(id));
@@ -180,20 +180,21 @@ impl State {
     }
 
     pub fn avoid(&mut self, job: JobId, task: TaskId, runner: NodeId) {
-        let party = self.fleet.get(runner).map(Runner::party);
+        let principal = self.fleet.get(runner).map(RunnerState::principal);
         let avoided = &mut self.task_mut(job, task).avoided;
         // Notaries are few, so all would soon be on the list, and the same one would be chosen each time.
         avoided.retain(|&other| {
-            Some(other) != party && !matches!((other, party), (Party::Notary(_), Some(Party::Notary(_))))
+            Some(other) != principal
+                && !matches!((other, principal), (Principal::Notary(_), Some(Principal::Notary(_))))
         });
-        avoided.extend(party);
+        avoided.extend(principal);
     }
 }
 
 /// Holders.
 impl State {
     /// The runners that hold the task's current output.
-    pub fn holders(&self, job: &Job, task: TaskId) -> impl Iterator<Item = &Runner> + Clone + use<'_> {
+    pub fn holders(&self, job: &Job, task: TaskId) -> impl Iterator<Item = &RunnerState> + Clone + use<'_> {
         let root = job.task(task).root();
         let holders = self.task(job.id, task).holders.iter();
         holders.filter(move |&&(_, held)| Some(held) == root).filter_map(|&(id, _)| self.fleet.get(id))
@@ -220,7 +221,7 @@ impl State {
 
 /// Attempts.
 impl State {
-    pub fn attempts_at(&self, job: JobId, task: TaskId) -> impl Iterator<Item = &Attempt> + Clone {
+    pub fn attempts_at(&self, job: JobId, task: TaskId) -> impl Iterator<Item = &AttemptState> + Clone {
         self.task(job, task).attempts.iter().map(|id| &self.attempts[id])
     }
 
@@ -229,7 +230,7 @@ impl State {
     }
 
     /// Records an attempt: a new one, or one that a runner brings from an earlier leader.
-    pub fn begin_attempt(&mut self, attempt: Attempt) {
+    pub fn begin_attempt(&mut self, attempt: AttemptState) {
         self.fleet.load(attempt.runner, attempt.pool, attempt.id, attempt.cost);
         self.job_mut(attempt.job).count_attempt(&attempt);
         self.attempts.insert(attempt.id, attempt);
@@ -247,7 +248,7 @@ impl State {
     /// Takes in what an attempt says that it still lacks.
     pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        let Attempt { job, reading: Some(reading), fetched, .. } = attempt else { return };
+        let AttemptState { job, reading: Some(reading), fetched, .. } = attempt else { return };
         if missing.count() == 0 {
             fetched.get_or_insert(self.now);
         }
@@ -256,7 +257,7 @@ impl State {
     }
 
     /// Stops counting on an attempt, and believing it. It may go on, and may still finish first.
-    pub fn write_off(&mut self, id: AttemptId) {
+    pub fn mark_late(&mut self, id: AttemptId) {
         let Some(mut attempt) = self.attempts.remove(&id) else { return };
         let job = self.job_mut(attempt.job);
         job.uncount_attempt(&attempt);

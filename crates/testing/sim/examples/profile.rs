@@ -7,7 +7,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use assay_sim::{
-    ATTACKS, Conduct,
+    ATTACKS, Behaviour,
     profile::{Costs, Liars, Profile},
 };
 use assay_tidewater::plan::Overrides;
@@ -26,7 +26,7 @@ struct Options {
     leg: Leg,
     /// What some of the workers do, in place of the profile's liars. They take several attacks in turn
     #[arg(long, value_delimiter = ',', value_parser = attacks())]
-    attack: Vec<Conduct>,
+    attack: Vec<Behaviour>,
     /// How many workers attack [default: 2%]
     #[arg(long)]
     attackers: Option<usize>,
@@ -91,9 +91,9 @@ enum Leg {
     Faulty,
 }
 
-fn attacks() -> impl TypedValueParser<Value = Conduct> {
-    let conduct = |name: String| ATTACKS.iter().find(|it| it.0 == name).expect("it is a possible value").1;
-    PossibleValuesParser::new(ATTACKS.map(|(name, _)| name)).map(conduct)
+fn attacks() -> impl TypedValueParser<Value = Behaviour> {
+    let behaviour = |name: String| ATTACKS.iter().find(|it| it.0 == name).expect("it is a possible value").1;
+    PossibleValuesParser::new(ATTACKS.map(|(name, _)| name)).map(behaviour)
 }
 
 impl Options {

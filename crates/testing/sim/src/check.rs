@@ -14,14 +14,14 @@ const TASKS_WATCHED_MAX: u64 = 200;
 
 #[derive(Default)]
 pub(crate) struct Checker {
-    seen: BTreeMap<JobId, Status>,
+    seen: BTreeMap<JobId, ObservedStatus>,
     /// For each listing: whether all its files are right, and whether all are stored.
     listings: BTreeMap<Hash, (bool, bool)>,
     convictions_seen: usize,
 }
 
 #[derive(Debug, PartialEq)]
-struct Status {
+struct ObservedStatus {
     phase: Phase,
     figures: [u64; 8],
     ending: Option<Ending>,
@@ -117,9 +117,9 @@ impl Sim {
     }
 }
 
-fn status(job: &Job) -> Status {
+fn status(job: &Job) -> ObservedStatus {
     let Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = job.progress;
     let figures =
         [tasks, committed, runs, audits, recomputed, regenerated, notary_runs, job.taints.len() as u64];
-    Status { phase: job.phase, figures, ending: job.ending.clone() }
+    ObservedStatus { phase: job.phase, figures, ending: job.ending.clone() }
 }

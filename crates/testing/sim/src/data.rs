@@ -12,25 +12,25 @@ use assay_protocol::INLINE_PIECES_MAX;
 use crate::JobModel;
 
 /// How a piece differs from the right one. 0 if it does not.
-pub(crate) type Flaw = u64;
+pub(crate) type PieceFlaw = u64;
 
 /// A flaw that makes its reader reject it.
-pub(crate) const MALFORMED: Flaw = u64::MAX;
+pub(crate) const MALFORMED: PieceFlaw = u64::MAX;
 
 /// A flaw of every piece of an output that is [`PADDING`] times its honest size. A notary refuses to read a longer one.
-pub(crate) const PADDED: Flaw = MALFORMED - 1;
+pub(crate) const PADDED: PieceFlaw = MALFORMED - 1;
 const PADDING: u64 = 9;
 
 /// A flaw that spells the right items in another way. It changes the root, and neither a tally nor a reader's output.
-pub(crate) const RESPELLED: Flaw = MALFORMED - 2;
+pub(crate) const RESPELLED: PieceFlaw = MALFORMED - 2;
 
 /// Whether a piece says something false.
-pub(crate) fn is_harmful(flaw: Flaw) -> bool {
+pub(crate) fn is_harmful(flaw: PieceFlaw) -> bool {
     flaw != 0 && flaw != RESPELLED
 }
 
 /// The wrong pieces of one output.
-pub(crate) type Flaws = BTreeMap<u32, Flaw>;
+pub(crate) type Flaws = BTreeMap<u32, PieceFlaw>;
 
 pub(crate) struct JobData {
     id: JobId,
@@ -47,7 +47,7 @@ impl JobData {
     }
 
     /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.
-    pub fn run(&self, task: TaskId, inputs: impl Iterator<Item = Flaw>) -> Option<Flaws> {
+    pub fn run(&self, task: TaskId, inputs: impl Iterator<Item = PieceFlaw>) -> Option<Flaws> {
         let mut flaws = Flaws::new();
         for (at, input) in inputs.enumerate().filter(|&(_, flaw)| is_harmful(flaw)) {
             if input == MALFORMED {
@@ -80,7 +80,7 @@ impl JobData {
         (root, table)
     }
 
-    pub fn flaw(&self, root: Root, piece: u32) -> Flaw {
+    pub fn flaw(&self, root: Root, piece: u32) -> PieceFlaw {
         self.wrong.get(&root).and_then(|flaws| flaws.get(&piece)).copied().unwrap_or(0)
     }
 

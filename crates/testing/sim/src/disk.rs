@@ -6,22 +6,22 @@ use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::Holding;
 
-use crate::reader::Name;
+use crate::reader::PieceName;
 
-type Key = (JobId, TaskId);
+type OutputKey = (JobId, TaskId);
 
 /// Outputs and the inputs of running attempts must fit. The inputs of ended attempts, and prefetched parts, stay only
 /// while there is room.
 #[derive(Default)]
-pub(crate) struct Disk {
-    outputs: BTreeMap<Key, (Root, u64)>,
-    kept_inputs: BTreeMap<Key, (Vec<Option<Name>>, u64)>,
+pub(crate) struct SimDisk {
+    outputs: BTreeMap<OutputKey, (Root, u64)>,
+    kept_inputs: BTreeMap<OutputKey, (Vec<Option<PieceName>>, u64)>,
     prefetched: BTreeMap<(JobId, u32), u64>,
     claimed_bytes: u64,
     kept_bytes: u64,
 }
 
-impl Disk {
+impl SimDisk {
     /// Makes room for this many bytes, and says whether it could.
     pub fn claim(&mut self, bytes: u64, limit: u64) -> bool {
         if self.claimed_bytes + bytes > limit {
@@ -44,13 +44,13 @@ impl Disk {
     }
 
     /// Holds an output in place of any other of its task. There must be room for it.
-    pub fn put(&mut self, key: Key, root: Root, bytes: u64, limit: u64) {
+    pub fn put(&mut self, key: OutputKey, root: Root, bytes: u64, limit: u64) {
         self.discard(key);
         assert!(self.claim(bytes, limit), "an output was made without room for it");
         self.outputs.insert(key, (root, bytes));
     }
 
-    pub fn output(&self, key: Key) -> Option<Root> {
+    pub fn output(&self, key: OutputKey) -> Option<Root> {
         self.outputs.get(&key).map(|&(root, _)| root)
     }
 
@@ -58,22 +58,22 @@ impl Disk {
         self.outputs.iter().map(|(&(job, task), &(root, _))| Holding { job, task, root }).collect()
     }
 
-    pub fn discard(&mut self, key: Key) {
+    pub fn discard(&mut self, key: OutputKey) {
         self.claimed_bytes -= self.outputs.remove(&key).map_or(0, |(_, bytes)| bytes);
     }
 
     /// Keeps the pieces that were fetched for a task. Their bytes must have just been released.
-    pub fn keep_inputs(&mut self, key: Key, pieces: Vec<Option<Name>>, bytes: u64) {
+    pub fn keep_inputs(&mut self, key: OutputKey, pieces: Vec<Option<PieceName>>, bytes: u64) {
         self.take_inputs(key);
         self.kept_inputs.insert(key, (pieces, bytes));
         self.kept_bytes += bytes;
     }
 
-    pub fn kept_inputs(&self, key: Key) -> Option<&[Option<Name>]> {
+    pub fn kept_inputs(&self, key: OutputKey) -> Option<&[Option<PieceName>]> {
         self.kept_inputs.get(&key).map(|(pieces, _)| pieces.as_slice())
     }
 
-    pub fn take_inputs(&mut self, key: Key) -> Option<(Vec<Option<Name>>, u64)> {
+    pub fn take_inputs(&mut self, key: OutputKey) -> Option<(Vec<Option<PieceName>>, u64)> {
         self.kept_inputs.remove(&key).inspect(|(_, bytes)| self.kept_bytes -= bytes)
     }
 

@@ -9,7 +9,9 @@ use assay_protocol::{
 };
 use rand::seq::index;
 
-use crate::{Conduct, NodeIndex, Sim, conduct::INFLATION, data::is_harmful, due::Due, node::Attempt};
+use crate::{
+    Behaviour, NodeIndex, Sim, behaviour::INFLATION, data::is_harmful, event::SimEvent, node::SimAttempt,
+};
 
 impl Sim {
     pub(crate) fn compute(&mut self, who: NodeIndex, id: AttemptId) {
@@ -26,13 +28,16 @@ impl Sim {
             if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };
         // Tasks share the cores, but none can use more than one.
         let shared = node.cpu.reserve(self.now, seconds / f64::from(node.machine.cores));
-        self.at(shared.max(self.now + Duration::from_secs_f64(seconds)), Due::Computed { who, attempt: id });
+        self.at(
+            shared.max(self.now + Duration::from_secs_f64(seconds)),
+            SimEvent::Computed { who, attempt: id },
+        );
     }
 
     pub(crate) fn on_computed(&mut self, who: NodeIndex, id: AttemptId) {
         let node = &mut self.nodes[who];
-        let Some(Attempt { assignment, .. }) = node.attempts.get(&id) else { return };
-        if node.conduct.stalls_at(assignment.task) {
+        let Some(SimAttempt { assignment, .. }) = node.attempts.get(&id) else { return };
+        if node.behaviour.stalls_at(assignment.task) {
             return;
         }
         if assignment.kind == AttemptKind::Prefetch {
@@ -45,7 +50,7 @@ impl Sim {
         let mut attempt = node.attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
         let report = match attempt.assignment.kind {
-            _ if self.nodes[who].conduct == Conduct::GivesUp => {
+            _ if self.nodes[who].behaviour == Behaviour::GivesUp => {
                 Report::GaveUp { attempt: id, error: FailureKind::DiskFull.because("disk full") }
             }
             _ if self.store_fault.is_some() && writes_to_store(&attempt.assignment) => {
@@ -59,7 +64,7 @@ impl Sim {
             AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
             AttemptKind::Prefetch => unreachable!("it has been finished above"),
             AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
-            AttemptKind::SpotCheck | AttemptKind::Seal if self.chokes_on(&attempt) => {
+            AttemptKind::SpotCheck | AttemptKind::Seal if self.crashes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
             }
             AttemptKind::SpotCheck => finding(self.spot_check(&attempt)),
@@ -94,10 +99,10 @@ impl Sim {
         self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
     }
 
-    fn run(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Answer {
+    fn run(&mut self, who: NodeIndex, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Answer {
         let Assignment { job, task, attempt, kind, replaces, .. } = *assignment;
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
-        let output = self.testify(who, assignment, truth);
+        let output = self.output_to_sign(who, assignment, truth);
         let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
         self.hold(who, assignment, root);
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
@@ -113,7 +118,7 @@ impl Sim {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
                 let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
-                let bytes = if matches!(node.conduct, Conduct::Drips | Conduct::Inflates) {
+                let bytes = if matches!(node.behaviour, Behaviour::InflatesSlowly | Behaviour::Inflates) {
                     bytes * INFLATION
                 } else {
                     bytes * data.padding(root)
@@ -126,7 +131,7 @@ impl Sim {
         Answer { commitment: node.sign(commitment), table }
     }
 
-    fn adjudicate(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+    fn adjudicate(&mut self, who: NodeIndex, attempt: &SimAttempt) -> Finding {
         let Assignment { task, diagnose, pipeline, .. } = &attempt.assignment;
         let can_blame = *diagnose && pipeline.is_sealed_against_input(task.stage);
         let blame = can_blame
@@ -134,21 +139,21 @@ impl Sim {
         Finding::Ran { answer: self.run(who, attempt).into(), blame, rejection: None }
     }
 
-    fn chokes_on(&self, Attempt { assignment, fetch, .. }: &Attempt) -> bool {
-        self.lies_choke_notaries && fetch.roots().any(|root| !self.jobs[&assignment.job].is_right(root))
+    fn crashes_on(&self, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> bool {
+        self.seals_crash_on_lies && fetch.roots().any(|root| !self.jobs[&assignment.job].is_right(root))
     }
 
-    fn spot_check(&mut self, Attempt { assignment, fetch, .. }: &Attempt) -> Finding {
+    fn spot_check(&mut self, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Finding {
         let (root, pieces) = (
             fetch.roots().next().expect("it fetched the output"),
             assignment.pipeline.pieces(assignment.task),
         );
-        let drawn = index::sample(&mut self.dice, pieces as usize, spot_check_pieces(pieces) as usize);
+        let drawn = index::sample(&mut self.rng, pieces as usize, spot_check_pieces(pieces) as usize);
         let passed = drawn.iter().all(|piece| self.jobs[&assignment.job].flaw(root, piece as u32) == 0);
         Finding::SpotChecked { root, passed }
     }
 
-    fn seal(&mut self, who: NodeIndex, attempt: &Attempt) -> Finding {
+    fn seal(&mut self, who: NodeIndex, attempt: &SimAttempt) -> Finding {
         let Assignment { job, task, tally_round, .. } = attempt.assignment;
         let root = attempt.fetch.roots().next().expect("it fetched the output");
         let holds = self.jobs[&job].is_right(root)
@@ -160,7 +165,7 @@ impl Sim {
         Finding::Sealed { root, tally_round, holds }
     }
 
-    fn hold_fetched(&mut self, who: NodeIndex, Attempt { assignment, fetch, .. }: &Attempt) -> Root {
+    fn hold_fetched(&mut self, who: NodeIndex, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Root {
         let root = fetch.roots().next().expect("it fetched the output");
         self.hold(who, assignment, root);
         root

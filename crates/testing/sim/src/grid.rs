@@ -10,40 +10,40 @@ use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger};
 use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report, Welcome};
-use assay_scheduler::Event;
+use assay_scheduler::SchedulerEvent;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
-    Conduct, Machine, NodeIndex, Timing,
+    Behaviour, MachineModel, NodeIndex, Timing,
     check::Checker,
     data::{Flaws, JobData},
-    disk::Disk,
-    due::Due,
-    leader::Leader,
-    network::Network,
-    node::{Line, Node},
+    disk::SimDisk,
+    event::SimEvent,
+    leader::SimLeader,
+    network::SimNetwork,
+    node::{FifoServer, SimNode},
 };
 
 pub struct Sim {
     pub(crate) timing: Timing,
     pub(crate) now: Duration,
-    pub(crate) dice: StdRng,
-    pub(crate) leader: Leader,
-    pub(crate) nodes: Vec<Node>,
+    pub(crate) rng: StdRng,
+    pub(crate) leader: SimLeader,
+    pub(crate) nodes: Vec<SimNode>,
     pub(crate) notaries: Vec<NodeIndex>,
     pub(crate) jobs: BTreeMap<JobId, JobData>,
     /// What the liars share: for a task, the true output and what one of them said instead.
-    pub(crate) told: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
+    pub(crate) shared_lies: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
     pub(crate) stored: BTreeSet<Root>,
-    pub(crate) network: Network,
+    pub(crate) network: SimNetwork,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
-    pub(crate) lies_choke_notaries: bool,
+    pub(crate) seals_crash_on_lies: bool,
     pub(crate) store_fault: Option<FailureKind>,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     pub(crate) assigned: Vec<Assigned>,
-    agenda: BinaryHeap<Reverse<(Duration, Due)>>,
+    events: BinaryHeap<Reverse<(Duration, SimEvent)>>,
 }
 
 /// One attempt that the scheduler handed out.
@@ -85,40 +85,40 @@ pub struct Totals {
 
 impl Sim {
     pub fn new(seed: u64, timing: Timing) -> Self {
-        let mut dice = StdRng::seed_from_u64(seed);
+        let mut rng = StdRng::seed_from_u64(seed);
         Self {
             timing,
             now: Duration::ZERO,
-            leader: Leader::new(&mut dice, timing.heartbeat),
-            dice,
+            leader: SimLeader::new(&mut rng, timing.heartbeat),
+            rng,
             nodes: Vec::new(),
             notaries: Vec::new(),
             jobs: BTreeMap::new(),
-            told: BTreeMap::new(),
+            shared_lies: BTreeMap::new(),
             stored: BTreeSet::new(),
-            network: Network::default(),
+            network: SimNetwork::default(),
             faulty_tallies: BTreeSet::new(),
-            lies_choke_notaries: false,
+            seals_crash_on_lies: false,
             store_fault: None,
             checker: Checker::default(),
             totals: Totals::default(),
             assigned: Vec::new(),
-            agenda: BinaryHeap::new(),
+            events: BinaryHeap::new(),
         }
     }
 
-    pub fn add_notary(&mut self, machine: Machine) -> NodeIndex {
+    pub fn add_notary(&mut self, machine: MachineModel) -> NodeIndex {
         self.notaries.push(self.nodes.len());
-        self.add(true, machine, Conduct::Honest)
+        self.add(true, machine, Behaviour::Honest)
     }
 
     /// A worker with an account of its own.
-    pub fn add_worker(&mut self, machine: Machine, conduct: Conduct) -> NodeIndex {
-        self.add_identity(&format!("account-{}", self.nodes.len()), machine, conduct)
+    pub fn add_worker(&mut self, machine: MachineModel, behaviour: Behaviour) -> NodeIndex {
+        self.add_identity(&format!("account-{}", self.nodes.len()), machine, behaviour)
     }
 
-    pub fn add_identity(&mut self, account: &str, machine: Machine, conduct: Conduct) -> NodeIndex {
-        let (index, invitation) = (self.add(false, machine, conduct), Hash::of(account.as_bytes()));
+    pub fn add_identity(&mut self, account: &str, machine: MachineModel, behaviour: Behaviour) -> NodeIndex {
+        let (index, invitation) = (self.add(false, machine, behaviour), Hash::of(account.as_bytes()));
         self.leader.append(Command::Admin(Admin::Invite {
             invitation,
             account: account.into(),
@@ -128,10 +128,10 @@ impl Sim {
         index
     }
 
-    fn add(&mut self, is_notary: bool, machine: Machine, conduct: Conduct) -> NodeIndex {
+    fn add(&mut self, is_notary: bool, machine: MachineModel, behaviour: Behaviour) -> NodeIndex {
         let index = self.nodes.len();
-        self.nodes.push(Node::new(index, self.dice.random(), is_notary, machine, conduct));
-        self.at(self.now, Due::Connect(index));
+        self.nodes.push(SimNode::new(index, self.rng.random(), is_notary, machine, behaviour));
+        self.at(self.now, SimEvent::Connect(index));
         index
     }
 
@@ -143,16 +143,16 @@ impl Sim {
         (node.is_up, node.is_connected) = (false, false);
         node.disk.drop_inputs();
         node.prefetches.clear();
-        node.cpu = Line::default();
+        node.cpu = FifoServer::default();
         if loses_disk {
-            node.disk = Disk::default();
+            node.disk = SimDisk::default();
         }
-        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, Due::Missed(who));
+        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, SimEvent::Missed(who));
     }
 
     pub fn restart(&mut self, who: NodeIndex) {
         self.nodes[who].is_up = true;
-        self.at(self.now, Due::Connect(who));
+        self.at(self.now, SimEvent::Connect(who));
     }
 
     /// The PC goes to sleep, and its connections break. When it wakes, its attempts go on where they were.
@@ -161,7 +161,7 @@ impl Sim {
         self.break_transfers_from(who);
         self.nodes[who].suspended_until = self.now + span;
         self.cut_off(who, span);
-        self.at(self.now + span, Due::Resume(who));
+        self.at(self.now + span, SimEvent::Resume(who));
     }
 
     fn attempt_ids(&self, who: NodeIndex) -> Vec<AttemptId> {
@@ -169,22 +169,22 @@ impl Sim {
     }
 
     /// Changes a runner's line, without a word to anybody.
-    pub fn set_machine(&mut self, who: NodeIndex, machine: Machine) {
+    pub fn set_machine(&mut self, who: NodeIndex, machine: MachineModel) {
         self.nodes[who].machine = machine;
     }
 
     /// The runner loses its session for a while, and works on.
     pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;
-        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, Due::Missed(who));
-        self.at(self.now + span, Due::Connect(who));
+        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, SimEvent::Missed(who));
+        self.at(self.now + span, SimEvent::Connect(who));
     }
 
     /// The runner's coordinator dies, and is not the leader. The runner joins another after `span`.
     pub fn lose_coordinator(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;
-        self.leader.tell(Event::Away(self.nodes[who].id));
-        self.at(self.now + span, Due::Connect(who));
+        self.leader.tell(SchedulerEvent::Away(self.nodes[who].id));
+        self.at(self.now + span, SimEvent::Connect(who));
     }
 
     /// The runner says that it is leaving, and goes when it is released.
@@ -199,8 +199,8 @@ impl Sim {
         self.restart(who);
     }
 
-    pub fn set_conduct(&mut self, who: NodeIndex, conduct: Conduct) {
-        self.nodes[who].conduct = conduct;
+    pub fn set_behaviour(&mut self, who: NodeIndex, behaviour: Behaviour) {
+        self.nodes[who].behaviour = behaviour;
     }
 
     /// While there is a fault, nothing can be saved, and notaries that try give up with a failure of this kind.
@@ -214,8 +214,8 @@ impl Sim {
 
     pub fn step(&mut self) {
         let end = self.now + self.timing.tick;
-        while let Some(&Reverse((at, due))) = self.agenda.peek().filter(|Reverse((at, _))| *at <= end) {
-            self.agenda.pop();
+        while let Some(&Reverse((at, due))) = self.events.peek().filter(|Reverse((at, _))| *at <= end) {
+            self.events.pop();
             self.now = self.now.max(at);
             match due.actor().map(|who| self.nodes[who].suspended_until).filter(|&until| self.now < until) {
                 Some(until) => self.at(until, due),
@@ -227,22 +227,22 @@ impl Sim {
         self.check();
     }
 
-    fn handle(&mut self, due: Due) {
+    fn handle(&mut self, due: SimEvent) {
         match due {
-            Due::Requested(transfer) => self.on_requested(transfer),
-            Due::Acknowledged(transfer) => self.on_acknowledged(transfer),
-            Due::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
-            Due::Arrived(transfer) => self.on_arrived(transfer),
-            Due::Broken(transfer) => self.on_broken(transfer),
-            Due::Wake { who, attempt } => self.on_wake(who, attempt),
-            Due::Report { who, attempt } => self.on_report_due(who, attempt),
-            Due::Computed { who, attempt } => self.on_computed(who, attempt),
-            Due::Resume(who) => {
+            SimEvent::Requested(transfer) => self.on_requested(transfer),
+            SimEvent::Acknowledged(transfer) => self.on_acknowledged(transfer),
+            SimEvent::Sent { holder, with_it } => self.on_sent(holder as NodeIndex, with_it),
+            SimEvent::Arrived(transfer) => self.on_arrived(transfer),
+            SimEvent::Broken(transfer) => self.on_broken(transfer),
+            SimEvent::Wake { who, attempt } => self.on_wake(who, attempt),
+            SimEvent::Report { who, attempt } => self.on_report_due(who, attempt),
+            SimEvent::Computed { who, attempt } => self.on_computed(who, attempt),
+            SimEvent::Resume(who) => {
                 self.attempt_ids(who).into_iter().for_each(|attempt| self.advance(who, attempt))
             }
-            Due::Connect(who) => self.connect(who),
-            Due::Missed(who) if self.nodes[who].is_connected => {}
-            Due::Missed(who) => self.leader.tell(Event::Gone(self.nodes[who].id)),
+            SimEvent::Connect(who) => self.connect(who),
+            SimEvent::Missed(who) if self.nodes[who].is_connected => {}
+            SimEvent::Missed(who) => self.leader.tell(SchedulerEvent::Gone(self.nodes[who].id)),
         }
     }
 
@@ -259,8 +259,8 @@ impl Sim {
         self.run_until(span, |_| false);
     }
 
-    pub(crate) fn at(&mut self, time: Duration, due: Due) {
-        self.agenda.push(Reverse((time, due)));
+    pub(crate) fn at(&mut self, time: Duration, due: SimEvent) {
+        self.events.push(Reverse((time, due)));
     }
 
     pub fn now(&self) -> Duration {

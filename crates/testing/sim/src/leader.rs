@@ -9,41 +9,41 @@ use std::{
 
 use assay_ledger::{Command, Ledger, Outcome};
 use assay_protocol::{Assignment, FetchCapability, Report, ToRunner, Welcome};
-use assay_scheduler::{Activity, Effect, Event, Proposal, Scheduler, Start};
+use assay_scheduler::{Effect, FleetActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use rand::{RngExt, rngs::StdRng};
 
 use crate::{
     Assigned, NodeIndex, Sim,
-    due::Due,
-    node::{Node, index_of},
+    event::SimEvent,
+    node::{SimNode, index_of},
 };
 
-pub(crate) struct Leader {
+pub(crate) struct SimLeader {
     pub ledger: Ledger,
     scheduler: Scheduler,
     term: u64,
     elected: Duration,
-    inbox: Vec<Event>,
-    uncommitted: Vec<(Proposal, Command)>,
+    inbox: Vec<SchedulerEvent>,
+    uncommitted: Vec<(ProposalId, Command)>,
     /// In real time. It is only reported, and steers nothing.
     pub longest_conviction: Duration,
 }
 
-impl Leader {
-    pub fn new(dice: &mut StdRng, heartbeat: Duration) -> Self {
+impl SimLeader {
+    pub fn new(rng: &mut StdRng, heartbeat: Duration) -> Self {
         let ledger = Ledger::default();
         Self {
-            scheduler: scheduler(1, Duration::ZERO, dice, &ledger),
+            scheduler: scheduler(1, Duration::ZERO, rng, &ledger),
             ledger,
             term: 1,
             elected: Duration::ZERO,
-            inbox: vec![Event::Heartbeat(heartbeat)],
+            inbox: vec![SchedulerEvent::Heartbeat(heartbeat)],
             uncommitted: Vec::new(),
             longest_conviction: Duration::ZERO,
         }
     }
 
-    pub fn tell(&mut self, event: Event) {
+    pub fn tell(&mut self, event: SchedulerEvent) {
         self.inbox.push(event);
     }
 
@@ -54,38 +54,37 @@ impl Leader {
         if self.ledger.convictions().len() > convictions {
             self.longest_conviction = self.longest_conviction.max(began.elapsed());
         }
-        self.inbox.extend(changes.into_iter().map(Event::Changed));
+        self.inbox.extend(changes.into_iter().map(SchedulerEvent::Changed));
         outcome
     }
 }
 
-fn scheduler(term: u64, now: Duration, dice: &mut StdRng, ledger: &Ledger) -> Scheduler {
-    Scheduler::new(Start { term, seed: dice.random(), unix_time: now.as_secs() }, ledger)
+fn scheduler(term: u64, now: Duration, rng: &mut StdRng, ledger: &Ledger) -> Scheduler {
+    Scheduler::new(TermStart { term, seed: rng.random(), unix_time: now.as_secs() }, ledger)
 }
 
 impl Sim {
     /// The leader dies. Its successor starts from a snapshot, and a third of the runners are slow to find it.
     pub fn fail_over(&mut self) {
         let mut uncommitted = std::mem::take(&mut self.leader.uncommitted);
-        uncommitted.truncate(self.dice.random_range(0..=uncommitted.len()));
+        uncommitted.truncate(self.rng.random_range(0..=uncommitted.len()));
         uncommitted.into_iter().for_each(|(_, command)| _ = self.leader.append(command));
         let snapshot = postcard::to_stdvec(&self.leader.ledger).expect("a ledger serializes");
         let leader = &mut self.leader;
         leader.ledger = postcard::from_bytes(&snapshot).expect("a snapshot loads");
         (leader.term, leader.elected) = (leader.term + 1, self.now);
-        leader.scheduler = scheduler(leader.term, self.now, &mut self.dice, &leader.ledger);
-        leader.inbox = vec![Event::Heartbeat(self.timing.heartbeat)];
+        leader.scheduler = scheduler(leader.term, self.now, &mut self.rng, &leader.ledger);
+        leader.inbox = vec![SchedulerEvent::Heartbeat(self.timing.heartbeat)];
         for who in 0..self.nodes.len() {
             if std::mem::take(&mut self.nodes[who].is_connected) {
-                let heartbeats =
-                    if self.dice.random_ratio(1, 3) { Welcome::HEARTBEATS_MISSED_MAX } else { 1 };
-                let delay = (self.timing.heartbeat * heartbeats).mul_f64(self.dice.random());
-                self.at(self.now + delay, Due::Connect(who));
+                let heartbeats = if self.rng.random_ratio(1, 3) { Welcome::HEARTBEATS_MISSED_MAX } else { 1 };
+                let delay = (self.timing.heartbeat * heartbeats).mul_f64(self.rng.random());
+                self.at(self.now + delay, SimEvent::Connect(who));
             }
         }
     }
 
-    pub fn activity(&self) -> Activity {
+    pub fn activity(&self) -> FleetActivity {
         self.leader.scheduler.activity()
     }
 
@@ -93,7 +92,7 @@ impl Sim {
         let node = &mut self.nodes[who];
         if node.is_up {
             node.is_connected = true;
-            self.leader.tell(Event::Present {
+            self.leader.tell(SchedulerEvent::Present {
                 runner: node.id,
                 notary: node.is_notary,
                 build: node.build.clone(),
@@ -118,7 +117,7 @@ impl Sim {
                 other => self.trace(who, format_args!("says {other:?}")),
             }
             self.totals.messages_to_coordinators += 1;
-            self.leader.tell(Event::Report { runner: self.nodes[who].id, report });
+            self.leader.tell(SchedulerEvent::Report { runner: self.nodes[who].id, report });
         }
     }
 
@@ -128,7 +127,7 @@ impl Sim {
             self.totals.log_bytes +=
                 postcard::to_stdvec(&command).expect("a command serializes").len() as u64;
             let outcome = Some(leader.append(command));
-            leader.tell(Event::Decided { proposal, outcome });
+            leader.tell(SchedulerEvent::Decided { proposal, outcome });
         }
         let now = self.now - leader.elected;
         for event in std::mem::take(&mut leader.inbox) {
@@ -162,8 +161,8 @@ impl Sim {
     fn trace(&self, who: NodeIndex, event: fmt::Arguments) {
         static IS_ON: LazyLock<bool> = LazyLock::new(|| std::env::var_os("ASSAY_TRACE").is_some());
         if *IS_ON {
-            let Node { is_notary, conduct, .. } = self.nodes[who];
-            let role = if is_notary { "notary".into() } else { format!("{conduct:?}") };
+            let SimNode { is_notary, behaviour, .. } = self.nodes[who];
+            let role = if is_notary { "notary".into() } else { format!("{behaviour:?}") };
             println!("{:9.2} {who} ({role}) {event}", self.now.as_secs_f64());
         }
     }

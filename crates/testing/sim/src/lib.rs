@@ -7,16 +7,17 @@
 //!
 //! With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
 
+mod behaviour;
 mod check;
-mod conduct;
 mod data;
 mod disk;
-mod due;
 mod duties;
 mod eta;
+mod event;
 mod grid;
 mod leader;
 pub mod lines;
+mod misuse;
 mod model;
 mod network;
 mod node;
@@ -25,12 +26,11 @@ mod progress;
 mod reader;
 mod run;
 mod timeline;
-mod tricks;
 mod upload;
 
-pub use conduct::{ATTACKS, Conduct, Spread};
+pub use behaviour::{ATTACKS, Behaviour, Spread};
 pub use eta::EtaErrors;
 pub use grid::{Assigned, Sim, Totals};
-pub use model::{JobModel, Machine, StageModel, Timing, Wire};
+pub use model::{JobModel, MachineModel, StageModel, Timing, WireOverhead};
 pub use node::NodeIndex;
-pub use timeline::Sample;
+pub use timeline::TimelineRow;

@@ -6,7 +6,7 @@ use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage
 use assay_ledger::AuditPolicy;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Machine {
+pub struct MachineModel {
     pub cores: u32,
     pub down_mbit: f64,
     pub up_mbit: f64,
@@ -14,7 +14,7 @@ pub struct Machine {
     pub disk_bytes: u64,
 }
 
-impl Machine {
+impl MachineModel {
     /// A volunteer's PC, with more disk than any job needs.
     pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50 };
     pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX };
@@ -45,19 +45,19 @@ pub struct Timing {
     /// The share of pairs of workers that cannot reach each other but through the relay.
     pub relayed_share: f64,
     /// `None` if links carry nothing but pieces.
-    pub wire: Option<Wire>,
+    pub wire: Option<WireOverhead>,
 }
 
 /// What a transfer takes of its links besides its bytes.
 #[derive(Clone, Copy, Debug)]
-pub struct Wire {
+pub struct WireOverhead {
     /// Headers, acknowledgements and keep-alives, as a share of the bytes.
     pub overhead: f64,
     /// Of each end, the first time that two workers meet.
     pub dial_bytes: u64,
 }
 
-impl Wire {
+impl WireOverhead {
     pub const MEASURED: Self = Self { overhead: 0.08, dial_bytes: assay_protocol::DIAL_BYTES };
 }
 

@@ -16,9 +16,9 @@ use slab::Slab;
 
 use crate::{
     NodeIndex, Sim,
-    due::Due,
-    node::Line,
-    reader::{Piece, Reply},
+    event::SimEvent,
+    node::FifoServer,
+    reader::{HolderReply, SimPiece},
 };
 
 /// How long a connection outlives a peer that has stopped without a word.
@@ -27,8 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const CHUNK_BYTES_MIN: f64 = 1150.0;
 
 #[derive(Default)]
-pub(crate) struct Network {
-    transfers: Slab<Transfer>,
+pub(crate) struct SimNetwork {
+    transfers: Slab<SimTransfer>,
     serials: u32,
     /// The pairs of runners that have a connection.
     connected: BTreeSet<(u32, u32)>,
@@ -42,7 +42,7 @@ pub(crate) struct TransferId {
 }
 
 /// One request, from when it is sent until its last byte has arrived.
-pub(crate) struct Transfer {
+pub(crate) struct SimTransfer {
     serial: u32,
     pub holder: NodeIndex,
     pub reader: NodeIndex,
@@ -54,10 +54,10 @@ pub(crate) struct Transfer {
     pub left: u64,
     in_flight: u64,
     /// The pieces that have not wholly arrived, and how much of the first has.
-    pieces: VecDeque<Piece>,
+    pieces: VecDeque<SimPiece>,
     pub received: u64,
     priority: Priority,
-    /// The holder's [`Uplink::outages`] when the request was sent. One more breaks it.
+    /// The holder's [`SimUplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
     pub is_input: bool,
     is_relayed: bool,
@@ -65,8 +65,8 @@ pub(crate) struct Transfer {
 
 /// The sending side of a runner's line.
 #[derive(Default)]
-pub(crate) struct Uplink {
-    line: Line,
+pub(crate) struct SimUplink {
+    line: FifoServer,
     is_sending: bool,
     /// The requests that can take a chunk.
     queue: Queue<JobId, TransferId>,
@@ -77,19 +77,19 @@ pub(crate) struct Uplink {
 
 /// The receiving side of a runner's line.
 #[derive(Default)]
-pub(crate) struct Downlink {
-    line: Line,
+pub(crate) struct SimDownlink {
+    line: FifoServer,
     /// How many open transfers have begun to come over it.
     pub delivering: usize,
 }
 
-impl Network {
-    fn get(&mut self, id: TransferId) -> Option<&mut Transfer> {
+impl SimNetwork {
+    fn get(&mut self, id: TransferId) -> Option<&mut SimTransfer> {
         self.transfers.get_mut(id.slot as usize).filter(|transfer| transfer.serial == id.serial)
     }
 }
 
-impl Transfer {
+impl SimTransfer {
     pub fn last_piece_bytes(&self) -> u64 {
         self.pieces.back().map_or(0, |piece| piece.bytes)
     }
@@ -107,7 +107,7 @@ impl Sim {
         reader: NodeIndex,
         attempt: AttemptId,
         holder: NodeIndex,
-        pieces: VecDeque<Piece>,
+        pieces: VecDeque<SimPiece>,
     ) -> TransferId {
         let of = &self.nodes[reader].attempts[&attempt];
         let class = match (self.nodes[reader].is_notary, of.is_background()) {
@@ -116,7 +116,7 @@ impl Sim {
             (_, true) => Class::Background,
         };
         self.network.serials += 1;
-        let transfer = Transfer {
+        let transfer = SimTransfer {
             serial: self.network.serials,
             holder,
             reader,
@@ -135,12 +135,12 @@ impl Sim {
         let round_trips = 1 + u32::from(self.dial(reader, holder, transfer.left));
         let delay = self.timing.round_trip * round_trips * (1 + u32::from(transfer.is_relayed));
         let id = TransferId { serial: transfer.serial, slot: self.network.transfers.insert(transfer) as u32 };
-        self.at(self.now + delay, Due::Requested(id));
+        self.at(self.now + delay, SimEvent::Requested(id));
         id
     }
 
     /// Ends a transfer, if it is still open. Its reader is not told.
-    pub(crate) fn close_transfer(&mut self, id: TransferId) -> Option<Transfer> {
+    pub(crate) fn close_transfer(&mut self, id: TransferId) -> Option<SimTransfer> {
         self.network.get(id)?;
         let transfer = self.network.transfers.remove(id.slot as usize);
         self.nodes[transfer.holder].uplink.queue.remove(transfer.job, transfer.priority, id);
@@ -186,23 +186,23 @@ impl Sim {
         }
         self.enqueue(id);
         if self.network.get(id).is_some_and(|transfer| !transfer.priority.has_begun) {
-            self.at(self.now + ACKNOWLEDGEMENT_DELAY, Due::Acknowledged(id));
+            self.at(self.now + ACKNOWLEDGEMENT_DELAY, SimEvent::Acknowledged(id));
         }
     }
 
     pub(crate) fn on_acknowledged(&mut self, id: TransferId) {
         if let Some(transfer) = self.unless_broken(id).filter(|transfer| !transfer.priority.has_begun) {
             let (reader, attempt, holder) = (transfer.reader, transfer.attempt(), transfer.holder);
-            self.on_reply(reader, attempt, holder, Reply::Queued);
+            self.on_reply(reader, attempt, holder, HolderReply::Queued);
         }
     }
 
     /// The transfer, if it is open and its holder has not stopped since it was opened.
-    fn unless_broken(&mut self, id: TransferId) -> Option<&mut Transfer> {
+    fn unless_broken(&mut self, id: TransferId) -> Option<&mut SimTransfer> {
         let transfer = self.network.get(id)?;
         let holder = &self.nodes[transfer.holder];
         if !holder.is_awake(self.now) || holder.uplink.outages != transfer.outages {
-            self.at(self.now + IDLE_TIMEOUT, Due::Broken(id));
+            self.at(self.now + IDLE_TIMEOUT, SimEvent::Broken(id));
             return None;
         }
         self.network.get(id)
@@ -213,13 +213,13 @@ impl Sim {
         let uplink = &mut self.nodes[holder].uplink;
         uplink.outages += 1;
         for (_, waiting) in std::mem::take(&mut uplink.queue).by_job() {
-            waiting.for_each(|(_, id)| self.at(self.now + IDLE_TIMEOUT, Due::Broken(id)));
+            waiting.for_each(|(_, id)| self.at(self.now + IDLE_TIMEOUT, SimEvent::Broken(id)));
         }
     }
 
     pub(crate) fn on_broken(&mut self, id: TransferId) {
         if let Some(transfer) = self.close_transfer(id) {
-            self.on_reply(transfer.reader, transfer.attempt(), transfer.holder, Reply::Ended(&[]));
+            self.on_reply(transfer.reader, transfer.attempt(), transfer.holder, HolderReply::Ended(&[]));
         }
     }
 }
@@ -228,7 +228,7 @@ impl Sim {
 impl Sim {
     /// The transfer can take another chunk.
     fn enqueue(&mut self, id: TransferId) {
-        let Transfer { holder, job, priority, .. } = self.network.transfers[id.slot as usize];
+        let SimTransfer { holder, job, priority, .. } = self.network.transfers[id.slot as usize];
         self.nodes[holder].uplink.queue.push(job, priority, id);
         self.send_next(holder);
     }
@@ -245,7 +245,7 @@ impl Sim {
             queue.remove(job, priority, id);
             match bytes {
                 // The holder may yet change its mind, or stop.
-                0 => self.at(self.now + IDLE_TIMEOUT, Due::Arrived(id)),
+                0 => self.at(self.now + IDLE_TIMEOUT, SimEvent::Arrived(id)),
                 _ => self.send(id, bytes, pace),
             }
         }
@@ -263,7 +263,7 @@ impl Sim {
 
     fn send(&mut self, id: TransferId, bytes: u64, pace: f64) {
         let transfer = &mut self.network.transfers[id.slot as usize];
-        let Transfer { holder, reader, .. } = *transfer;
+        let SimTransfer { holder, reader, .. } = *transfer;
         transfer.in_flight = bytes;
         let on_the_wire = bytes as f64 * (1.0 + self.timing.wire.map_or(0.0, |wire| wire.overhead));
         let from = &mut self.nodes[holder];
@@ -273,9 +273,9 @@ impl Sim {
         let received = to.downlink.line.reserve(self.now, on_the_wire / to.machine.down_bytes_per_s());
         let arrived = received.max(self.now + Duration::from_secs_f64(bytes as f64 / pace));
         if arrived > sent {
-            self.at(arrived, Due::Arrived(id));
+            self.at(arrived, SimEvent::Arrived(id));
         }
-        self.at(sent, Due::Sent { holder: holder as u32, with_it: (arrived <= sent).then_some(id) });
+        self.at(sent, SimEvent::Sent { holder: holder as u32, with_it: (arrived <= sent).then_some(id) });
         self.count(id, bytes);
 
         let transfer = &mut self.network.transfers[id.slot as usize];
@@ -283,7 +283,12 @@ impl Sim {
             let (attempt, first) = (transfer.attempt(), transfer.pieces[0].input);
             self.nodes[holder].uplink.history.record(attempt.0, first);
             self.nodes[reader].downlink.delivering += 1;
-            self.on_reply(reader, attempt, holder, Reply::Bytes { whole: &[], next: first, of_next: 1 });
+            self.on_reply(
+                reader,
+                attempt,
+                holder,
+                HolderReply::Bytes { whole: &[], next: first, of_next: 1 },
+            );
         }
     }
 
@@ -311,8 +316,8 @@ impl Sim {
         let Some(transfer) = self.unless_broken(id) else { return };
         let (is_last, of_reducer) = (transfer.in_flight == transfer.left, transfer.task.stage == 1);
         let (from, to) = (transfer.holder, transfer.reader);
-        let teases = matches!(self.nodes[from].conduct, crate::Conduct::Teases(_));
-        if teases && is_last && of_reducer && self.nodes[to].is_notary {
+        let hangs_up = matches!(self.nodes[from].behaviour, crate::Behaviour::HangsUpBeforeEnd(_));
+        if hangs_up && is_last && of_reducer && self.nodes[to].is_notary {
             return self.on_broken(id);
         }
         let transfer = &mut self.network.transfers[id.slot as usize];
@@ -328,10 +333,10 @@ impl Sim {
         self.totals.pieces_fetched += whole.len() as u64;
         let Some((next, of_next)) = next else {
             self.close_transfer(id);
-            return self.on_reply(reader, attempt, holder, Reply::Ended(&whole));
+            return self.on_reply(reader, attempt, holder, HolderReply::Ended(&whole));
         };
         if bytes > 0 {
-            self.on_reply(reader, attempt, holder, Reply::Bytes { whole: &whole, next, of_next });
+            self.on_reply(reader, attempt, holder, HolderReply::Bytes { whole: &whole, next, of_next });
         }
         if self.network.get(id).is_some() {
             self.enqueue(id);

@@ -6,9 +6,9 @@ use assay_commitment::{Hash, NodeId, Signed};
 use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Report};
 
 use crate::{
-    Conduct, Machine,
-    disk::Disk,
-    network::{Downlink, Uplink},
+    Behaviour, MachineModel,
+    disk::SimDisk,
+    network::{SimDownlink, SimUplink},
     progress::Reporter,
     reader::Fetch,
     upload::Prefetching,
@@ -17,28 +17,28 @@ use crate::{
 /// A runner's place in the simulation.
 pub type NodeIndex = usize;
 
-pub(crate) struct Node {
+pub(crate) struct SimNode {
     pub id: NodeId,
     /// Keys its pseudo-random order of holders.
     pub seed: u64,
     pub is_notary: bool,
     pub build: Arc<Build>,
-    pub machine: Machine,
-    pub conduct: Conduct,
+    pub machine: MachineModel,
+    pub behaviour: Behaviour,
     pub has_lied: bool,
     pub is_up: bool,
     pub suspended_until: Duration,
     /// Whether the present leader has its inventory.
     pub is_connected: bool,
-    pub uplink: Uplink,
-    pub downlink: Downlink,
-    pub cpu: Line,
-    pub disk: Disk,
-    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub uplink: SimUplink,
+    pub downlink: SimDownlink,
+    pub cpu: FifoServer,
+    pub disk: SimDisk,
+    pub attempts: BTreeMap<AttemptId, SimAttempt>,
     pub prefetches: BTreeMap<AttemptId, Prefetching>,
 }
 
-pub(crate) struct Attempt {
+pub(crate) struct SimAttempt {
     pub assignment: Assignment,
     /// When its latest fetch capability was issued.
     pub issued: Duration,
@@ -48,7 +48,7 @@ pub(crate) struct Attempt {
     pub report: Option<Report>,
 }
 
-impl Attempt {
+impl SimAttempt {
     pub fn is_background(&self) -> bool {
         self.assignment.kind.is_background(&self.assignment.pipeline, self.assignment.task)
     }
@@ -56,11 +56,11 @@ impl Attempt {
 
 /// Something that serves one request after another.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Line {
+pub(crate) struct FifoServer {
     free_at: Duration,
 }
 
-impl Line {
+impl FifoServer {
     /// Joins the line with a request that takes this long, and returns when it will be done.
     pub fn reserve(&mut self, now: Duration, seconds: f64) -> Duration {
         self.free_at = self.free_at.max(now) + Duration::from_secs_f64(seconds);
@@ -68,8 +68,14 @@ impl Line {
     }
 }
 
-impl Node {
-    pub fn new(index: NodeIndex, seed: u64, is_notary: bool, machine: Machine, conduct: Conduct) -> Self {
+impl SimNode {
+    pub fn new(
+        index: NodeIndex,
+        seed: u64,
+        is_notary: bool,
+        machine: MachineModel,
+        behaviour: Behaviour,
+    ) -> Self {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&(index as u64).to_le_bytes());
         Self {
@@ -78,15 +84,15 @@ impl Node {
             is_notary,
             build: Arc::new(Build::current([("model", 1)])),
             machine,
-            conduct,
+            behaviour,
             has_lied: false,
             is_up: true,
             is_connected: false,
-            uplink: Uplink::default(),
+            uplink: SimUplink::default(),
             suspended_until: Duration::ZERO,
-            downlink: Downlink::default(),
-            cpu: Line::default(),
-            disk: Disk::default(),
+            downlink: SimDownlink::default(),
+            cpu: FifoServer::default(),
+            disk: SimDisk::default(),
             attempts: BTreeMap::new(),
             prefetches: BTreeMap::new(),
         }

@@ -9,8 +9,8 @@ use assay_tidewater::{
     plan::{self, Fleet, Overrides},
 };
 
-pub use crate::run::Run;
-use crate::{Conduct, JobModel, Machine, Spread, StageModel, Timing, Wire, lines};
+pub use crate::run::RunReport;
+use crate::{Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines};
 
 /// Two bits.
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
@@ -33,10 +33,10 @@ pub struct Profile {
     pub timing: Timing,
     pub workers: usize,
     /// The median worker, and the spread of links about it: the deviation of their logarithm.
-    pub worker: Machine,
+    pub worker: MachineModel,
     pub link_spread: f64,
     pub notaries: usize,
-    pub notary: Machine,
+    pub notary: MachineModel,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
     /// A tenth of the lines are under a fifth of the median, a quarter halve in mid-job, and a tenth of the PCs sleep.
@@ -57,7 +57,7 @@ pub struct Profile {
 #[derive(Clone, Debug)]
 pub enum Liars {
     /// These, among the workers.
-    Listed(Vec<Conduct>),
+    Listed(Vec<Behaviour>),
     /// This many collude, and each lies in one task, in a stage drawn for it.
     EachOnce(usize),
     /// This many collude to delay the job: each lies only when the one before it has been convicted.
@@ -81,13 +81,13 @@ impl Profile {
                 chunk: millis(400),
                 round_trip: millis(60),
                 relayed_share: 0.2,
-                wire: Some(Wire::MEASURED),
+                wire: Some(WireOverhead::MEASURED),
             },
             workers: 25_000 * scale as usize,
-            worker: Machine { disk_bytes: DEFAULT_DISK_BYTES, ..Machine::HOME },
+            worker: MachineModel { disk_bytes: DEFAULT_DISK_BYTES, ..MachineModel::HOME },
             link_spread: 0.5,
             notaries: 10 * scale as usize,
-            notary: Machine::NOTARY,
+            notary: MachineModel::NOTARY,
             churn_per_hour: 0.1,
             liars: Liars::EachOnce(500 * scale as usize),
             upload_cores: 16 * scale,
@@ -100,29 +100,34 @@ impl Profile {
     pub fn tenth() -> Self {
         let (full, width) = (Self::tidewater(1), Some(200));
         let bases = full.bases() / 10.0;
-        let notary = Machine { cores: 8, ..full.notary.with_links_times(1.0 / 3.0) };
+        let notary = MachineModel { cores: 8, ..full.notary.with_links_times(1.0 / 3.0) };
         Self { workers: 2500, notaries: 3, notary, liars: Liars::EachOnce(50), ..full }
             .planned(bases, Overrides { mappers: width, reducers: width, graph_tasks: None })
     }
 
     /// The set-up of the `home` benchmark, to hold the simulation against real processes.
     pub fn home(mappers: u32, reducers: u32, unchecked_seconds: f64) -> Self {
-        let once = |stage| Conduct::LiesOnce(stage, Spread::Pieces(1));
+        let once = |stage| Behaviour::LiesOnce(stage, Spread::Pieces(1));
         Self {
             job: job_at(Costs::SMALL, 1e9, [mappers, reducers, reducers], SUMMARY_FAN_IN),
             costs: Costs::SMALL,
             timing: Timing {
                 round_trip: Duration::from_millis(2),
-                wire: Some(Wire::MEASURED),
+                wire: Some(WireOverhead::MEASURED),
                 ..Timing::default()
             },
             workers: 200,
-            worker: Machine { cores: 1, down_mbit: 10.0, up_mbit: 2.0, disk_bytes: DEFAULT_DISK_BYTES },
+            worker: MachineModel { cores: 1, down_mbit: 10.0, up_mbit: 2.0, disk_bytes: DEFAULT_DISK_BYTES },
             link_spread: 0.0,
             notaries: 3,
-            notary: Machine { cores: 4, down_mbit: 200.0 / 3.0, up_mbit: 200.0 / 3.0, ..Machine::NOTARY },
+            notary: MachineModel {
+                cores: 4,
+                down_mbit: 200.0 / 3.0,
+                up_mbit: 200.0 / 3.0,
+                ..MachineModel::NOTARY
+            },
             churn_per_hour: 0.2 * 3600.0 / unchecked_seconds,
-            liars: Liars::Listed(vec![Conduct::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
+            liars: Liars::Listed(vec![Behaviour::Lies(1.0, Spread::Pieces(1)), once(0), once(1), once(2)]),
             has_failing_lines: false,
             liars_rejoin_every: None,
             upload_cores: 4,
@@ -141,9 +146,14 @@ impl Profile {
     pub fn miniature() -> Self {
         Self {
             workers: 125,
-            worker: Machine { cores: 1, ..Machine::HOME },
+            worker: MachineModel { cores: 1, ..MachineModel::HOME },
             link_spread: 0.5,
-            notary: Machine { cores: 4, down_mbit: 50.0 / 3.0, up_mbit: 50.0 / 3.0, ..Machine::NOTARY },
+            notary: MachineModel {
+                cores: 4,
+                down_mbit: 50.0 / 3.0,
+                up_mbit: 50.0 / 3.0,
+                ..MachineModel::NOTARY
+            },
             ..Self::home(1, 1, 215.0)
         }
         .planned(4e9, Overrides::default())
@@ -153,8 +163,8 @@ impl Profile {
     pub fn saturated() -> Self {
         Self {
             workers: 40,
-            worker: Machine { cores: 1, down_mbit: 10.0, up_mbit: 1.0, disk_bytes: DEFAULT_DISK_BYTES },
-            notary: Machine::NOTARY,
+            worker: MachineModel { cores: 1, down_mbit: 10.0, up_mbit: 1.0, disk_bytes: DEFAULT_DISK_BYTES },
+            notary: MachineModel::NOTARY,
             ..Self::home(1, 1, f64::INFINITY).calm()
         }
         .planned(3e9, Overrides::default())
@@ -162,7 +172,7 @@ impl Profile {
 
     /// A job of about a second, on 100 honest workers. Any fixed wait shows against it.
     pub fn second() -> Self {
-        Self { workers: 100, worker: Machine { cores: 1, ..Machine::HOME }, ..Self::saturated() }
+        Self { workers: 100, worker: MachineModel { cores: 1, ..MachineModel::HOME }, ..Self::saturated() }
             .planned(1e8, Overrides::default())
     }
 
@@ -191,9 +201,9 @@ impl Profile {
             costs: Costs::TERABYTE,
             workers: 160,
             upload_cores: 16,
-            worker: Machine { cores: 1, disk_bytes: 5_500_000_000, ..Machine::HOME },
+            worker: MachineModel { cores: 1, disk_bytes: 5_500_000_000, ..MachineModel::HOME },
             notaries: 32,
-            notary: Machine { cores: 2, ..Machine::NOTARY },
+            notary: MachineModel { cores: 2, ..MachineModel::NOTARY },
             churn_per_hour: 0.1,
             ..home
         }
@@ -217,7 +227,7 @@ impl Profile {
     }
 
     /// The machine of the worker with this number.
-    pub fn machine(&self, seed: u64, worker: u64) -> Machine {
+    pub fn machine(&self, seed: u64, worker: u64) -> MachineModel {
         let slow_percent = if self.has_failing_lines { 10 } else { 0 };
         self.worker.with_links_times(lines::factor(seed, worker, self.link_spread, slow_percent))
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_fetch::ReportTimer;
 use assay_protocol::{AttemptId, Missing, Progress, Report};
 
-use crate::{NodeIndex, Sim, due::Due, node::Attempt};
+use crate::{NodeIndex, Sim, event::SimEvent, node::SimAttempt};
 
 /// One attempt's reports.
 pub(crate) struct Reporter {
@@ -38,7 +38,7 @@ impl Reporter {
     }
 }
 
-impl Attempt {
+impl SimAttempt {
     /// What it truly lacks.
     pub fn missing(&self) -> Missing {
         let mut missing = self.reporter.missing.clone();
@@ -59,7 +59,7 @@ impl Sim {
         if attempt.reporter.has_changed && !attempt.reporter.is_planned && attempt.is_watched() {
             attempt.reporter.is_planned = true;
             let due = attempt.reporter.timer.due(self.timing.heartbeat);
-            self.at(due.max(self.now), Due::Report { who, attempt: id });
+            self.at(due.max(self.now), SimEvent::Report { who, attempt: id });
         }
     }
 
@@ -76,7 +76,7 @@ impl Sim {
 
     /// Reports on the attempts that are `chosen`.
     pub(crate) fn report_progress(&mut self, who: NodeIndex, chosen: impl Fn(&Reporter) -> bool) {
-        let (conduct, mut reports) = (self.nodes[who].conduct, Vec::new());
+        let (behaviour, mut reports) = (self.nodes[who].behaviour, Vec::new());
         for attempt in
             self.nodes[who].attempts.values_mut().filter(|it| chosen(&it.reporter) && it.is_watched())
         {
@@ -84,7 +84,7 @@ impl Sim {
             attempt.reporter.timer.reported(self.now);
             reports.push(Progress {
                 attempt: attempt.assignment.attempt,
-                missing: conduct.claims_to_lack(attempt),
+                missing: behaviour.claims_to_lack(attempt),
             });
         }
         if !reports.is_empty() {

@@ -11,42 +11,42 @@ use assay_protocol::{
 
 use crate::{
     NodeIndex, Sim,
-    data::{Flaw, JobData, mix},
-    due::Due,
+    data::{JobData, PieceFlaw, mix},
+    event::SimEvent,
     network::TransferId,
-    node::{Attempt, index_of},
+    node::{SimAttempt, index_of},
     progress::Reporter,
 };
 
 /// Stands for a piece's hash: its flaw if a kernel reads it, and otherwise the start of its output's root.
-pub(crate) type Name = u64;
+pub(crate) type PieceName = u64;
 
 /// What is asked for of one source. Several pieces of one output are modelled as one.
 #[derive(Clone, Copy)]
-pub(crate) struct Piece {
+pub(crate) struct SimPiece {
     pub input: u32,
-    name: Name,
+    name: PieceName,
     pub bytes: u64,
 }
 
 /// What a reader hears from a holder.
-pub(crate) enum Reply<'a> {
+pub(crate) enum HolderReply<'a> {
     Queued,
     /// These pieces are now `whole`, and so many bytes `of_next` are here.
     Bytes {
-        whole: &'a [Piece],
+        whole: &'a [SimPiece],
         next: u32,
         of_next: u64,
     },
     /// These pieces are now whole, and no more will come.
-    Ended(&'a [Piece]),
+    Ended(&'a [SimPiece]),
 }
 
 pub(crate) struct Fetch {
     /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
     pub stage: Option<u8>,
     pub first: u32,
-    inputs: Vec<Input>,
+    inputs: Vec<FetchedInput>,
     pub plan: Plan<u32>,
     transfers: BTreeMap<u32, TransferId>,
     wake_at: Option<Duration>,
@@ -57,10 +57,10 @@ pub(crate) struct Fetch {
 }
 
 #[derive(Clone, Copy)]
-struct Input {
+struct FetchedInput {
     root: Option<Root>,
     /// The piece that is here. One that was kept from an earlier attempt may turn out not to be wanted.
-    here: Option<Name>,
+    here: Option<PieceName>,
 }
 
 impl Fetch {
@@ -69,7 +69,7 @@ impl Fetch {
     }
 
     /// For a kind of attempt that runs the kernel: each producer, and what is wrong with its piece.
-    pub fn flaws(&self) -> impl Iterator<Item = (u32, Flaw)> {
+    pub fn flaws(&self) -> impl Iterator<Item = (u32, PieceFlaw)> {
         (self.first..).zip(self.inputs.iter().filter_map(|input| input.here))
     }
 
@@ -78,7 +78,7 @@ impl Fetch {
     }
 
     /// What the attempt reads of one source, if that has this root.
-    fn piece(&self, input: u32, root: Root, of: &Assignment, data: &JobData) -> Piece {
+    fn piece(&self, input: u32, root: Root, of: &Assignment, data: &JobData) -> SimPiece {
         let (model, pipeline) = (&data.model, &of.pipeline);
         let bytes = match (self.stage, of.kind) {
             (None, _) => model.input_bytes / u64::from(model.parts),
@@ -90,11 +90,11 @@ impl Fetch {
             (_, kind) if !kind.runs_kernel() => model.output_bytes(of.task),
             (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
         };
-        Piece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
+        SimPiece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
     }
 }
 
-fn name_in(root: Root, of: &Assignment, data: &JobData) -> Name {
+fn name_in(root: Root, of: &Assignment, data: &JobData) -> PieceName {
     if of.kind.runs_kernel() {
         return data.flaw(root, of.pipeline.reads(of.task).piece);
     }
@@ -118,7 +118,7 @@ impl Sim {
         let fetch = Fetch {
             stage,
             first: read.start,
-            inputs: pieces.into_iter().map(|here| Input { root: None, here }).collect(),
+            inputs: pieces.into_iter().map(|here| FetchedInput { root: None, here }).collect(),
             plan: Plan::new(read.len() as u32, node.seed),
             transfers: BTreeMap::new(),
             wake_at: None,
@@ -127,7 +127,7 @@ impl Sim {
         };
         let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now, fetch.sources()));
         node.attempts
-            .insert(attempt, Attempt { assignment, issued: self.now, fetch, reporter, report: None });
+            .insert(attempt, SimAttempt { assignment, issued: self.now, fetch, reporter, report: None });
         self.learn(who, attempt, &sources);
     }
 
@@ -136,7 +136,7 @@ impl Sim {
     pub(crate) fn end(&mut self, who: NodeIndex, id: AttemptId) {
         self.close_transfers(who, id);
         let node = &mut self.nodes[who];
-        let Some(Attempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
+        let Some(SimAttempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
         node.disk.release(fetch.claimed_bytes);
         if assignment.kind.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
             let pieces = fetch.inputs.iter().map(|input| input.here).collect();
@@ -146,7 +146,7 @@ impl Sim {
 
     /// Breaks all of an attempt's requests.
     pub(crate) fn close_transfers(&mut self, who: NodeIndex, id: AttemptId) {
-        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        let Some(SimAttempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
         let transfers = std::mem::take(&mut fetch.transfers);
         transfers.keys().for_each(|&holder| fetch.plan.failed(self.now, holder));
         transfers.into_values().for_each(|transfer| _ = self.close_transfer(transfer));
@@ -156,7 +156,7 @@ impl Sim {
 /// Learning what to fetch, and from whom.
 impl Sim {
     pub(crate) fn on_sources(&mut self, who: NodeIndex, job: JobId, stage: Option<u8>, sources: &[Source]) {
-        let reads_it = |attempt: &&Attempt| (attempt.assignment.job, attempt.fetch.stage) == (job, stage);
+        let reads_it = |attempt: &&SimAttempt| (attempt.assignment.job, attempt.fetch.stage) == (job, stage);
         let readers: Vec<_> =
             self.nodes[who].attempts.values().filter(reads_it).map(|at| at.assignment.attempt).collect();
         readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
@@ -172,7 +172,7 @@ impl Sim {
     }
 
     fn learn_of(&mut self, who: NodeIndex, id: AttemptId, source: &Source) {
-        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let SimAttempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
         let (at, data) = (source.index - fetch.first, &self.jobs[&assignment.job]);
         let (input, piece) = (fetch.inputs[at as usize], fetch.piece(at, source.root, assignment, data));
         let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
@@ -181,8 +181,10 @@ impl Sim {
         let holders =
             if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source, piece.bytes) };
 
-        let Attempt { fetch, reporter, .. } = self.nodes[who].attempts.get_mut(&id).expect("it is running");
-        fetch.inputs[at as usize] = Input { root: Some(source.root), here: is_at_hand.then_some(piece.name) };
+        let SimAttempt { fetch, reporter, .. } =
+            self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        fetch.inputs[at as usize] =
+            FetchedInput { root: Some(source.root), here: is_at_hand.then_some(piece.name) };
         reporter.note(at, is_at_hand);
         if is_at_hand {
             return fetch.plan.have(self.now, at);
@@ -221,14 +223,20 @@ impl Sim {
     }
 
     /// Whether `holder` can serve the piece that an attempt of `reader` asks for.
-    pub(crate) fn holds(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
-        let Attempt { assignment: Assignment { job, task, .. }, fetch, .. } =
+    pub(crate) fn holds(
+        &self,
+        holder: NodeIndex,
+        reader: NodeIndex,
+        id: AttemptId,
+        piece: &SimPiece,
+    ) -> bool {
+        let SimAttempt { assignment: Assignment { job, task, .. }, fetch, .. } =
             &self.nodes[reader].attempts[&id];
         if fetch.stage.is_some() {
             return self.has_output(holder, reader, id, piece);
         }
         let (node, at) = (&self.nodes[holder], piece.input as usize);
-        let is_using_it = |of: &Attempt| {
+        let is_using_it = |of: &SimAttempt| {
             (of.assignment.job, of.assignment.task, of.fetch.stage) == (*job, *task, None)
                 && of.assignment.kind.runs_kernel()
                 && of.fetch.inputs[at].here.is_some()
@@ -239,8 +247,8 @@ impl Sim {
     }
 
     /// Whether the piece is in one of the holder's outputs, was prefetched by it or, for a notary, is in the store.
-    fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &Piece) -> bool {
-        let Attempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
+    fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &SimPiece) -> bool {
+        let SimAttempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
         let Some(stage) = fetch.stage else {
             let node = &self.nodes[holder];
             return node.is_notary || node.disk.has_prefetched((assignment.job, fetch.first + piece.input));
@@ -253,10 +261,10 @@ impl Sim {
 
 /// Carrying out the plan.
 impl Sim {
-    pub(crate) fn on_reply(&mut self, who: NodeIndex, id: AttemptId, holder: NodeIndex, reply: Reply) {
+    pub(crate) fn on_reply(&mut self, who: NodeIndex, id: AttemptId, holder: NodeIndex, reply: HolderReply) {
         let (node, holder, now) = (&mut self.nodes[who], holder as u32, self.now);
-        let Attempt { fetch, reporter, .. } = node.attempts.get_mut(&id).expect("it is running");
-        if let Reply::Bytes { whole, .. } | Reply::Ended(whole) = reply {
+        let SimAttempt { fetch, reporter, .. } = node.attempts.get_mut(&id).expect("it is running");
+        if let HolderReply::Bytes { whole, .. } | HolderReply::Ended(whole) = reply {
             reporter.note_bytes();
             for piece in whole.iter().filter(|piece| fetch.plan.arrived(now, holder, piece.input)) {
                 if !node.disk.claim(piece.bytes, node.machine.disk_bytes) {
@@ -268,16 +276,16 @@ impl Sim {
             }
         }
         match reply {
-            Reply::Queued => fetch.plan.queued(now, holder),
-            Reply::Bytes { next, of_next, .. } => fetch.plan.receiving(now, holder, next, of_next),
+            HolderReply::Queued => fetch.plan.queued(now, holder),
+            HolderReply::Bytes { next, of_next, .. } => fetch.plan.receiving(now, holder, next, of_next),
             // The plan has closed the request by now, unless something is missing from it.
-            Reply::Ended(_) => fetch.plan.failed(now, holder),
+            HolderReply::Ended(_) => fetch.plan.failed(now, holder),
         }
         self.advance(who, id);
     }
 
     pub(crate) fn on_wake(&mut self, who: NodeIndex, id: AttemptId) {
-        let Some(Attempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
+        let Some(SimAttempt { fetch, .. }) = self.nodes[who].attempts.get_mut(&id) else { return };
         if fetch.wake_at.take_if(|due| *due <= self.now).is_some() {
             self.advance(who, id);
         }
@@ -310,12 +318,12 @@ impl Sim {
             fetch.plan.next_wake().filter(|&due| fetch.wake_at.is_none_or(|at| due < at))
         {
             fetch.wake_at = Some(due);
-            self.at(due, Due::Wake { who, attempt: id });
+            self.at(due, SimEvent::Wake { who, attempt: id });
         }
     }
 
     fn request(&mut self, who: NodeIndex, id: AttemptId, holder: u32, inputs: Vec<u32>) {
-        let Attempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
+        let SimAttempt { assignment, fetch, .. } = &self.nodes[who].attempts[&id];
         let piece = |at: u32| {
             let root = fetch.inputs[at as usize].root.expect("it was listed");
             fetch.piece(at, root, assignment, &self.jobs[&assignment.job])

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Conduct, EtaErrors, NodeIndex, Sample, Sim, Spread,
+    Behaviour, EtaErrors, NodeIndex, Sim, Spread, TimelineRow,
     data::mix,
     profile::{Liars, Profile, tidewater_job},
 };
@@ -20,7 +20,7 @@ const SAMPLES_PER_FLOOR: f64 = 16.0;
 /// The ETA is looked at this often in as long as the floor.
 const ETAS_PER_FLOOR: f64 = 200.0;
 /// How long a PC sleeps.
-const NAP: Duration = Duration::from_secs(60);
+const SLEEP_DURATION: Duration = Duration::from_secs(60);
 /// The bases in a megabyte of FASTQ.
 const SMALL_JOB_BASES: f64 = 5e5;
 /// A run that has not ended after a hundred times its floor, and a day more, is taken to be stuck.
@@ -29,7 +29,7 @@ const DAY_SECONDS: f64 = 24.0 * 3600.0;
 
 /// The figures of one simulated run.
 #[derive(Clone, Debug, Serialize)]
-pub struct Run {
+pub struct RunReport {
     /// Whether the job was finalized with the right result.
     pub correct: bool,
     /// From the start of the upload to the end of the job.
@@ -70,7 +70,7 @@ pub struct Run {
     pub longest_conviction_ms: f64,
 }
 
-impl Run {
+impl RunReport {
     /// The time as a multiple of the least that the links allow.
     pub fn time_vs_floor(&self) -> f64 {
         self.seconds / self.floor_seconds
@@ -82,31 +82,31 @@ struct Running<'a> {
     profile: &'a Profile,
     seed: u64,
     grid: Sim,
-    dice: StdRng,
+    rng: StdRng,
     workers: Vec<NodeIndex>,
     hostile: Vec<NodeIndex>,
     replaced: u32,
     /// What is yet to befall the workers' lines, the last first, in seconds after the submission.
-    mishaps: Vec<(f64, NodeIndex, Mishap)>,
+    line_faults: Vec<(f64, NodeIndex, LineFault)>,
     /// Of liars who take turns: those who wait, and the one whose turn it is.
-    sleepers: Vec<NodeIndex>,
-    awake: Option<NodeIndex>,
+    dormant_liars: Vec<NodeIndex>,
+    active_liar: Option<NodeIndex>,
 }
 
 #[derive(Clone, Copy)]
-enum Mishap {
+enum LineFault {
     RateHalves,
     Sleeps(Duration),
 }
 
 impl Profile {
     /// Simulates the job to its end.
-    pub fn run(&self, seed: u64) -> Run {
+    pub fn run(&self, seed: u64) -> RunReport {
         self.watch(seed, |_| {})
     }
 
     /// Like [`run`](Self::run), and shows how the job stands at regular intervals.
-    pub fn watch(&self, seed: u64, mut show: impl FnMut(Sample)) -> Run {
+    pub fn watch(&self, seed: u64, mut show: impl FnMut(TimelineRow)) -> RunReport {
         let mut run = Running::new(self, seed);
         let (job, began, floor) = (run.upload(), run.grid.now(), self.floor_seconds(seed));
         let (mut seconds, mut stage_seconds, mut sampled) =
@@ -116,7 +116,7 @@ impl Profile {
         while run.grid.job(job).ending.is_none() && seconds < FLOORS_MAX * floor + DAY_SECONDS {
             run.grid.step();
             seconds = (run.grid.now() - began).as_secs_f64();
-            run.befall(job, seconds);
+            run.inject_faults(job, seconds);
 
             let grid = &mut run.grid;
             if let Some(at) = self.small_job_at.filter(|&at| seconds >= at && small_job_seconds.is_none()) {
@@ -129,7 +129,7 @@ impl Profile {
             }
             let interval = (floor / SAMPLES_PER_FLOOR).max(seconds / (4.0 * SAMPLES_PER_FLOOR));
             if seconds >= sampled.0 + interval || grid.job(job).ending.is_some() {
-                show(Sample::take(grid, job, seconds, seconds - sampled.0, &sampled.1));
+                show(TimelineRow::take(grid, job, seconds, seconds - sampled.0, &sampled.1));
                 sampled = (seconds, grid.totals().clone());
             }
             let mut stages = grid.job(job).stages.iter().zip(&self.job.stages).skip(stage_seconds.len());
@@ -139,7 +139,7 @@ impl Profile {
         let hostile: BTreeSet<_> = run.hostile.iter().collect();
         let hostile_attempts =
             run.grid.assigned().iter().filter(|it| hostile.contains(&it.who)).count() as u64;
-        Run {
+        RunReport {
             floor_seconds: floor,
             stage_seconds,
             small_job_seconds,
@@ -149,14 +149,14 @@ impl Profile {
         }
     }
 
-    fn measure(&self, grid: &Sim, id: JobId, seconds: f64) -> Run {
+    fn measure(&self, grid: &Sim, id: JobId, seconds: f64) -> RunReport {
         let (job, totals) = (grid.job(id), grid.totals());
         let once: f64 = self.job.stages.iter().map(|stage| stage.run_cpu_s).sum();
         let stages = self.job.stages.iter().zip(&job.stages);
         let for_lies: f64 = stages
             .map(|(of, counts)| of.run_cpu_s * f64::from(counts.recomputed) / f64::from(of.tasks))
             .sum();
-        Run {
+        RunReport {
             correct: grid.is_right(id),
             seconds: self.upload_seconds() + seconds,
             upload_seconds: self.upload_seconds(),
@@ -189,21 +189,31 @@ impl Profile {
 
 impl<'a> Running<'a> {
     fn new(profile: &'a Profile, seed: u64) -> Self {
-        let (grid, dice) = (Sim::new(seed, profile.timing), StdRng::seed_from_u64(seed));
-        let (workers, hostile, mishaps, sleepers) = Default::default();
-        let mut run =
-            Self { profile, seed, grid, dice, workers, hostile, replaced: 0, mishaps, sleepers, awake: None };
+        let (grid, rng) = (Sim::new(seed, profile.timing), StdRng::seed_from_u64(seed));
+        let (workers, hostile, line_faults, dormant_liars) = Default::default();
+        let mut run = Self {
+            profile,
+            seed,
+            grid,
+            rng,
+            workers,
+            hostile,
+            replaced: 0,
+            line_faults,
+            dormant_liars,
+            active_liar: None,
+        };
         (0..profile.notaries).for_each(|_| _ = run.grid.add_notary(profile.notary));
-        run.plan_mishaps();
-        let mut conducts = profile.liars.conducts(&mut run.dice);
-        conducts.resize(profile.workers, Conduct::Honest);
-        conducts.shuffle(&mut run.dice);
-        for (number, conduct) in (0..).zip(conducts) {
-            let who = run.grid.add_worker(profile.machine(seed, number), conduct);
+        run.plan_line_faults();
+        let mut behaviours = profile.liars.behaviours(&mut run.rng);
+        behaviours.resize(profile.workers, Behaviour::Honest);
+        behaviours.shuffle(&mut run.rng);
+        for (number, behaviour) in (0..).zip(behaviours) {
+            let who = run.grid.add_worker(profile.machine(seed, number), behaviour);
             run.workers.push(who);
-            run.hostile.extend((conduct != Conduct::Honest).then_some(who));
+            run.hostile.extend((behaviour != Behaviour::Honest).then_some(who));
         }
-        run.sleepers = run.hostile.clone();
+        run.dormant_liars = run.hostile.clone();
         run.grid.step();
         run
     }
@@ -231,86 +241,88 @@ impl<'a> Running<'a> {
     fn replace_workers(&mut self, seconds: f64) {
         let Profile { churn_per_hour, workers, .. } = *self.profile;
         while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
-            let seat = self.dice.random_range(0..workers);
+            let seat = self.rng.random_range(0..workers);
             let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
             self.grid.kill(self.workers[seat], true);
-            self.workers[seat] = self.grid.add_worker(machine, Conduct::Honest);
+            self.workers[seat] = self.grid.add_worker(machine, Behaviour::Honest);
             self.replaced += 1;
         }
     }
 
     /// At some moment before the job could end, a quarter of the lines halve their rates, and a tenth of the PCs sleep.
-    fn plan_mishaps(&mut self) {
+    fn plan_line_faults(&mut self) {
         let (floor, first) = (self.profile.floor_seconds(self.seed), self.profile.notaries);
         for who in (first..first + self.profile.workers).filter(|_| self.profile.has_failing_lines) {
-            let mishap = match self.dice.random_range(0..20) {
-                0..5 => Mishap::RateHalves,
-                5..7 => Mishap::Sleeps(NAP),
+            let fault = match self.rng.random_range(0..20) {
+                0..5 => LineFault::RateHalves,
+                5..7 => LineFault::Sleeps(SLEEP_DURATION),
                 _ => continue,
             };
-            self.mishaps.push((self.dice.random_range(0.0..floor), who, mishap));
+            self.line_faults.push((self.rng.random_range(0.0..floor), who, fault));
         }
-        self.mishaps.sort_by(|one, other| other.0.total_cmp(&one.0));
+        self.line_faults.sort_by(|one, other| other.0.total_cmp(&one.0));
     }
 
     /// Everything that is due to befall the fleet, this long after the job was submitted.
-    fn befall(&mut self, job: JobId, seconds: f64) {
+    fn inject_faults(&mut self, job: JobId, seconds: f64) {
         let timing = self.profile.timing;
         self.replace_workers(self.profile.upload_seconds() + seconds);
-        while let Some((_, who, mishap)) = self.mishaps.pop_if(|(due, ..)| *due <= seconds) {
-            match mishap {
-                Mishap::RateHalves => {
+        while let Some((_, who, fault)) = self.line_faults.pop_if(|(due, ..)| *due <= seconds) {
+            match fault {
+                LineFault::RateHalves => {
                     self.grid.set_machine(who, self.grid.nodes[who].machine.with_links_times(0.5))
                 }
-                Mishap::Sleeps(span) => self.grid.suspend(who, span),
+                LineFault::Sleeps(span) => self.grid.suspend(who, span),
             }
         }
         let is_time =
             |every: Duration| self.grid.now().as_millis() % every.as_millis() < timing.tick.as_millis();
         let rejoins = self.profile.liars_rejoin_every.is_some_and(is_time);
         for &who in &self.hostile {
-            self.grid.confess_when_it_hurts(who, job);
+            self.grid.reveal_lie_when_costly(who, job);
             if rejoins && self.grid.nodes[who].is_up && self.grid.nodes[who].attempts.is_empty() {
                 self.grid.rejoin(who);
             }
         }
-        if matches!(self.profile.liars, Liars::InTurn(_)) && self.awake.is_none_or(|who| self.is_spent(who)) {
-            self.awake = self.wake_next();
+        if matches!(self.profile.liars, Liars::InTurn(_))
+            && self.active_liar.is_none_or(|who| self.has_had_its_turn(who))
+        {
+            self.active_liar = self.activate_next_liar();
         }
     }
 
     /// A liar whose turn it is has had it once it is gone, or while it has no work to spoil.
-    fn is_spent(&self, who: NodeIndex) -> bool {
+    fn has_had_its_turn(&self, who: NodeIndex) -> bool {
         let node = &self.grid.nodes[who];
         !node.is_up || (!node.has_lied && node.attempts.is_empty())
     }
 
     /// Wakes the liar that can do the most harm now: the one with work in the earliest stage.
-    fn wake_next(&mut self) -> Option<NodeIndex> {
-        let Self { grid, sleepers, .. } = self;
-        if let Some(last) = self.awake.filter(|&last| grid.nodes[last].is_up) {
-            grid.set_conduct(last, Conduct::Vouches);
-            sleepers.push(last);
+    fn activate_next_liar(&mut self) -> Option<NodeIndex> {
+        let Self { grid, dormant_liars, .. } = self;
+        if let Some(last) = self.active_liar.filter(|&last| grid.nodes[last].is_up) {
+            grid.set_behaviour(last, Behaviour::Colludes);
+            dormant_liars.push(last);
         }
         let earliest = |at: usize| {
             let running =
-                grid.nodes[sleepers[at]].attempts.values().filter(|attempt| attempt.report.is_none());
+                grid.nodes[dormant_liars[at]].attempts.values().filter(|attempt| attempt.report.is_none());
             Some((running.map(|attempt| attempt.assignment.task.stage).min()?, at))
         };
-        let who = sleepers.swap_remove((0..sleepers.len()).filter_map(earliest).min()?.1);
-        grid.set_conduct(who, Conduct::Lies(1.0, WORST_LIE));
+        let who = dormant_liars.swap_remove((0..dormant_liars.len()).filter_map(earliest).min()?.1);
+        grid.set_behaviour(who, Behaviour::Lies(1.0, WORST_LIE));
         Some(who)
     }
 }
 
 impl Liars {
-    fn conducts(&self, dice: &mut StdRng) -> Vec<Conduct> {
+    fn behaviours(&self, rng: &mut StdRng) -> Vec<Behaviour> {
         match self {
-            Self::Listed(conducts) => conducts.clone(),
+            Self::Listed(behaviours) => behaviours.clone(),
             Self::EachOnce(count) => {
-                (0..*count).map(|_| Conduct::LiesOnce(dice.random_range(0..3), WORST_LIE)).collect()
+                (0..*count).map(|_| Behaviour::LiesOnce(rng.random_range(0..3), WORST_LIE)).collect()
             }
-            Self::InTurn(count) => vec![Conduct::Vouches; *count],
+            Self::InTurn(count) => vec![Behaviour::Colludes; *count],
         }
     }
 }

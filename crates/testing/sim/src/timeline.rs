@@ -5,11 +5,11 @@ use std::fmt;
 use assay_dataflow::JobId;
 use serde::Serialize;
 
-use crate::{Machine, Sim, Totals};
+use crate::{MachineModel, Sim, Totals};
 
 /// The state of a job at the end of an interval, and the use of the links during it.
 #[derive(Clone, Debug, Serialize)]
-pub struct Sample {
+pub struct TimelineRow {
     /// Since the job was submitted.
     pub seconds: f64,
     /// For each stage: tasks committed, tasks proven, and attempts running.
@@ -22,12 +22,12 @@ pub struct Sample {
     pub notary_links: [f64; 2],
 }
 
-impl Sample {
+impl TimelineRow {
     /// `before` are the totals of `span` seconds ago.
     pub(crate) fn take(grid: &Sim, id: JobId, seconds: f64, span: f64, before: &Totals) -> Self {
         let (job, now, activity) = (grid.job(id), grid.totals(), grid.activity());
         let running = |at: usize| activity.jobs.get(&id).map_or(0, |job| job.stages[at].running);
-        let capacity = |of_notaries: bool, rate: fn(&Machine) -> f64| {
+        let capacity = |of_notaries: bool, rate: fn(&MachineModel) -> f64| {
             let nodes = grid.nodes.iter().filter(|node| node.is_up && node.is_notary == of_notaries);
             span * nodes.map(|node| rate(&node.machine)).sum::<f64>()
         };
@@ -38,16 +38,16 @@ impl Sample {
             stages: stages.map(|(at, counts)| [counts.committed, counts.proven, running(at)]).collect(),
             regenerated: job.progress.regenerated,
             worker_uplinks: moved(|it| it.bytes_between_workers + it.bytes_to_notaries)
-                / capacity(false, Machine::up_bytes_per_s),
+                / capacity(false, MachineModel::up_bytes_per_s),
             notary_links: [
-                moved(|it| it.bytes_from_notaries) / capacity(true, Machine::up_bytes_per_s),
-                moved(|it| it.bytes_to_notaries) / capacity(true, Machine::down_bytes_per_s),
+                moved(|it| it.bytes_from_notaries) / capacity(true, MachineModel::up_bytes_per_s),
+                moved(|it| it.bytes_to_notaries) / capacity(true, MachineModel::down_bytes_per_s),
             ],
         }
     }
 }
 
-impl fmt::Display for Sample {
+impl fmt::Display for TimelineRow {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [workers, from, to] =
             [self.worker_uplinks, self.notary_links[0], self.notary_links[1]].map(|share| 100.0 * share);

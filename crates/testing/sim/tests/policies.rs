@@ -9,7 +9,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::{Edge, JobId, ProofMethod, TaskId};
 use assay_protocol::{AttemptKind, FailureKind, Holding, Inventory};
 use assay_sim::{
-    Assigned, Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job,
+    Assigned, Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job,
 };
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -18,18 +18,18 @@ const FIRST_MAPPER: TaskId = TaskId { stage: 0, index: 0 };
 const FIRST_REDUCER: TaskId = TaskId { stage: 1, index: 0 };
 
 fn grid(workers: usize) -> Sim {
-    grid_of(workers, Machine::HOME)
+    grid_of(workers, MachineModel::HOME)
 }
 
-fn grid_of(workers: usize, machine: Machine) -> Sim {
+fn grid_of(workers: usize, machine: MachineModel) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
     add(&mut grid, workers, machine);
     grid
 }
 
-fn add(grid: &mut Sim, workers: usize, machine: Machine) -> Vec<NodeIndex> {
-    let added = (0..workers).map(|_| grid.add_worker(machine, Conduct::Honest)).collect();
+fn add(grid: &mut Sim, workers: usize, machine: MachineModel) -> Vec<NodeIndex> {
+    let added = (0..workers).map(|_| grid.add_worker(machine, Behaviour::Honest)).collect();
     grid.step();
     added
 }
@@ -82,9 +82,9 @@ mod placement {
     use super::*;
 
     #[test]
-    fn mappers_are_dealt_in_proportion_to_uplinks_that_nobody_knew_at_the_start() {
+    fn mappers_are_assigned_in_proportion_to_uplinks_that_nobody_knew_at_the_start() {
         let mut grid = grid(8);
-        let slow = add(&mut grid, 2, Machine { up_mbit: 2.0, ..Machine::HOME });
+        let slow = add(&mut grid, 2, MachineModel { up_mbit: 2.0, ..MachineModel::HOME });
         let job = run(&mut grid, job(1e10, 200, 20));
         // An even share is 40, and one in proportion is 5.
         assert!(mappers_given_to(&grid, job, &slow) <= 10, "{}", mappers_given_to(&grid, job, &slow));
@@ -93,7 +93,11 @@ mod placement {
     /// Nine workers and one with a twentieth of their uplink, which a first job has measured.
     fn grid_with_a_measured_laggard() -> (Sim, NodeIndex) {
         let mut grid = grid(9);
-        let slow = grid.add_identity("laggard", Machine { up_mbit: 1.0, ..Machine::HOME }, Conduct::Honest);
+        let slow = grid.add_identity(
+            "laggard",
+            MachineModel { up_mbit: 1.0, ..MachineModel::HOME },
+            Behaviour::Honest,
+        );
         run(&mut grid, job(4e9, 200, 20));
         grid.run_for(3 * MINUTE);
         (grid, slow)
@@ -103,7 +107,7 @@ mod placement {
     fn a_slow_worker_does_not_shed_its_record_with_its_key() {
         let (mut grid, slow) = grid_with_a_measured_laggard();
         grid.kill(slow, true);
-        let again = grid.add_identity("laggard", Machine::HOME, Conduct::Honest);
+        let again = grid.add_identity("laggard", MachineModel::HOME, Behaviour::Honest);
         grid.run_for(Duration::from_secs(5));
         let job = run(&mut grid, job(1e9, 20, 20));
         assert_eq!(mappers_given_to(&grid, job, &[again]), 0);
@@ -112,7 +116,7 @@ mod placement {
     #[test]
     fn a_worker_that_was_slow_long_ago_gets_another_chance() {
         let (mut grid, slow) = grid_with_a_measured_laggard();
-        grid.set_machine(slow, Machine::HOME);
+        grid.set_machine(slow, MachineModel::HOME);
         grid.run_for(HOUR);
         let job = run(&mut grid, job(4e9, 60, 20));
         assert!(mappers_given_to(&grid, job, &[slow]) >= 2);
@@ -121,7 +125,7 @@ mod placement {
     #[test]
     fn the_fastest_lines_do_not_attract_the_whole_of_a_small_shuffle() {
         let mut grid = grid(48);
-        let fast = add(&mut grid, 2, Machine { cores: 64, ..Machine::HOME.with_links_times(50.0) });
+        let fast = add(&mut grid, 2, MachineModel { cores: 64, ..MachineModel::HOME.with_links_times(50.0) });
         run(&mut grid, job(2e10, 200, 100));
         let job = run(&mut grid, job(1e9, 10, 10));
         assert!(mappers_given_to(&grid, job, &fast) <= 2, "{}", mappers_given_to(&grid, job, &fast));
@@ -129,7 +133,7 @@ mod placement {
 
     #[test]
     fn a_claim_of_a_million_cores_does_not_buy_the_whole_job() {
-        let mut grid = grid_of(1, Machine { cores: 1_000_000, ..Machine::HOME });
+        let mut grid = grid_of(1, MachineModel { cores: 1_000_000, ..MachineModel::HOME });
         let mut model = job(1e11, 1000, 1).with_proof_method(ProofMethod::FullAudit(0));
         model.stages[1].edge = Edge::FanIn;
         let job = grid.submit(model);
@@ -159,7 +163,7 @@ mod placement {
     }
 
     #[test]
-    fn very_many_tiny_tasks_are_dealt_in_runs_that_share_a_connection() {
+    fn very_many_tiny_tasks_are_assigned_in_batches_that_share_a_connection() {
         let (mut grid, mut model) = (grid(100), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
         model.stages[2].run_cpu_s = 500.0;
         let job = run(&mut grid, model);
@@ -173,7 +177,7 @@ mod placement {
         let mut grid = grid(40);
         let job = grid.submit(job(1e9, 10, 10));
         let liar = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::Pieces(4)));
+        grid.set_behaviour(liar, Behaviour::LiesOnce(0, Spread::Pieces(4)));
         finish(&mut grid, job);
         let reducers = attempts(&grid, job, 1, AttemptKind::Produce);
         let (first, again) = reducers.split_at(10);
@@ -185,7 +189,7 @@ mod placement {
     /// Its account has just let the grid down.
     fn grid_with_a_staller() -> (Sim, NodeIndex) {
         let mut grid = grid(9);
-        let staller = grid.add_identity("staller", Machine::HOME, Conduct::Stalls);
+        let staller = grid.add_identity("staller", MachineModel::HOME, Behaviour::Stalls);
         grid.step();
         let job = run(&mut grid, job(1e7, 10, 10));
         assert!(mappers_given_to(&grid, job, &[staller]) > 0);
@@ -196,7 +200,7 @@ mod placement {
     fn a_staller_is_passed_over_even_under_a_new_key() {
         let (mut grid, staller) = grid_with_a_staller();
         grid.kill(staller, true);
-        let again = grid.add_identity("staller", Machine::HOME, Conduct::Stalls);
+        let again = grid.add_identity("staller", MachineModel::HOME, Behaviour::Stalls);
         grid.run_for(Duration::from_secs(5));
         let job = run(&mut grid, job(1e7, 10, 10));
         assert!(grid.assigned().iter().all(|it| (it.job, it.who) != (job, again)));
@@ -213,7 +217,7 @@ mod placement {
         grid.kill(busy, false);
         grid.restart(busy);
         grid.run_for(Duration::from_secs(5));
-        let idle = grid.add_worker(Machine::HOME, Conduct::GivesUp);
+        let idle = grid.add_worker(MachineModel::HOME, Behaviour::GivesUp);
         grid.step();
         let job = grid.submit(job(1e6, 1, 1));
         wait(&mut grid, |grid| attempts(grid, job, 0, AttemptKind::Produce).len() == 2);
@@ -223,7 +227,7 @@ mod placement {
     #[test]
     fn probation_ends() {
         let (mut grid, staller) = grid_with_a_staller();
-        grid.set_conduct(staller, Conduct::Honest);
+        grid.set_behaviour(staller, Behaviour::Honest);
         grid.run_for(HOUR);
         let job = run(&mut grid, job(1e7, 10, 10));
         assert!(mappers_given_to(&grid, job, &[staller]) > 0);
@@ -231,7 +235,7 @@ mod placement {
 
     #[test]
     fn a_lost_output_does_not_wait_for_a_slot_behind_first_tries() {
-        let mut grid = grid_of(3, Machine { cores: 1, ..Machine::HOME });
+        let mut grid = grid_of(3, MachineModel { cores: 1, ..MachineModel::HOME });
         let job = grid.submit(job(1e10, 3, 3));
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
         let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
@@ -345,14 +349,14 @@ mod disks {
     #[test]
     fn a_worker_is_given_nothing_that_its_disk_cannot_hold() {
         let mut grid = grid(5);
-        add(&mut grid, 5, Machine { disk_bytes: 1_000_000, ..Machine::HOME });
+        add(&mut grid, 5, MachineModel { disk_bytes: 1_000_000, ..MachineModel::HOME });
         run(&mut grid, job(1e9, 20, 20));
         assert_eq!(grid.totals().full_disks, 0);
     }
 
     #[test]
-    fn a_crowded_worker_gives_up_spare_copies_and_no_others() {
-        let mut grid = grid_of(10, Machine { disk_bytes: 130_000_000, ..Machine::HOME });
+    fn a_worker_short_of_disk_gives_up_redundant_copies_and_no_others() {
+        let mut grid = grid_of(10, MachineModel { disk_bytes: 130_000_000, ..MachineModel::HOME });
         let (job, mut last_held, mut discards) = (grid.submit(job(1e9, 100, 100).with_audit_rate(1.0)), 0, 0);
         wait(&mut grid, |grid| {
             let held: usize = grid.workers().into_iter().map(|who| grid.inventory(who).holding.len()).sum();
@@ -367,7 +371,8 @@ mod disks {
     #[test]
     fn audits_that_crowd_the_disks_send_no_task_to_a_notary() {
         for megabytes in [100, 110, 120, 130] {
-            let mut grid = grid_of(10, Machine { disk_bytes: megabytes * 1_000_000, ..Machine::HOME });
+            let mut grid =
+                grid_of(10, MachineModel { disk_bytes: megabytes * 1_000_000, ..MachineModel::HOME });
             let job = run(&mut grid, job(1e9, 100, 100).with_audit_rate(1.0));
             assert_eq!(grid.job(job).progress.notary_runs, 1, "{megabytes} MB: {:?}", grid.totals());
         }
@@ -375,13 +380,13 @@ mod disks {
 
     #[test]
     fn disks_that_are_full_of_another_jobs_outputs_are_waited_for() {
-        let mut grid = grid_of(6, Machine { disk_bytes: 200_000_000, ..Machine::HOME });
-        grid.workers().into_iter().for_each(|who| grid.set_conduct(who, Conduct::StallsIn(1)));
+        let mut grid = grid_of(6, MachineModel { disk_bytes: 200_000_000, ..MachineModel::HOME });
+        grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, Behaviour::StallsIn(1)));
         let mut model = job(1e6, 6, 1);
         model.stages[0].forward_bytes = 720_000_000;
         let large = grid.submit(model.with_proof_method(ProofMethod::FullAudit(0)));
         wait(&mut grid, |grid| grid.job(large).counts(0).current == 6);
-        grid.workers().into_iter().for_each(|who| grid.set_conduct(who, Conduct::GivesUp));
+        grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, Behaviour::GivesUp));
         let small = grid.submit(job(1e6, 1, 1));
         grid.run_for(MINUTE / 2);
         assert!(
@@ -393,7 +398,7 @@ mod disks {
     #[test]
     fn an_output_that_fills_the_notaries_disks_is_doubted_only_if_it_is_far_larger_than_its_input() {
         let is_adjudicated = |times_the_input: u64| {
-            let (mut grid, mut model) = (grid_of(3, Machine::NOTARY), job(2e7, 1, 1));
+            let (mut grid, mut model) = (grid_of(3, MachineModel::NOTARY), job(2e7, 1, 1));
             model.stages[1].forward_bytes = times_the_input * model.input_bytes;
             let job = grid.submit(model);
             grid.set_store_fault(Some(FailureKind::DiskFull));
@@ -404,7 +409,7 @@ mod disks {
 
     #[test]
     fn a_task_that_fits_on_no_worker_is_run_by_a_notary() {
-        let mut grid = grid_of(3, Machine { disk_bytes: 1_000_000, ..Machine::HOME });
+        let mut grid = grid_of(3, MachineModel { disk_bytes: 1_000_000, ..MachineModel::HOME });
         let job = run(&mut grid, job(1e8, 1, 1));
         assert_eq!(attempts(&grid, job, 0, AttemptKind::Adjudicate).len(), 1);
     }
@@ -420,9 +425,9 @@ mod speculation {
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
-        grid.set_conduct(holder, Conduct::Trickles(1.0));
+        grid.set_behaviour(holder, Behaviour::SendsSlowly(1.0));
         grid.run_for(pause);
-        grid.set_conduct(holder, Conduct::Honest);
+        grid.set_behaviour(holder, Behaviour::Honest);
         finish(&mut grid, job);
         attempts(&grid, job, 0, AttemptKind::Restore).len() as u64
     }
@@ -434,7 +439,7 @@ mod speculation {
 
     /// The copies made of 40 mappers, while a few reducers fetch them over downlinks of this speed.
     fn copies_for_slow_readers(reducers: u32, down_mbit: f64) -> usize {
-        let mut grid = grid_of(100, Machine { down_mbit, ..Machine::HOME });
+        let mut grid = grid_of(100, MachineModel { down_mbit, ..MachineModel::HOME });
         let job = run(&mut grid, job(2e9, 40, reducers));
         attempts(&grid, job, 0, AttemptKind::Restore).len()
     }
@@ -459,7 +464,7 @@ mod speculation {
 
     #[test]
     fn reducers_that_wait_for_a_flowing_shuffle_get_no_rivals() {
-        let mut grid = grid_of(40, Machine { up_mbit: 2.0, ..Machine::HOME });
+        let mut grid = grid_of(40, MachineModel { up_mbit: 2.0, ..MachineModel::HOME });
         let job = run(&mut grid, job(2e9, 40, 16));
         assert_eq!(attempts(&grid, job, 1, AttemptKind::Produce).len(), 16);
     }
@@ -493,9 +498,9 @@ mod speculation {
         let job = grid.submit(tidewater_job(1e8, 10, 1, 20).with_audit_rate(0.0));
         let liar = producer(&mut grid, job, FIRST_REDUCER);
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
-        grid.set_conduct(liar, Conduct::Inflates);
+        grid.set_behaviour(liar, Behaviour::Inflates);
         wait(&mut grid, |grid| grid.job(job).counts(1).current == 1);
-        grid.set_conduct(liar, Conduct::Stalls);
+        grid.set_behaviour(liar, Behaviour::Stalls);
         assert!(grid.run_until(20 * MINUTE, |grid| grid.is_right(job)));
     }
 
@@ -506,7 +511,7 @@ mod speculation {
         grid.step();
         attempts(&grid, job, 0, AttemptKind::Produce)[40..]
             .iter()
-            .for_each(|it| grid.set_conduct(it.who, Conduct::Stalls));
+            .for_each(|it| grid.set_behaviour(it.who, Behaviour::Stalls));
         grid.run_for(Duration::from_secs(10));
         let rivals = attempts(&grid, job, 0, AttemptKind::Produce).len() - 100;
         assert!((1..30).contains(&rivals), "{rivals}");
@@ -519,7 +524,7 @@ mod speculation {
         (model.stages[0].run_cpu_s, model.stages[1].edge) = (1000.0, Edge::FanIn);
         let job = grid.submit(model);
         let staller = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(staller, Conduct::Stalls);
+        grid.set_behaviour(staller, Behaviour::Stalls);
         grid.run_for(MINUTE);
         assert_eq!(
             attempts(&grid, job, 0, AttemptKind::Produce).iter().filter(|it| it.task == FIRST_MAPPER).count(),
@@ -534,16 +539,16 @@ mod speculation {
         model.stages[0].run_cpu_s = 2000.0;
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(holder, Conduct::Withholds);
+        grid.set_behaviour(holder, Behaviour::Withholds);
         wait(&mut grid, |grid| attempts(grid, job, 0, AttemptKind::Produce).len() > 380);
         assert!(attempts(&grid, job, 0, AttemptKind::Restore).is_empty());
         finish(&mut grid, job);
     }
 
     #[test]
-    fn a_notary_that_can_receive_nothing_is_relieved_by_another() {
+    fn a_notary_that_can_receive_nothing_is_replaced_by_another() {
         let mut grid = grid(10);
-        grid.set_machine(0, Machine { down_mbit: 1e-8, ..Machine::NOTARY });
+        grid.set_machine(0, MachineModel { down_mbit: 1e-8, ..MachineModel::NOTARY });
         let job = grid.submit(job(1e8, 5, 6));
         assert!(grid.run_until(10 * MINUTE, |grid| grid.is_right(job)));
         assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
@@ -555,7 +560,7 @@ mod speculation {
         let job = grid.submit(tidewater_job(2e8, 10, 10, 100).with_audit_rate(0.0));
         let holder = producer(&mut grid, job, FIRST_REDUCER);
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
-        grid.set_conduct(holder, Conduct::Inflates);
+        grid.set_behaviour(holder, Behaviour::Inflates);
         assert!(grid.run_until(2 * MINUTE, |grid| grid.is_right(job)));
     }
 
@@ -577,7 +582,7 @@ mod speculation {
         let job = grid.submit(job(1e9, 16, 64));
         for index in 0..2 {
             let liar = producer(&mut grid, job, TaskId::new(1, index));
-            grid.set_conduct(liar, Conduct::Blames(2));
+            grid.set_behaviour(liar, Behaviour::Blames(2));
         }
         finish(&mut grid, job);
         assert_eq!(attempts(&grid, job, 0, AttemptKind::Restore).len(), 0);
@@ -588,7 +593,7 @@ mod speculation {
         let mut grid = grid(100);
         let job = grid.submit(job(1e9, 16, 64));
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(holder, Conduct::Starves(64));
+        grid.set_behaviour(holder, Behaviour::Starves(64));
         finish(&mut grid, job);
         let starved = attempts(&grid, job, 1, AttemptKind::Produce)
             .iter()
@@ -604,7 +609,7 @@ mod speculation {
         grid.step();
         attempts(&grid, job, 0, AttemptKind::Produce)[..8]
             .iter()
-            .for_each(|it| grid.set_conduct(it.who, Conduct::Starves(64)));
+            .for_each(|it| grid.set_behaviour(it.who, Behaviour::Starves(64)));
         finish(&mut grid, job);
         assert!(attempts(&grid, job, 1, AttemptKind::Adjudicate).is_empty());
     }
@@ -615,7 +620,7 @@ mod speculation {
         model.stages[0].run_cpu_s = 1200.0;
         let job = grid.submit(model);
         let holder = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(holder, Conduct::Pulses);
+        grid.set_behaviour(holder, Behaviour::SendsInBursts);
         assert!(grid.run_until(20 * MINUTE, |grid| grid.is_right(job)));
     }
 }
@@ -640,7 +645,7 @@ mod audits {
         let job = grid.submit(job(1e8, 2, 2).with_audit_rate(1.0));
         wait(&mut grid, |grid| !attempts(grid, job, 1, AttemptKind::Audit).is_empty());
         let auditor = attempts(&grid, job, 1, AttemptKind::Audit)[0].who;
-        grid.set_conduct(auditor, Conduct::StallsIn(1));
+        grid.set_behaviour(auditor, Behaviour::StallsIn(1));
         assert!(grid.run_until(MINUTE, |grid| grid.is_right(job)));
     }
 
@@ -664,7 +669,7 @@ mod repairs {
         model.stages[1].run_cpu_s = 100.0 * 60.0;
         let job = grid.submit(model);
         let liar = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::EveryPiece));
+        grid.set_behaviour(liar, Behaviour::LiesOnce(0, Spread::EveryPiece));
         finish(&mut grid, job);
         let diagnosed = attempts(&grid, job, 1, AttemptKind::Adjudicate).len();
         assert!(diagnosed <= 12, "{diagnosed}");
@@ -680,9 +685,9 @@ mod repairs {
         model.stages[4].run_cpu_s = 300.0;
         let job = grid.submit(model);
         let liar = producer(&mut grid, job, FIRST_MAPPER);
-        grid.set_conduct(liar, Conduct::LiesOnce(0, Spread::EveryPiece));
+        grid.set_behaviour(liar, Behaviour::LiesOnce(0, Spread::EveryPiece));
         wait(&mut grid, |grid| grid.job(job).counts(3).current == 1);
-        grid.set_conduct(liar, Conduct::Lies(1.0, Spread::Pieces(1)));
+        grid.set_behaviour(liar, Behaviour::Lies(1.0, Spread::Pieces(1)));
         while !grid.is_convicted(liar) {
             run(&mut grid, tidewater_job(1e5, 20, 20, 20).with_audit_rate(1.0));
         }
@@ -719,10 +724,10 @@ mod repairs {
         let job = grid.submit(job(1e10, 4, 4));
         let holder = producer(&mut grid, job, FIRST_MAPPER);
         wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
-        let stranger = add(&mut grid, 1, Machine::HOME)[0];
+        let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
         let holding =
             vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
-        grid.show(stranger, Inventory { holding, ..grid.inventory(stranger) });
+        grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
         grid.kill(holder, true);
         assert!(grid.run_until(Duration::from_secs(3), |grid| {
             !attempts(grid, job, 0, AttemptKind::Restore).is_empty()

@@ -6,7 +6,7 @@ use assay_dataflow::{JobId, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_protocol::{AttemptKind, Report};
 use assay_sim::{
-    ATTACKS, Conduct, JobModel, Machine, NodeIndex, Sim, Timing,
+    ATTACKS, Behaviour, JobModel, MachineModel, NodeIndex, Sim, Timing,
     profile::{Liars, Profile, tidewater_job},
 };
 
@@ -14,12 +14,12 @@ const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PART_BYTES: u64 = 10_000_000;
 /// Too fast for a reader to ask another holder. A part takes 50 s.
-const TRICKLE: Conduct = Conduct::TricklesInput(200_000.0);
+const SLOW_SENDER: Behaviour = Behaviour::SendsInputSlowly(200_000.0);
 
-fn grid(workers: usize, machine: Machine) -> Sim {
+fn grid(workers: usize, machine: MachineModel) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
-    (0..workers).for_each(|_| _ = grid.add_worker(machine, Conduct::Honest));
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    (0..workers).for_each(|_| _ = grid.add_worker(machine, Behaviour::Honest));
     grid.step();
     grid
 }
@@ -62,7 +62,7 @@ fn holders(grid: &Sim) -> Vec<NodeIndex> {
 
 #[test]
 fn a_large_fleet_takes_the_input_once_during_the_upload_and_serves_it_to_mappers() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = upload(&mut grid, model(10, 4));
     assert_eq!((holders(&grid).len(), grid.totals().input_bytes_from_notaries), (40, 40 * PART_BYTES));
     assert!(grid.ledger().job(job).is_none() && grid.assigned().is_empty());
@@ -73,7 +73,7 @@ fn a_large_fleet_takes_the_input_once_during_the_upload_and_serves_it_to_mappers
 
 #[test]
 fn a_large_fleet_gives_each_prefetched_mapper_a_second_holder_without_the_notaries() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = upload(&mut grid, JobModel { audits: AuditPolicy::Weighted, ..model(10, 4) });
     assert!(run(&mut grid, job) <= 10);
     assert_eq!(
@@ -84,21 +84,21 @@ fn a_large_fleet_gives_each_prefetched_mapper_a_second_holder_without_the_notari
 
 #[test]
 fn in_a_small_fleet_a_mapper_runs_where_its_part_lies() {
-    let mut grid = grid(20, Machine::HOME);
+    let mut grid = grid(20, MachineModel::HOME);
     let job = upload(&mut grid, model(40, 1));
     assert_eq!((run(&mut grid, job), grid.totals().input_bytes_between_workers), (0, 0));
 }
 
 #[test]
 fn a_fleet_that_needs_its_uplinks_prefetches_only_one_part_for_each_mapper() {
-    let mut grid = grid(10, Machine::HOME);
+    let mut grid = grid(10, MachineModel::HOME);
     upload(&mut grid, model(20, 3));
     assert_eq!(parts_held(&grid), 20);
 }
 
 #[test]
 fn a_new_leader_learns_who_holds_what() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = grid.open_upload(model(10, 4));
     for parts in [0..20, 20..40] {
         save(&mut grid, job, parts);
@@ -110,7 +110,7 @@ fn a_new_leader_learns_who_holds_what() {
 
 #[test]
 fn the_part_of_a_worker_that_leaves_or_restarts_goes_to_another() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = upload(&mut grid, model(10, 4));
     let (leaver, restarter) = (holders(&grid)[0], holders(&grid)[1]);
     [leaver, restarter].into_iter().for_each(|who| grid.kill(who, false));
@@ -121,7 +121,7 @@ fn the_part_of_a_worker_that_leaves_or_restarts_goes_to_another() {
 
 #[test]
 fn an_upload_that_is_never_finished_takes_a_quarter_of_a_disk_for_an_hour() {
-    let mut grid = grid(10, Machine { disk_bytes: 8 * PART_BYTES, ..Machine::HOME });
+    let mut grid = grid(10, MachineModel { disk_bytes: 8 * PART_BYTES, ..MachineModel::HOME });
     upload(&mut grid, model(100, 1));
     assert_eq!(parts_held(&grid), 20);
     grid.run_for(HOUR);
@@ -136,17 +136,17 @@ fn an_upload_that_is_never_finished_takes_a_quarter_of_a_disk_for_an_hour() {
 
 #[test]
 fn a_worker_cannot_claim_or_end_the_prefetches_of_others() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = upload(&mut grid, model(10, 4));
-    let liar = grid.add_worker(Machine::HOME, Conduct::Honest);
+    let liar = grid.add_worker(MachineModel::HOME, Behaviour::Honest);
     grid.step();
     for capability in
         holders(&grid).into_iter().flat_map(|who| grid.inventory(who).running).collect::<Vec<_>>()
     {
         let (attempt, error) =
             (capability.body.attempt, assay_protocol::FailureKind::DiskFull.because("it says so"));
-        grid.say(liar, Report::Prefetched(attempt));
-        grid.say(liar, Report::GaveUp { attempt, error });
+        grid.send_report(liar, Report::Prefetched(attempt));
+        grid.send_report(liar, Report::GaveUp { attempt, error });
     }
     assert_eq!(run(&mut grid, job), 0);
 }
@@ -154,11 +154,11 @@ fn a_worker_cannot_claim_or_end_the_prefetches_of_others() {
 /// A new draw would let the holder go on until it got an auditor of its choice.
 #[test]
 fn a_holder_that_starves_an_auditor_of_its_parts_causes_no_new_draw() {
-    let mut grid = grid(200, Machine::HOME);
+    let mut grid = grid(200, MachineModel::HOME);
     let job = upload(&mut grid, model(10, 1).with_proof_method(ProofMethod::FullAudit(2)));
     grid.acknowledge(job);
     assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 5));
-    grid.workers().into_iter().for_each(|who| grid.set_conduct(who, TRICKLE));
+    grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, SLOW_SENDER));
     assert!(grid.run_until(4 * HOUR, |grid| grid.job(job).ending.is_some()) && grid.is_right(job));
 
     let of_mappers = |kind| grid.assigned().iter().filter(move |it| (it.task.stage, it.kind) == (0, kind));
@@ -169,16 +169,16 @@ fn a_holder_that_starves_an_auditor_of_its_parts_causes_no_new_draw() {
 
 #[test]
 fn the_rival_of_a_late_mapper_reads_from_the_notaries() {
-    let seconds = |conduct| {
-        let mut grid = grid(200, Machine::HOME);
+    let seconds = |behaviour| {
+        let mut grid = grid(200, MachineModel::HOME);
         let job = upload(&mut grid, model(10, 1));
-        grid.set_conduct(holders(&grid)[0], conduct);
+        grid.set_behaviour(holders(&grid)[0], behaviour);
         let began = grid.now();
         grid.acknowledge(job);
         assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed == 10));
         (grid.now() - began).as_secs_f64()
     };
-    let (calm, attacked) = (seconds(Conduct::Honest), seconds(TRICKLE));
+    let (calm, attacked) = (seconds(Behaviour::Honest), seconds(SLOW_SENDER));
     assert!(calm < attacked && attacked < 5.0 * calm, "{attacked} s against {calm}");
 }
 
@@ -192,15 +192,16 @@ fn wide_fleet() -> Profile {
 #[test]
 fn two_percent_of_the_workers_cannot_hold_up_a_job_with_the_parts_that_they_hold() {
     let (calm, after_upload) =
-        (wide_fleet().run(1), |run: &assay_sim::profile::Run| run.seconds - run.upload_seconds);
+        (wide_fleet().run(1), |run: &assay_sim::profile::RunReport| run.seconds - run.upload_seconds);
     assert!(calm.input_sent_times < 1.1 && calm.input_shared_times > 0.7, "{calm:?}");
-    let attacked = |conduct| Profile {
-        liars: Liars::Listed(vec![conduct; 4]),
+    let attacked = |behaviour| Profile {
+        liars: Liars::Listed(vec![behaviour; 4]),
         liars_rejoin_every: None,
         ..wide_fleet()
     };
     let runs = thread::scope(|scope| {
-        let threads = ATTACKS.map(|(name, conduct)| (name, scope.spawn(move || attacked(conduct).run(1))));
+        let threads =
+            ATTACKS.map(|(name, behaviour)| (name, scope.spawn(move || attacked(behaviour).run(1))));
         threads.map(|(name, thread)| (name, thread.join().unwrap()))
     });
     let limit = 1.5 * after_upload(&calm) + 30.0;

@@ -6,7 +6,7 @@ mod common;
 use std::time::Duration;
 
 use assay_dataflow::{Edge, Extra, JobId, ProofMethod, TaskId};
-use assay_sim::{Conduct, JobModel, Machine, Sim, Spread, StageModel, Timing, profile::tidewater_job};
+use assay_sim::{Behaviour, JobModel, MachineModel, Sim, Spread, StageModel, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const SEEDS: u64 = 3000;
@@ -30,7 +30,7 @@ fn stallers_cannot_pass_a_task_among_themselves() {
 
 /// Readers kept leaving a slow holder for one that had already failed them, and so never complained of either.
 #[test]
-fn a_slow_holder_beside_a_withholder_is_complained_of() {
+fn a_slow_holder_beside_a_withholder_is_replaced() {
     run(6499);
 }
 
@@ -51,43 +51,43 @@ fn run(seed: u64) -> Sim {
 }
 
 fn run_with(seed: u64, uploads_take_time: bool) -> Sim {
-    let dice = &mut StdRng::seed_from_u64(seed);
+    let rng = &mut StdRng::seed_from_u64(seed);
     let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
-    let notaries = [(); 3].map(|()| grid.add_notary(Machine::NOTARY));
-    (0..dice.random_range(1..12)).for_each(|_| _ = grid.add_worker(machine(dice), Conduct::Honest));
-    let hostile = dice.random_range(0..7);
-    (0..hostile).for_each(|_| _ = grid.add_worker(machine(dice), misconduct(dice)));
+    let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));
+    (0..rng.random_range(1..12)).for_each(|_| _ = grid.add_worker(machine(rng), Behaviour::Honest));
+    let hostile = rng.random_range(0..7);
+    (0..hostile).for_each(|_| _ = grid.add_worker(machine(rng), misbehaviour(rng)));
 
-    let mut jobs = vec![submit(&mut grid, dice, hostile)];
+    let mut jobs = vec![submit(&mut grid, rng, hostile)];
     let (mut down, mut uploading) = (Vec::new(), Vec::new());
     if uploads_take_time {
-        uploading.extend((0..2).map(|_| (grid.open_upload(model(dice, hostile)), 0)));
+        uploading.extend((0..2).map(|_| (grid.open_upload(model(rng, hostile)), 0)));
         jobs.extend(uploading.iter().map(|&(job, _)| job));
     }
-    for _ in 0..dice.random_range(0..25) {
-        grid.run_for(Duration::from_millis(dice.random_range(0..2500)));
+    for _ in 0..rng.random_range(0..25) {
+        grid.run_for(Duration::from_millis(rng.random_range(0..2500)));
         uploading.retain_mut(|(job, saved)| go_on_uploading(&mut grid, *job, saved));
-        let worker = grid.workers().choose(dice).copied().unwrap_or(notaries[0]);
-        let victim = if dice.random_ratio(1, 5) { *notaries.choose(dice).unwrap() } else { worker };
-        match dice.random_range(0..9) {
+        let worker = grid.workers().choose(rng).copied().unwrap_or(notaries[0]);
+        let victim = if rng.random_ratio(1, 5) { *notaries.choose(rng).unwrap() } else { worker };
+        match rng.random_range(0..9) {
             0 => grid.fail_over(),
             1 | 2 => {
-                grid.kill(victim, dice.random());
+                grid.kill(victim, rng.random());
                 down.push(victim);
             }
             3 => down.pop().into_iter().for_each(|who| grid.restart(who)),
-            4 => grid.cut_off(victim, Duration::from_millis(dice.random_range(0..8000))),
+            4 => grid.cut_off(victim, Duration::from_millis(rng.random_range(0..8000))),
             5 if !notaries.contains(&worker) => grid.ask_to_leave(worker),
-            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, dice, hostile)),
-            7 if dice.random_ratio(1, 4) => grid.workers().into_iter().for_each(|who| grid.kill(who, true)),
-            _ => _ = grid.add_worker(machine(dice), Conduct::Honest),
+            6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, hostile)),
+            7 if rng.random_ratio(1, 4) => grid.workers().into_iter().for_each(|who| grid.kill(who, true)),
+            _ => _ = grid.add_worker(machine(rng), Behaviour::Honest),
         }
     }
 
     uploading.into_iter().for_each(|(job, _)| grid.acknowledge(job));
     // The faults end, but the hostile workers stay.
     down.into_iter().for_each(|who| grid.restart(who));
-    grid.add_worker(Machine::HOME, Conduct::Honest);
+    grid.add_worker(MachineModel::HOME, Behaviour::Honest);
     grid.run_until(Duration::from_secs(4 * 3600), |grid| {
         jobs.iter().all(|&job| grid.job(job).ending.is_some())
     });
@@ -106,28 +106,28 @@ fn run_with(seed: u64, uploads_take_time: bool) -> Sim {
     grid
 }
 
-fn machine(dice: &mut StdRng) -> Machine {
-    Machine {
-        cores: dice.random_range(1..3),
+fn machine(rng: &mut StdRng) -> MachineModel {
+    MachineModel {
+        cores: rng.random_range(1..3),
         down_mbit: 100.0,
-        up_mbit: *[2.0, 20.0, 50.0].choose(dice).unwrap(),
-        ..Machine::HOME
+        up_mbit: *[2.0, 20.0, 50.0].choose(rng).unwrap(),
+        ..MachineModel::HOME
     }
 }
 
-fn misconduct(dice: &mut StdRng) -> Conduct {
+fn misbehaviour(rng: &mut StdRng) -> Behaviour {
     let spreads =
         [Spread::Pieces(1), Spread::Pieces(3), Spread::EveryPiece, Spread::Malformed, Spread::Rejection];
-    let spread = *spreads.choose(dice).unwrap();
-    match dice.random_range(0..12) {
-        0 => Conduct::Lies(1.0, spread),
-        1 | 2 => Conduct::Lies(0.1, spread),
-        3..7 => Conduct::LiesOnce(dice.random_range(0..4), spread),
-        7 => Conduct::Vouches,
-        8 => Conduct::Withholds,
-        9 => Conduct::Stalls,
-        10 => Conduct::ClaimsMissing,
-        _ => Conduct::GivesUp,
+    let spread = *spreads.choose(rng).unwrap();
+    match rng.random_range(0..12) {
+        0 => Behaviour::Lies(1.0, spread),
+        1 | 2 => Behaviour::Lies(0.1, spread),
+        3..7 => Behaviour::LiesOnce(rng.random_range(0..4), spread),
+        7 => Behaviour::Colludes,
+        8 => Behaviour::Withholds,
+        9 => Behaviour::Stalls,
+        10 => Behaviour::ClaimsMissing,
+        _ => Behaviour::GivesUp,
     }
 }
 
@@ -143,30 +143,30 @@ fn go_on_uploading(grid: &mut Sim, job: JobId, saved: &mut u32) -> bool {
     goes_on
 }
 
-fn model(dice: &mut StdRng, hostile: u8) -> JobModel {
-    let reducers = dice.random_range(1..14);
-    let model = tidewater_job(4e7, dice.random_range(1..9), reducers, reducers * dice.random_range(1..6));
-    match dice.random_range(0..5) {
+fn model(rng: &mut StdRng, hostile: u8) -> JobModel {
+    let reducers = rng.random_range(1..14);
+    let model = tidewater_job(4e7, rng.random_range(1..9), reducers, reducers * rng.random_range(1..6));
+    match rng.random_range(0..5) {
         0 => model.with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
-        1 => two_shuffles(model, dice).with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
+        1 => two_shuffles(model, rng).with_proof_method(ProofMethod::FullAudit(hostile.max(1))),
         2 => model.with_audit_rate(0.0),
         3 => model.with_audit_rate(0.5),
         _ => model,
     }
 }
 
-fn submit(grid: &mut Sim, dice: &mut StdRng, hostile: u8) -> JobId {
-    let job = grid.submit(model(dice, hostile));
-    if dice.random_ratio(1, 20) {
-        grid.corrupt_tally(job, TaskId::new(dice.random_range(1..3), 0));
+fn submit(grid: &mut Sim, rng: &mut StdRng, hostile: u8) -> JobId {
+    let job = grid.submit(model(rng, hostile));
+    if rng.random_ratio(1, 20) {
+        grid.corrupt_tally(job, TaskId::new(rng.random_range(1..3), 0));
     }
     job
 }
 
-fn two_shuffles(mut model: JobModel, dice: &mut StdRng) -> JobModel {
+fn two_shuffles(mut model: JobModel, rng: &mut StdRng) -> JobModel {
     let extra = Some((Extra::File("second/{}".into()), 1000));
     let second =
-        StageModel { tasks: dice.random_range(1..9), edge: Edge::AllToAll, extra, ..model.stages[1].clone() };
+        StageModel { tasks: rng.random_range(1..9), edge: Edge::AllToAll, extra, ..model.stages[1].clone() };
     model.stages.insert(3, second);
     model
 }

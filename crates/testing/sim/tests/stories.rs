@@ -8,15 +8,15 @@ use std::{
 use assay_dataflow::{Edge, JobId, ProofMethod, TaskId};
 use assay_ledger::{CaughtBy, Ending};
 use assay_protocol::{AttemptId, AttemptKind, FailureKind, FetchCapability, Report};
-use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+use assay_sim::{Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const LONG_ENOUGH: Duration = Duration::from_secs(3600);
 const CAPABILITY_LIFETIME: Duration = Duration::from_secs(FetchCapability::LIFETIME_SECONDS);
 
 fn grid(seed: u64, honest: usize) -> Sim {
     let mut grid = Sim::new(seed, Timing::default());
-    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
-    (0..honest).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    (0..honest).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid
 }
 
@@ -50,7 +50,7 @@ fn a_single_lie_gets_past_sampling() {
             |grid: &Sim, who| grid.inventory(who).running.iter().any(|it| it.body.task.stage == 1);
         let liar = |grid: &Sim| grid.workers().into_iter().find(|&who| has_a_reducer(grid, who));
         grid.run_until(LONG_ENOUGH, |grid| liar(grid).is_some());
-        grid.set_conduct(liar(&grid).unwrap(), Conduct::LiesOnce(1, Spread::EveryPiece));
+        grid.set_behaviour(liar(&grid).unwrap(), Behaviour::LiesOnce(1, Spread::EveryPiece));
         finish(&mut grid, job);
         !grid.is_right(job)
     });
@@ -62,12 +62,12 @@ fn a_single_lie_gets_past_sampling() {
 fn proofs_catch_a_single_lie_in_any_stage_without_any_audit() {
     for stage in 0..4 {
         let mut grid = grid(1, 0);
-        let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(stage, Spread::Pieces(1)));
+        let liar = grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(stage, Spread::Pieces(1)));
         grid.step();
         let job = grid.submit(job().with_audit_rate(0.0));
         // With a second worker, the liar's task could be run again for speed, and the lie found that way.
         grid.run_until(LONG_ENOUGH, |grid| grid.is_convicted(liar));
-        grid.add_worker(Machine::HOME, Conduct::Honest);
+        grid.add_worker(MachineModel::HOME, Behaviour::Honest);
         finish(&mut grid, job);
         assert!(grid.is_right(job) && grid.is_convicted(liar));
         let caught_by = if stage < 3 { CaughtBy::Seal } else { CaughtBy::NotaryRun };
@@ -79,7 +79,7 @@ fn proofs_catch_a_single_lie_in_any_stage_without_any_audit() {
 /// Also returns, for each of the first three stages, how many outputs were wrong, and how many more were the liar's.
 fn convict_late(spread: Spread) -> (Sim, JobId, [(u32, u32); 3]) {
     let mut grid = grid(3, 19);
-    let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
+    let liar = grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, spread));
     grid.step();
     let mut model = job().with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
     model.stages[3].run_cpu_s = 8.0;
@@ -92,7 +92,7 @@ fn convict_late(spread: Spread) -> (Sim, JobId, [(u32, u32); 3]) {
         let right = grid.job(job).tasks().filter(|(id, _)| id.stage == stage && !wrong.contains(id));
         (wrong.len() as u32, right.filter(|(_, task)| task.involves(account)).count() as u32)
     });
-    grid.set_conduct(liar, Conduct::Lies(1.0, Spread::Pieces(1)));
+    grid.set_behaviour(liar, Behaviour::Lies(1.0, Spread::Pieces(1)));
     grid.submit(tidewater_job(1e5, 20, 1, 1).with_audit_rate(1.0));
     assert!(grid.run_until(LONG_ENOUGH, |grid| grid.is_convicted(liar)) && grid.job(job).ending.is_none());
     finish(&mut grid, job);
@@ -125,7 +125,7 @@ fn lie_in_three_pieces(seed: u64) -> (usize, usize) {
     let mut calm = grid(seed, 20);
     run(&mut calm, job().with_audit_rate(0.0));
     let mut grid = grid(seed, 19);
-    let liar = grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, Spread::Pieces(3)));
+    let liar = grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, Spread::Pieces(3)));
     grid.step();
     let account = grid.ledger().members().account_of(grid.id_of(liar)).unwrap();
     let job = grid.submit(job().with_audit_rate(0.0));
@@ -158,7 +158,7 @@ fn a_lie_in_three_pieces_costs_three_reducers_one_new_piece_each() {
 #[test]
 fn half_the_accounts_colluding_only_cost_time() {
     let mut grid = grid(2, 10);
-    (0..10).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Lies(0.3, Spread::Pieces(2))));
+    (0..10).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Lies(0.3, Spread::Pieces(2))));
     let job = run(&mut grid, job());
     assert!(grid.is_right(job));
 }
@@ -166,11 +166,11 @@ fn half_the_accounts_colluding_only_cost_time() {
 #[test]
 fn with_every_worker_lying_the_job_waits() {
     let mut grid = grid(2, 0);
-    (0..10).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Lies(1.0, Spread::Pieces(1))));
+    (0..10).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Lies(1.0, Spread::Pieces(1))));
     let job = grid.submit(job());
     grid.run_for(Duration::from_secs(600));
     assert_eq!(grid.job(job).ending, None);
-    grid.add_worker(Machine::HOME, Conduct::Honest);
+    grid.add_worker(MachineModel::HOME, Behaviour::Honest);
     finish(&mut grid, job);
     assert!(grid.is_right(job));
 }
@@ -195,14 +195,17 @@ fn draw_shares(grid: &mut Sim) -> BTreeMap<String, f64> {
 }
 
 #[test]
-fn identities_speed_and_declining_buy_no_seat_in_a_draw() {
+fn identities_speed_and_declining_buy_no_better_chance_in_a_draw() {
     let mut grid = grid(4, 0);
-    let busy = Machine { cores: 50, ..Machine::HOME };
-    (0..8).for_each(|_| _ = grid.add_worker(Machine { cores: 20, ..Machine::HOME }, Conduct::Honest));
-    (0..1000)
-        .for_each(|_| _ = grid.add_identity("sybil", Machine { cores: 1, ..Machine::HOME }, Conduct::Honest));
-    grid.add_identity("eager", busy, Conduct::Honest);
-    grid.add_identity("declines", Machine::HOME, Conduct::GivesUp);
+    let busy = MachineModel { cores: 50, ..MachineModel::HOME };
+    (0..8).for_each(|_| {
+        _ = grid.add_worker(MachineModel { cores: 20, ..MachineModel::HOME }, Behaviour::Honest)
+    });
+    (0..1000).for_each(|_| {
+        _ = grid.add_identity("sybil", MachineModel { cores: 1, ..MachineModel::HOME }, Behaviour::Honest)
+    });
+    grid.add_identity("eager", busy, Behaviour::Honest);
+    grid.add_identity("declines", MachineModel::HOME, Behaviour::GivesUp);
     for (account, share) in draw_shares(&mut grid) {
         assert!((0.075..0.125).contains(&share), "{account} had {share} of the draws, and not a tenth");
     }
@@ -277,7 +280,9 @@ fn a_job_goes_on_after_an_outage_that_outlasts_every_capability() {
 #[test]
 fn a_new_leader_hands_out_work_at_a_measured_pace_until_all_have_had_time_to_return() {
     let mut grid = grid(6, 0);
-    (0..200).for_each(|_| _ = grid.add_worker(Machine { cores: 64, ..Machine::HOME }, Conduct::Honest));
+    (0..200).for_each(|_| {
+        _ = grid.add_worker(MachineModel { cores: 64, ..MachineModel::HOME }, Behaviour::Honest)
+    });
     grid.step();
     // Without a shuffle, whose mappers are dealt only as uplinks drain, nothing else sets the pace.
     let mut model =
@@ -320,13 +325,13 @@ fn a_worker_that_leaves_politely_hands_over_what_it_holds() {
 
 #[test]
 fn a_draining_worker_keeps_its_tasks_and_gets_no_more_but_draining_does_not_shield_a_staller() {
-    for (conduct, is_redone) in [(Conduct::Honest, false), (Conduct::Stalls, true)] {
+    for (behaviour, is_redone) in [(Behaviour::Honest, false), (Behaviour::Stalls, true)] {
         let mut grid = grid(7, 9);
-        let drainer = grid.add_worker(Machine::HOME, conduct);
+        let drainer = grid.add_worker(MachineModel::HOME, behaviour);
         grid.step();
         let job = grid.submit(tidewater_job(1e9, 60, 10, 10).with_audit_rate(0.0));
         assert!(grid.run_until(LONG_ENOUGH, |grid| !grid.inventory(drainer).running.is_empty()));
-        grid.say(drainer, Report::Draining);
+        grid.send_report(drainer, Report::Draining);
         let begun = grid.inventory(drainer).running;
         finish(&mut grid, job);
 
@@ -337,7 +342,7 @@ fn a_draining_worker_keeps_its_tasks_and_gets_no_more_but_draining_does_not_shie
         assert_eq!(given, begun.len());
         assert!(
             begun.iter().all(|capability| (runs_of(capability.body.task) > 1) == is_redone),
-            "{conduct:?}"
+            "{behaviour:?}"
         );
     }
 }
@@ -354,7 +359,7 @@ fn a_slow_honest_stage_is_neither_timed_out_nor_left_to_the_notaries() {
 #[test]
 fn an_account_of_stalling_identities_gets_one_try_at_a_task() {
     let mut grid = grid(12, 2);
-    (0..500).for_each(|_| _ = grid.add_identity("sybil", Machine::HOME, Conduct::Stalls));
+    (0..500).for_each(|_| _ = grid.add_identity("sybil", MachineModel::HOME, Behaviour::Stalls));
     let job = run(&mut grid, job().with_audit_rate(0.0));
     assert_eq!(grid.job(job).progress.notary_runs, 1, "only summarize is the notaries' to run");
 }
@@ -362,7 +367,7 @@ fn an_account_of_stalling_identities_gets_one_try_at_a_task() {
 #[test]
 fn a_lost_output_is_not_restored_on_workers_that_do_not_serve() {
     let mut grid = grid(13, 0);
-    (0..6).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Withholds));
+    (0..6).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Withholds));
     grid.step();
     let job = grid.submit(tidewater_job(1e8, 12, 12, 12).with_audit_rate(0.0));
     grid.run_for(Duration::from_secs(15));
@@ -418,7 +423,7 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
 /// One mapper lies, in a job with 640 reducers. Returns how it was caught, and how many reducers were redone.
 fn lie_to_a_wide_shuffle(seed: u64, spread: Spread) -> (CaughtBy, u32) {
     let mut grid = grid(seed, 9);
-    grid.add_worker(Machine::HOME, Conduct::LiesOnce(0, spread));
+    grid.add_worker(MachineModel::HOME, Behaviour::LiesOnce(0, spread));
     let job = run(&mut grid, tidewater_job(1e9, 10, 640, 640));
     assert!(grid.is_right(job));
     (grid.ledger().convictions()[0].caught_by, recomputed(&grid, job)[1])
@@ -458,8 +463,8 @@ fn mappers_get_second_holders_only_where_workers_leave_and_uplinks_are_to_spare(
 /// The fault begins when `stage` has its first commitment, and lasts for six hours.
 fn store_outage(kind: FailureKind, stage: u8) -> (Sim, JobId) {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(500), ..Timing::default() });
-    (0..3).for_each(|_| _ = grid.add_notary(Machine::NOTARY));
-    (0..8).for_each(|_| _ = grid.add_worker(Machine::HOME, Conduct::Honest));
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    (0..8).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid.step();
     let job = grid.submit(tidewater_job(1e9, 60, 20, 20).with_audit_rate(0.0));
     assert!(grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(stage).committed > 0));

@@ -7,13 +7,13 @@ use std::{thread, time::Duration};
 
 use assay_sim::{
     ATTACKS,
-    profile::{Liars, Profile, Run},
+    profile::{Liars, Profile, RunReport},
 };
 
 const SEEDS: [u64; 3] = [1, 2, 3];
 
 /// Runs each profile with its seed, side by side.
-fn run_all(runs: impl IntoIterator<Item = (Profile, u64)>) -> Vec<Run> {
+fn run_all(runs: impl IntoIterator<Item = (Profile, u64)>) -> Vec<RunReport> {
     let runs: Vec<_> = thread::scope(|scope| {
         let threads = runs.into_iter().map(|(profile, seed)| scope.spawn(move || profile.run(seed)));
         threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
@@ -22,17 +22,17 @@ fn run_all(runs: impl IntoIterator<Item = (Profile, u64)>) -> Vec<Run> {
     runs
 }
 
-fn on_every_seed(profile: &Profile) -> Vec<Run> {
+fn on_every_seed(profile: &Profile) -> Vec<RunReport> {
     run_all(SEEDS.map(|seed| (profile.clone(), seed)))
 }
 
 #[track_caller]
-fn assert_at_most(limit: f64, runs: &[Run], figure: impl Fn(&Run) -> f64) {
+fn assert_at_most(limit: f64, runs: &[RunReport], figure: impl Fn(&RunReport) -> f64) {
     let figures: Vec<_> = runs.iter().map(figure).collect();
     assert!(figures.iter().all(|&figure| figure <= limit), "{figures:.2?} against {limit}");
 }
 
-fn regenerated_share(run: &Run) -> f64 {
+fn regenerated_share(run: &RunReport) -> f64 {
     run.progress.regenerated as f64 / run.progress.tasks as f64
 }
 
@@ -50,7 +50,7 @@ fn a_calm_job_on_uneven_lines_regenerates_little() {
 /// The aim is 1.65, which some seeds miss. This only keeps churn from becoming dearer than it is.
 #[test]
 fn liars_and_churn_do_not_hold_up_a_job() {
-    assert_at_most(1.75, &on_every_seed(&Profile::pilot()), Run::time_vs_floor);
+    assert_at_most(1.75, &on_every_seed(&Profile::pilot()), RunReport::time_vs_floor);
 }
 
 /// These seeds were not among those that the forecast was developed on.
@@ -66,7 +66,7 @@ fn the_eta_is_within_a_quarter_from_a_third_of_the_way() {
 #[test]
 fn very_slow_lines_and_sleeping_pcs_do_not_hold_up_a_job() {
     let profile = Profile { has_failing_lines: true, ..Profile::pilot().calm() };
-    assert_at_most(2.0, &on_every_seed(&profile), Run::time_vs_floor);
+    assert_at_most(2.0, &on_every_seed(&profile), RunReport::time_vs_floor);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn where_the_notaries_link_is_scarce_they_send_the_input_about_once() {
     let profile = Profile::miniature();
     let runs = on_every_seed(&profile);
     assert_at_most(1.25, &runs, |run| run.input_sent_times);
-    assert_at_most(1.55, &runs, Run::time_vs_floor);
+    assert_at_most(1.55, &runs, RunReport::time_vs_floor);
 }
 
 #[test]
@@ -95,13 +95,13 @@ fn a_small_job_is_done_in_seconds_in_the_middle_of_a_shuffle() {
 
 /// Two workers in a hundred try each attack, and hang up whenever they are idle in the hope of seeming new.
 fn withstands_every_attack(calm: &Profile, seed: u64) {
-    let attacked = |conduct| Profile {
-        liars: Liars::Listed(vec![conduct; calm.workers / 50]),
+    let attacked = |behaviour| Profile {
+        liars: Liars::Listed(vec![behaviour; calm.workers / 50]),
         liars_rejoin_every: Some(Duration::from_secs(1)),
         ..calm.clone()
     };
     let limit = 1.5 * calm.run(seed).seconds + 30.0;
-    let runs = run_all(ATTACKS.map(|(_, conduct)| (attacked(conduct), seed)));
+    let runs = run_all(ATTACKS.map(|(_, behaviour)| (attacked(behaviour), seed)));
     assert!(runs.iter().all(|run| run.hostile_attempts > 0), "the attackers were given no work");
     let times = ATTACKS.iter().zip(&runs).map(|((name, _), run)| (name, run.seconds));
     let too_slow: Vec<_> = times.filter(|&(_, seconds)| seconds > limit).collect();

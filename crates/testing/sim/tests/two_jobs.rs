@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_dataflow::JobId;
 use assay_sim::{
-    Conduct, JobModel, Sim,
+    Behaviour, JobModel, Sim,
     profile::{Profile, tidewater_job},
 };
 
@@ -14,7 +14,7 @@ fn start(seed: u64, second: JobModel, after_s: u64) -> (Sim, [JobId; 2]) {
     let mut grid = Sim::new(seed, profile.timing);
     (0..profile.notaries).for_each(|_| _ = grid.add_notary(profile.notary));
     for number in 0..profile.workers as u64 {
-        grid.add_worker(profile.machine(seed, number), Conduct::Honest);
+        grid.add_worker(profile.machine(seed, number), Behaviour::Honest);
     }
     grid.step();
     let first = grid.submit(profile.job);

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use assay_dataflow::{JobId, ProofMethod};
 use assay_protocol::AttemptKind;
-use assay_sim::{Conduct, JobModel, Machine, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
+use assay_sim::{Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const NOTARIES: [NodeIndex; 3] = [0, 1, 2];
-const LIAR: Conduct = Conduct::Lies(1.0, Spread::Pieces(1));
+const LIAR: Behaviour = Behaviour::Lies(1.0, Spread::Pieces(1));
 
 /// Three notaries, and then a worker for each conduct.
-fn grid(seed: u64, workers: impl IntoIterator<Item = Conduct>) -> Sim {
+fn grid(seed: u64, workers: impl IntoIterator<Item = Behaviour>) -> Sim {
     let mut grid = Sim::new(seed, Timing::default());
-    NOTARIES.iter().for_each(|_| _ = grid.add_notary(Machine::NOTARY));
-    for conduct in workers {
-        grid.add_worker(Machine::HOME, conduct);
+    NOTARIES.iter().for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    for behaviour in workers {
+        grid.add_worker(MachineModel::HOME, behaviour);
     }
     grid.run_for(Duration::from_secs(30));
     grid
@@ -38,7 +38,7 @@ fn finish(grid: &mut Sim, job: JobId) {
 #[test]
 fn a_runner_gets_no_task_once_it_has_another_version_of_the_program() {
     for seed in 0..8 {
-        let mut grid = grid(seed, [Conduct::Honest; 12]);
+        let mut grid = grid(seed, [Behaviour::Honest; 12]);
         let job = grid.submit(small_job().with_audit_rate(0.5));
         grid.run_until(HOUR, |grid| grid.job(job).progress.committed >= 30 + 4 * seed);
         let upgraded = [0, 1, 3, 4, 5, 6, 7, 8];
@@ -54,7 +54,7 @@ fn a_runner_gets_no_task_once_it_has_another_version_of_the_program() {
 
 #[test]
 fn a_job_waits_for_a_notary_with_its_version_and_goes_on_when_one_returns() {
-    let mut grid = grid(1, [Conduct::Honest; 6]);
+    let mut grid = grid(1, [Behaviour::Honest; 6]);
     NOTARIES.into_iter().for_each(|who| grid.install_program_version(who, 2));
     let job = grid.submit(small_job());
     grid.run_for(Duration::from_secs(600));
@@ -69,7 +69,7 @@ fn a_job_waits_for_a_notary_with_its_version_and_goes_on_when_one_returns() {
 #[test]
 fn colluders_who_alone_keep_an_old_version_do_not_audit_each_other() {
     for seed in 0..4 {
-        let mut grid = grid(seed, [LIAR; 6].into_iter().chain([Conduct::Honest; 294]));
+        let mut grid = grid(seed, [LIAR; 6].into_iter().chain([Behaviour::Honest; 294]));
         grid.workers().into_iter().skip(6).for_each(|who| grid.install_program_version(who, 2));
         let job = grid.submit(small_job().with_proof_method(ProofMethod::FullAudit(4)));
         grid.run_until(HOUR, |grid| {
@@ -85,7 +85,7 @@ fn colluders_who_alone_keep_an_old_version_do_not_audit_each_other() {
 /// When pieces are tiny, reducers go to the workers that ran the mappers, without regard to any ranking.
 #[test]
 fn having_run_a_mapper_earns_no_reducer_after_an_upgrade() {
-    let mut grid = grid(1, [Conduct::Honest; 100]);
+    let mut grid = grid(1, [Behaviour::Honest; 100]);
     NOTARIES.into_iter().for_each(|who| grid.install_program_version(who, 2));
     let job = grid.submit(tidewater_job(1e6, 100, 20, 20).with_audit_rate(0.0));
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed >= 90);

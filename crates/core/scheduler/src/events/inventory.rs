@@ -91,7 +91,7 @@ fn take_attempts(
             .attempts
             .entry(capability.attempt)
             .and_modify(|attempt| attempt.capability_expires = capability.expires);
-        state.uninformed.insert(capability.attempt);
+        state.lacking_sources.insert(capability.attempt);
         state.dirty.insert((capability.job, capability.task));
     }
     forgotten.into_iter().for_each(|attempt| attempts::fail(state, ledger, attempt));
@@ -104,7 +104,7 @@ fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, capability: &FetchC
     // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.
     let has_expired = expires < state.date();
     let has_failed =
-        state.fleet.get(runner).is_some_and(|it| state.task(job.id, task).avoided.contains(&it.party()));
+        state.fleet.get(runner).is_some_and(|it| state.task(job.id, task).avoided.contains(&it.principal()));
     if !state.takeover.adopt(attempt) || has_expired || has_failed {
         return false;
     }

@@ -5,26 +5,28 @@ use assay_ledger::{Command, Job, Ledger, Outcome};
 use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
 use crate::{
-    Outage, Proposal,
+    Outage, ProposalId,
     params::STALE_ANSWERS_FORGIVEN,
     policy::{retry, speculation},
-    state::{Attempt, Pool, State},
+    state::{AttemptState, SlotPool, State},
     step::attempts,
 };
 
-pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: Proposal, outcome: Option<Outcome>) {
+pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, outcome: Option<Outcome>) {
     state.proposed.remove(&proposal);
     match proposal {
-        Proposal::Draw(job, task) | Proposal::EndAudit(job, task, _) => _ = state.dirty.insert((job, task)),
-        Proposal::Outcome(id) => outcome_decided(state, ledger, id, outcome),
-        Proposal::Fail(_) => {}
+        ProposalId::Draw(job, task) | ProposalId::EndAudit(job, task, _) => {
+            _ = state.dirty.insert((job, task))
+        }
+        ProposalId::Outcome(id) => outcome_decided(state, ledger, id, outcome),
+        ProposalId::Fail(_) => {}
     }
 }
 
 fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: Option<Outcome>) {
     let Some(attempt) = state.attempts.get_mut(&id) else { return };
     attempt.is_reported = false;
-    let Attempt { job, task, kind, runner, pool, recomputed, started, .. } = *attempt;
+    let AttemptState { job, task, kind, runner, pool, recomputed, started, .. } = *attempt;
     let was_overtaken = ledger.job(job).is_some_and(|job| job.progress.recomputed > recomputed);
     let stale_answers = &mut state.task_mut(job, task).stale_answers;
     match outcome {
@@ -38,14 +40,14 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         }
         None => {}
         // Liars that are caught in turn could otherwise make a job fail by overtaking its notaries.
-        Some(_) if pool == Pool::Notary && was_overtaken => {}
+        Some(_) if pool == SlotPool::Notary && was_overtaken => {}
         Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
             *stale_answers += 1;
             if !was_overtaken {
                 state.fleet.penalize(runner, state.now, state.now - started);
             }
         }
-        Some(_) if pool == Pool::Notary => {
+        Some(_) if pool == SlotPool::Notary => {
             return gave_up(
                 state,
                 ledger,
@@ -64,7 +66,7 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     let attempt = &state.attempts[&id];
     // A notary may be much faster than any PC, so its time is taken only for want of another.
     let is_typical =
-        attempt.pool != Pool::Notary || state.stage(job.id, attempt.task.stage).run_time.get().is_none();
+        attempt.pool != SlotPool::Notary || state.stage(job.id, attempt.task.stage).run_time.get().is_none();
     if !attempt.kind.runs_kernel() || attempt.kind.is_background(&job.pipeline, attempt.task) || !is_typical {
         return;
     }
@@ -90,11 +92,11 @@ pub(super) fn gave_up(
     id: AttemptId,
     error: AttemptError,
 ) {
-    let Some(&Attempt { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
+    let Some(&AttemptState { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
         return;
     };
     if !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
-        return attempts::break_off(state, ledger, id);
+        return attempts::end_late_or_given_up(state, ledger, id);
     }
     state.fleet.penalize(runner, state.now, state.now - started);
     state.avoid(job, task, runner);
@@ -106,11 +108,11 @@ pub(super) fn gave_up(
     soft.retries = soft.retries.saturating_add(1);
     soft.notary_failures = soft.notary_failures.saturating_add(counts.into());
     if error.kind.is_transient() {
-        note_outage(state, job, error, pool == Pool::Notary);
-    } else if soft.notary_failures >= failures_max && !retry::may_be_cured(job, task) {
+        note_outage(state, job, error, pool == SlotPool::Notary);
+    } else if soft.notary_failures >= failures_max && !retry::reads_unproven_input(job, task) {
         let stage = &job.pipeline.stage(task.stage).name;
         let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);
-        state.propose_once(Proposal::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
+        state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
     }
 }
 

@@ -8,8 +8,8 @@ use assay_protocol::{Answer, AttemptId, AttemptKind, Finding, Missing, Progress,
 
 use super::outcomes;
 use crate::{
-    Effect, Proposal,
-    state::{Attempt, Pool, State},
+    Effect, ProposalId,
+    state::{AttemptState, SlotPool, State},
     step::{attempts, prefetch},
 };
 
@@ -21,7 +21,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::Answer(answer) => take_answer(state, ledger, runner, answer),
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
-            if let Some(&Attempt { job, task, kind: AttemptKind::Copy, .. }) =
+            if let Some(&AttemptState { job, task, kind: AttemptKind::Copy, .. }) =
                 attempts::open(state, runner, id)
             {
                 add_holder(state, ledger, id, root, None);
@@ -54,7 +54,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {
-                attempts::recall(state, ledger, runner);
+                attempts::fail_all_of(state, ledger, runner);
             }
         }
         // Its attempts stay open, under the usual deadlines. So an orderly pause wastes nothing and is not penalized.
@@ -63,7 +63,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         // A polite departure: its attempts go to others at once, and its sole copies are handed over.
         Report::Leaving => {
             state.fleet.update(runner, |runner| runner.leaving = true);
-            attempts::recall(state, ledger, runner);
+            attempts::fail_all_of(state, ledger, runner);
             for (job, task) in state.holdings_of(runner) {
                 state.task_mut(job, task).holders_changed = true;
                 state.dirty.insert((job, task));
@@ -74,8 +74,8 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
 
 fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {
     let (said, id) = (&answer.commitment.body, answer.commitment.body.attempt);
-    let Some(&Attempt { job, task, kind, pool, .. }) = attempts::open(state, runner, id) else { return };
-    if (said.job, said.task) != (job, task) || !kind.runs_kernel() || pool == Pool::Notary {
+    let Some(&AttemptState { job, task, kind, pool, .. }) = attempts::open(state, runner, id) else { return };
+    if (said.job, said.task) != (job, task) || !kind.runs_kernel() || pool == SlotPool::Notary {
         return attempts::fail(state, ledger, id);
     }
     let bytes = match &answer.table {
@@ -90,7 +90,8 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
 }
 
 fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {
-    let Some(&Attempt { job, task, pool: Pool::Notary, .. }) = attempts::open(state, runner, id) else {
+    let Some(&AttemptState { job, task, pool: SlotPool::Notary, .. }) = attempts::open(state, runner, id)
+    else {
         return;
     };
     match &finding {
@@ -105,7 +106,7 @@ fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptI
 
 /// Records that an attempt's runner now holds an output of its task. Without a size, it is that of the ledger's output.
 fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, bytes: Option<u64>) {
-    let Attempt { job, task, runner, .. } = state.attempts[&id];
+    let AttemptState { job, task, runner, .. } = state.attempts[&id];
     let logged = || Some(ledger.running_job(job)?.task(task).output.as_ref()?.bytes);
     state.add_holder(job, task, runner, root, bytes.or_else(logged).unwrap_or(0));
     let (now, soft) = (state.now, state.task_mut(job, task));
@@ -117,5 +118,5 @@ fn propose_outcome(state: &mut State, id: AttemptId, command: Command) {
     let fetched = state.attempts[&id].fetched;
     state.note_progress(id, &Missing::default());
     state.attempts.entry(id).and_modify(|attempt| (attempt.is_reported, attempt.fetched) = (true, fetched));
-    state.effects.push(Effect::Propose { proposal: Proposal::Outcome(id), command });
+    state.effects.push(Effect::Propose { proposal: ProposalId::Outcome(id), command });
 }

@@ -29,7 +29,7 @@ impl Resource {
 }
 
 /// One stage's need of one resource for one purpose, such as fetching its inputs.
-pub(super) struct Item {
+pub(super) struct ResourceItem {
     /// In the resource's unit.
     pub size: f64,
     /// From 0 to 1.
@@ -38,8 +38,8 @@ pub(super) struct Item {
 
 /// One measurement of a job. Every measurement of the same job has the same items, in the same order.
 #[derive(Default)]
-pub(crate) struct Workload {
-    items: [Vec<Item>; Resource::ALL.len()],
+pub(crate) struct ResourceNeeds {
+    items: [Vec<ResourceItem>; Resource::ALL.len()],
     /// What the scheduler believes that each resource can do in a second, or 0 if it has no idea.
     capacities: [f64; Resource::ALL.len()],
     /// How long the transfers of one task of each unfinished stage take, one after another, on a typical line.
@@ -47,7 +47,7 @@ pub(crate) struct Workload {
     pub(super) bytes_moved: f64,
 }
 
-impl Workload {
+impl ResourceNeeds {
     /// Measures a running job on a fleet with this many `cores`.
     pub fn of(state: &State, job: &Job, cores: u64) -> Self {
         let mut workload = Self::with_capacities([state.fleet.uplinks.total_rate, 0.0, cores as f64]);
@@ -66,7 +66,7 @@ impl Workload {
         Self { capacities, ..Self::default() }
     }
 
-    pub(super) fn items(&self, resource: Resource) -> &[Item] {
+    pub(super) fn items(&self, resource: Resource) -> &[ResourceItem] {
         &self.items[resource as usize]
     }
 
@@ -75,7 +75,7 @@ impl Workload {
     }
 
     pub(super) fn add(&mut self, resource: Resource, size: f64, share_done: f64) {
-        self.items[resource as usize].push(Item { size, share_done });
+        self.items[resource as usize].push(ResourceItem { size, share_done });
     }
 
     fn add_transfers(&mut self, stage: &StageProgress, StageBytes { read, written, forwarded }: StageBytes) {

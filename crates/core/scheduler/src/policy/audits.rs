@@ -11,13 +11,13 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use super::{estimate, needs, prefetch, shuffle};
 use crate::{
-    Proposal,
+    ProposalId,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
-    state::{Pool, Rank, Runner, State},
+    state::{RunnerRank, RunnerState, SlotPool, State},
 };
 
 /// The next step of a drawn audit.
-pub(crate) enum Step {
+pub(crate) enum AuditStep {
     /// It is under way, or waits for its inputs.
     Nothing,
     Assign(NodeId),
@@ -80,12 +80,12 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
         let sample = accounts.sample(rng, count + involved);
         sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
     };
-    let drawn = draw_from(state.fleet.answering());
+    let drawn = draw_from(state.fleet.eligible_accounts());
     let is_able = |account: &AccountId| !lacks_program(state, job, *account);
     if is_proof(job, id) || drawn.iter().all(is_able) {
         return drawn;
     }
-    draw_from(&state.fleet.answering().iter().copied().filter(is_able).collect::<Vec<_>>())
+    draw_from(&state.fleet.eligible_accounts().iter().copied().filter(is_able).collect::<Vec<_>>())
 }
 
 fn is_proof(job: &Job, id: TaskId) -> bool {
@@ -98,23 +98,23 @@ fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
     workers.peek().is_some() && !workers.any(|worker| worker.build.runs(&job.pipeline.program))
 }
 
-pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> Step {
+pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> AuditStep {
     let attempt =
         state.attempts_at(job.id, id).find(|it| it.kind == AttemptKind::Audit && it.account == Some(auditor));
     if attempt.is_some_and(|it| it.is_reported)
-        || state.proposed.contains(&Proposal::EndAudit(job.id, id, auditor))
+        || state.proposed.contains(&ProposalId::EndAudit(job.id, id, auditor))
     {
-        return Step::Nothing;
+        return AuditStep::Nothing;
     }
     // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
     if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, AttemptKind::Audit)) {
-        return Step::End(Silence::Overdue);
+        return AuditStep::End(Silence::Overdue);
     }
     // Missing inputs are restored. Drawing again instead would let their holder choose the auditor.
     if attempt.is_some() || !needs::is_ready(state, job, id, AttemptKind::Audit) {
-        return Step::Nothing;
+        return AuditStep::Nothing;
     }
-    let pool = Pool::of(job, id, AttemptKind::Audit);
+    let pool = SlotPool::of(job, id, AttemptKind::Audit);
     let workers = state
         .fleet
         .of_account(auditor)
@@ -122,16 +122,17 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     // One absence is waited out. An account can go from one to the next for ever.
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
-    let lacks_room =
-        |worker: &Runner| worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk;
-    match workers.min_by_key(|worker| Rank::of(worker, pool)) {
+    let lacks_room = |worker: &RunnerState| {
+        worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk
+    };
+    match workers.min_by_key(|worker| RunnerRank::of(worker, pool)) {
         // An audit that is given up goes to a notary, so one that a seal will make needless is better not begun.
-        Some(worker) if lacks_room(worker) && job.is_sealed(id) => Step::End(Silence::Overdue),
-        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => Step::AwaitRoom,
-        Some(worker) => Step::Assign(worker.id()),
-        None if lacks_program(state, job, auditor) => Step::End(Silence::Starved),
-        None if state.is_expecting_runners() || is_away() && !is_overdue => Step::AwaitReturn,
-        None => Step::End(Silence::Unanswered),
+        Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
+        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
+        Some(worker) => AuditStep::Assign(worker.id()),
+        None if lacks_program(state, job, auditor) => AuditStep::End(Silence::Starved),
+        None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,
+        None => AuditStep::End(Silence::Unanswered),
     }
 }
 

@@ -7,7 +7,7 @@ use assay_protocol::{AttemptKind, spot_check_pieces};
 
 use crate::{
     params::CLAIMS_MAX,
-    state::{Credence, Reading, Runner, State},
+    state::{Credibility, ReadProgress, RunnerState, State},
 };
 
 /// Whether to take a worker's word, in an inventory, that it holds an output that it was not known to hold.
@@ -15,7 +15,7 @@ pub(crate) fn is_holding_plausible(
     state: &State,
     job: &Job,
     id: TaskId,
-    worker: &Runner,
+    worker: &RunnerState,
     root: Root,
 ) -> bool {
     let (task, claims) = (job.task(id), &state.task(job.id, id).claims);
@@ -34,8 +34,8 @@ pub(crate) fn reading(
     job: &Job,
     task: TaskId,
     kind: AttemptKind,
-    runner: &Runner,
-) -> Option<Reading> {
+    runner: &RunnerState,
+) -> Option<ReadProgress> {
     if kind == AttemptKind::Publish || kind.is_background(&job.pipeline, task) {
         return None;
     }
@@ -47,16 +47,16 @@ pub(crate) fn reading(
         let read = if kind == AttemptKind::SpotCheck { spot_check_pieces(pieces) } else { pieces };
         (task, task.index..task.index + 1, f64::from(read) / f64::from(pieces))
     };
-    let credence = match state.task(job.id, task).late_attempts {
-        _ if runner.is_notary() => Credence::Trusted,
-        0 => Credence::Never,
-        1 => Credence::IfItLacksFew,
-        _ => Credence::Always,
+    let credibility = match state.task(job.id, task).late_attempts {
+        _ if runner.is_notary() => Credibility::Trusted,
+        0 => Credibility::Never,
+        1 => Credibility::IfItLacksFew,
+        _ => Credibility::Always,
     };
     // A worker that cannot read its own copy after all runs late. A notary never does, so it always reports.
     let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
     let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
-    (!is_local).then(|| Reading::new(first.stage, sources, share, kind.runs_kernel(), credence))
+    (!is_local).then(|| ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility))
 }
 
 /// The share of a task's output that one piece is. Only short piece tables are in the ledger.

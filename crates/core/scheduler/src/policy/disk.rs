@@ -6,17 +6,17 @@ use assay_ledger::Job;
 use super::needs;
 use crate::{
     params::DISK_RESERVE_ONE_IN,
-    state::{Runner, State},
+    state::{RunnerState, State},
 };
 
-pub(crate) fn is_short(worker: &Runner) -> bool {
+pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
 }
 
 /// Whether a worker's copy of an output is a spare: a holder that is no worse has it too, or all that derives from it is
 /// proven.
-pub(crate) fn is_spare(state: &State, job: &Job, id: TaskId, worker: &Runner) -> bool {
-    let is_as_good = |other: &Runner| {
+pub(crate) fn is_redundant(state: &State, job: &Job, id: TaskId, worker: &RunnerState) -> bool {
+    let is_as_good = |other: &RunnerState| {
         let is_steady = other.takes_work() && !other.is_on_probation;
         other.id() != worker.id()
             && is_steady

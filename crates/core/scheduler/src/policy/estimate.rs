@@ -13,7 +13,7 @@ use crate::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
         FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED,
     },
-    state::{Cost, JobState, Runner, StageState, State},
+    state::{AttemptCost, JobState, RunnerState, StageState, State},
 };
 
 /// What one task of a stage reads.
@@ -63,16 +63,18 @@ pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool 
 }
 
 /// What an attempt would take of a worker.
-pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> Cost {
+pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.
     let [read, written] =
         [input_bytes, output_bytes].map(|bytes| bytes(state, job, task.stage).min(u64::MAX >> 24));
     match kind {
         // A kernel that sorts on disk may write its input once more.
-        AttemptKind::Produce | AttemptKind::Restore => Cost { uplink: written, disk: 2 * read + written },
-        AttemptKind::Audit => Cost { uplink: 0, disk: 2 * read + written },
-        AttemptKind::Copy => Cost { uplink: written, disk: written },
-        _ => Cost::default(),
+        AttemptKind::Produce | AttemptKind::Restore => {
+            AttemptCost { uplink: written, disk: 2 * read + written }
+        }
+        AttemptKind::Audit => AttemptCost { uplink: 0, disk: 2 * read + written },
+        AttemptKind::Copy => AttemptCost { uplink: written, disk: written },
+        _ => AttemptCost::default(),
     }
 }
 
@@ -82,7 +84,7 @@ pub(crate) fn fresh_uplink(state: &State) -> f64 {
 }
 
 /// Whether a worker would start on a new request within about the time that it takes to measure one that does not.
-pub(crate) fn is_idle(state: &State, worker: &Runner) -> bool {
+pub(crate) fn is_idle(state: &State, worker: &RunnerState) -> bool {
     worker.uplink.backlog_s() < state.rate_window().as_secs_f64()
 }
 
@@ -113,7 +115,7 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     // started tests the guess, and doubles it.
     let soft = state.stage(job.id, stage);
     let is_guess = soft.run_time.accounts()
-        < (state.fleet.answering().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
+        < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
     let least_s =
         FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.speculated).exp2() } else { 1.0 };
     let run_s = run_time.unwrap_or_default().as_secs_f64().max(least_s);
@@ -129,9 +131,9 @@ pub(crate) fn is_congested(state: &State, job: &Job, stage: u8) -> bool {
 
 /// The seconds for which the job's transfers will go on anyway, even at the best pace that each stage has shown.
 pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
-    let JobState { stages, turns, .. } = &state.jobs[&job.id];
+    let JobState { stages, sharing, .. } = &state.jobs[&job.id];
     let alone_s =
         |stage: &StageState| stage.traffic.unsent_bytes / stage.traffic.peak_rate.max(fresh_uplink(state));
-    let fleet_s = state.fleet.uplinks.unsent_s * turns.share_of_backlog;
-    stages.iter().map(|stage| turns.jobs * alone_s(stage)).fold(fleet_s, f64::max)
+    let fleet_s = state.fleet.uplinks.unsent_s * sharing.share_of_backlog;
+    stages.iter().map(|stage| sharing.jobs * alone_s(stage)).fold(fleet_s, f64::max)
 }

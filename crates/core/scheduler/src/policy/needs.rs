@@ -7,12 +7,12 @@ use assay_protocol::AttemptKind;
 use super::audits;
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
-    state::{Attempt, Pool, State},
+    state::{AttemptState, SlotPool, State},
 };
 
 /// The kinds of attempt that a task is waiting for. Audits are apart, as the ledger says whose they are.
 #[derive(Clone, Copy)]
-pub(crate) struct Needs {
+pub(crate) struct TaskNeeds {
     /// Somebody has to run the task.
     pub run: Option<AttemptKind>,
     /// A notary has to read its output.
@@ -23,7 +23,7 @@ pub(crate) struct Needs {
 
 /// Whether an attempt can be started now.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Start {
+pub(crate) enum Readiness {
     Now,
     /// When time has passed, or something that wakes no task has changed. Ask again at the next tick.
     Later,
@@ -31,7 +31,7 @@ pub(crate) enum Start {
     No,
 }
 
-impl Needs {
+impl TaskNeeds {
     pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
         let read = need_to_read(job, id);
         let (task, soft) = (job.task(id), state.task(job.id, id));
@@ -66,7 +66,7 @@ impl Needs {
     }
 
     /// Whether an attempt at the task still serves a purpose.
-    pub fn are_served_by(self, job: &Job, attempt: &Attempt) -> bool {
+    pub fn are_served_by(self, job: &Job, attempt: &AttemptState) -> bool {
         let task = job.task(attempt.task);
         let is_same_output = attempt.root == task.root();
         attempt.is_reported
@@ -82,19 +82,19 @@ impl Needs {
 }
 
 /// Whether to start an attempt at a kind of attempt that the task needs.
-pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Start {
+pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Readiness {
     let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.kind == kind && !attempt.is_late);
     if is_met || !is_ready(state, job, id, kind) {
-        return Start::No;
+        return Readiness::No;
     }
     // Cheap work resumes at once after a takeover. Work that moves many bytes may be under way on a runner yet to return.
-    let is_costly = kind == AttemptKind::Restore || Pool::of(job, id, kind) == Pool::Gather;
+    let is_costly = kind == AttemptKind::Restore || SlotPool::of(job, id, kind) == SlotPool::Wide;
     let must_wait = state.now < state.task(job.id, id).retry_at
         || is_costly && state.is_expecting_runners()
         || awaits_diagnosis(state, job, id, kind)
         || awaits_repairs(job, id, kind)
         || matches!(kind, AttemptKind::SpotCheck | AttemptKind::Seal) && audits::must_come_first(job, id);
-    if must_wait { Start::Later } else { Start::Now }
+    if must_wait { Readiness::Later } else { Readiness::Now }
 }
 
 /// A task behind a shuffle may start before it can fetch everything, so that pieces travel as they are made.

@@ -13,13 +13,14 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::{estimate, shuffle};
 use crate::{
     params::{
-        CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, RUNS_FROM_TASKS, RUNS_FROM_TASKS_PER_ACCOUNT, SCANNED_MAX,
-        SPECULATION_MARGIN, STRETCH_FOR_GROUP, STRETCH_FOR_LOCALITY, STRETCH_FOR_REPAIR,
+        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, CANDIDATES_MAX, NEGLIGIBLE_TRANSFER,
+        OVERCOMMIT_FOR_GROUP, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR, SCANNED_MAX,
+        SPECULATION_MARGIN,
     },
-    state::{Cost, Pool, Queued, Runner, State},
+    state::{AttemptCost, Queued, RunnerState, SlotPool, State},
 };
 
-pub(crate) enum Choice {
+pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.
     Skip,
@@ -30,42 +31,49 @@ pub(crate) enum Choice {
 }
 
 /// One task that is looking for a runner.
-struct Search<'a> {
+struct PlacementSearch<'a> {
     state: &'a State,
     job: &'a Job,
     task: TaskId,
     kind: AttemptKind,
-    pool: Pool,
+    pool: SlotPool,
     is_routine: bool,
-    cost: Cost,
+    cost: AttemptCost,
 }
 
-pub(crate) fn choose(state: &State, job: &Job, pool: Pool, queued: Queued) -> Choice {
+pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> Placement {
     let Queued { task, kind, is_routine, .. } = queued;
-    if is_routine && pool == Pool::Gather && shuffle::has_enough_reducers(state, job, task.stage) {
-        return Choice::Wait;
+    if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
+        return Placement::Wait;
     }
-    let search =
-        Search { state, job, task, kind, pool, is_routine, cost: estimate::cost(state, job, task, kind) };
+    let search = PlacementSearch {
+        state,
+        job,
+        task,
+        kind,
+        pool,
+        is_routine,
+        cost: estimate::cost(state, job, task, kind),
+    };
     if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
-        return Choice::Assign(runner.id());
+        return Placement::Assign(runner.id());
     }
     let mut here = state.fleet.ranked(job.id, pool);
     if here.len() == 0 || here.any(|runner| search.may_take(runner)) {
-        Choice::Wait
+        Placement::Wait
     } else if state.attempts_at(job.id, task).any(|attempt| attempt.is_late && attempt.kind == kind) {
-        Choice::Escalate
+        Placement::Escalate
     } else {
-        Choice::Skip
+        Placement::Skip
     }
 }
 
-impl<'a> Search<'a> {
-    fn stretch(&self) -> u32 {
-        if self.is_routine { 1 } else { STRETCH_FOR_REPAIR }
+impl<'a> PlacementSearch<'a> {
+    fn overcommit(&self) -> u32 {
+        if self.is_routine { 1 } else { OVERCOMMIT_FOR_REPAIR }
     }
 
-    fn may_take(&self, runner: &Runner) -> bool {
+    fn may_take(&self, runner: &RunnerState) -> bool {
         let Self { state, job, task, kind, .. } = *self;
         let is_at_it =
             state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
@@ -75,20 +83,20 @@ impl<'a> Search<'a> {
         !is_at_it && !adds_nothing
     }
 
-    fn has_failed(&self, runner: &Runner) -> bool {
-        self.state.task(self.job.id, self.task).avoided.contains(&runner.party())
+    fn has_failed(&self, runner: &RunnerState) -> bool {
+        self.state.task(self.job.id, self.task).avoided.contains(&runner.principal())
     }
 
-    fn has_disk(&self, runner: &Runner) -> bool {
+    fn has_disk(&self, runner: &RunnerState) -> bool {
         self.cost.disk <= runner.free_disk_bytes()
     }
 
     /// A runner that has what the attempt reads, because it ran the task before or holds its only source. Or else one
     /// that is connected to the holders.
-    fn nearest(&self) -> Option<&'a Runner> {
+    fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
-        let is_fit = |runner: &Runner, stretch: u32| {
-            let is_free = runner.serves(pool) && runner.has_slot(pool, stretch.max(self.stretch()));
+        let is_fit = |runner: &RunnerState, overcommit: u32| {
+            let is_free = runner.serves(pool) && runner.has_slot(pool, overcommit.max(self.overcommit()));
             is_free
                 && runner.build.runs(&job.pipeline.program)
                 && !runner.is_on_probation
@@ -96,20 +104,24 @@ impl<'a> Search<'a> {
                 && self.may_take(runner)
                 && !self.has_failed(runner)
         };
-        let stretch_at = |holder: &Runner| {
+        let overcommit_at = |holder: &RunnerState| {
             let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate;
-            if send_s > estimate::compute_s(state, job, task.stage) { STRETCH_FOR_LOCALITY } else { 1 }
+            if send_s > estimate::compute_s(state, job, task.stage) { OVERCOMMIT_FOR_LOCALITY } else { 1 }
         };
         let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
         (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
-            .or_else(|| self.holders_of_only_source(task).find(|holder| is_fit(holder, stretch_at(holder))))
-            .or_else(|| self.neighbour().filter(|neighbour| is_fit(neighbour, STRETCH_FOR_GROUP)))
             .or_else(|| {
-                shuffle::freest_member(state, job, task.stage, pool, |it| is_fit(it, STRETCH_FOR_GROUP))
+                self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder)))
+            })
+            .or_else(|| self.neighbour().filter(|neighbour| is_fit(neighbour, OVERCOMMIT_FOR_GROUP)))
+            .or_else(|| {
+                shuffle::least_loaded_member(state, job, task.stage, pool, |it| {
+                    is_fit(it, OVERCOMMIT_FOR_GROUP)
+                })
             })
     }
 
-    fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a Runner> + use<'a> {
+    fn holders_of_only_source(&self, task: TaskId) -> impl Iterator<Item = &'a RunnerState> + use<'a> {
         let mut producers = self.job.pipeline.producers(task);
         let source = match self.kind {
             AttemptKind::Seal | AttemptKind::Persist => Some(task),
@@ -120,26 +132,26 @@ impl<'a> Search<'a> {
     }
 
     /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder. That saves a dial.
-    fn neighbour(&self) -> Option<&'a Runner> {
+    fn neighbour(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, .. } = *self;
         let tasks = job.pipeline.stage(task.stage).tasks as usize;
-        let are_many =
-            tasks >= RUNS_FROM_TASKS.max(RUNS_FROM_TASKS_PER_ACCOUNT * state.fleet.answering().len());
+        let are_many = tasks
+            >= BATCH_FROM_TASKS.max(BATCH_FROM_TASKS_PER_ACCOUNT * state.fleet.eligible_accounts().len());
         if !are_many || estimate::input_bytes(state, job, task.stage) >= 2 * DIAL_BYTES {
             return None;
         }
         let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
         let attempt = state.attempts_at(job.id, before).find(|attempt| attempt.kind == kind)?;
-        let holder = |task| self.holders_of_only_source(task).next().map(Runner::id);
+        let holder = |task| self.holders_of_only_source(task).next().map(RunnerState::id);
         let has_same_holder = holder(task)? == holder(before)?;
         state.fleet.get(attempt.runner).filter(|_| has_same_holder)
     }
 
     /// Of the least busy runners, the one that would deliver the output soonest.
-    fn soonest(&self) -> Option<&'a Runner> {
+    fn soonest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, pool, .. } = *self;
         // The ranking puts the fullest last, so the search ends at the first runner without a slot.
-        let has_slot = |runner: &&Runner| runner.has_slot(pool, self.stretch());
+        let has_slot = |runner: &&RunnerState| runner.has_slot(pool, self.overcommit());
         let trusted = state
             .fleet
             .ranked(job.id, pool)
@@ -157,7 +169,7 @@ impl<'a> Search<'a> {
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {
             Some(best) if self.is_routine && job.feeds_a_shuffle(task.stage) => {
-                self.hungry(with_disk, best).or(is_stalled.then_some(best))
+                self.about_to_idle(with_disk, best).or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
             None if is_stalled => (unfailed.max_by_key(|runner| runner.free_disk_bytes()))
@@ -167,11 +179,15 @@ impl<'a> Search<'a> {
     }
 
     /// How recently a runner failed at the task, so that those who have all failed take turns.
-    fn failed_at(&self, runner: &Runner) -> Option<usize> {
-        self.state.task(self.job.id, self.task).avoided.iter().position(|&party| party == runner.party())
+    fn failed_at(&self, runner: &RunnerState) -> Option<usize> {
+        self.state
+            .task(self.job.id, self.task)
+            .avoided
+            .iter()
+            .position(|&principal| principal == runner.principal())
     }
 
-    fn earliest(&self, mut runners: impl Iterator<Item = &'a Runner>) -> Option<&'a Runner> {
+    fn earliest(&self, mut runners: impl Iterator<Item = &'a RunnerState>) -> Option<&'a RunnerState> {
         let first = runners.next()?;
         if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate {
             return Some(first);
@@ -184,22 +200,26 @@ impl<'a> Search<'a> {
 
     /// A worker that is about to run out of pieces to send, unless it is so slow that `best` would deliver this task
     /// sooner even after its share of all that are queued.
-    fn hungry(&self, runners: impl Iterator<Item = &'a Runner>, best: &Runner) -> Option<&'a Runner> {
+    fn about_to_idle(
+        &self,
+        runners: impl Iterator<Item = &'a RunnerState>,
+        best: &RunnerState,
+    ) -> Option<&'a RunnerState> {
         let Self { state, job, task, .. } = *self;
-        let hungry =
+        let about_to_idle =
             self.earliest(runners.filter(|runner| shuffle::wants_a_mapper(state, job, task.stage, runner)))?;
         let queued_bytes = f64::from(state.stage(job.id, task.stage).queued) * self.cost.uplink as f64;
         let compute_s = estimate::compute_s(state, job, task.stage);
         let horizon_s = self.delivery_s(best, compute_s) + queued_bytes / state.fleet.uplinks.total_rate;
-        (self.delivery_s(hungry, compute_s) <= horizon_s).then_some(hungry)
+        (self.delivery_s(about_to_idle, compute_s) <= horizon_s).then_some(about_to_idle)
     }
 
     /// The seconds until the task's output would have left this runner, behind all that it has already.
-    fn delivery_s(&self, runner: &Runner, compute_s: f64) -> f64 {
+    fn delivery_s(&self, runner: &RunnerState, compute_s: f64) -> f64 {
         let Self { state, job, task, pool, .. } = *self;
         let cores_s = f64::from(runner.load(pool) / runner.credible_cores()) * compute_s;
         // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
-        let shuffle_s = if pool == Pool::Gather { state.fleet.uplinks.unsent_s } else { 0.0 };
+        let shuffle_s = if pool == SlotPool::Wide { state.fleet.uplinks.unsent_s } else { 0.0 };
         let unsent_s = (runner.uplink.unsent_bytes / runner.uplink.rate).max(shuffle_s);
         let backlog_s = unsent_s + runner.pending_bytes() / runner.uplink.rate;
         let send_s = self.cost.uplink as f64 / runner.uplink.rate.min(state.fleet.uplinks.fast_rate);

@@ -19,18 +19,18 @@ use crate::{
         CANDIDATES_MAX, PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCH_DISK_ONE_IN, PREFETCHES_PER_NOTARY,
         PREFETCHES_PER_WORKER, WORKERS_PER_MAPPER_TO_SPARE,
     },
-    state::{Pool, Queued, Runner, State},
+    state::{Queued, RunnerState, SlotPool, State},
 };
 
 /// The next thing that a worker should prefetch.
-pub(crate) struct Wanted {
+pub(crate) struct PrefetchOrder {
     pub item: PrefetchItem,
     pub names: Vec<PieceRef>,
     /// The worker to fetch it from, if not a notary.
     pub source: Option<NodeId>,
 }
 
-impl Wanted {
+impl PrefetchOrder {
     pub fn bytes(&self) -> u64 {
         total_bytes(&self.names)
     }
@@ -49,11 +49,11 @@ pub(crate) fn total_bytes(names: &[PieceRef]) -> u64 {
 /// How many more prefetches may start. An old one does not count, so workers that stall cannot use up the room.
 pub(crate) fn room(state: &State) -> usize {
     let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + PREFETCH_ACTIVE_FOR);
-    (PREFETCHES_PER_NOTARY * serving(state, Pool::Notary)).saturating_sub(active.count())
+    (PREFETCHES_PER_NOTARY * serving(state, SlotPool::Notary)).saturating_sub(active.count())
 }
 
 /// How many runners take this kind of work. It visits them all.
-pub(crate) fn serving(state: &State, pool: Pool) -> usize {
+pub(crate) fn serving(state: &State, pool: SlotPool) -> usize {
     state.fleet.iter().filter(|runner| runner.serves(pool)).count()
 }
 
@@ -61,14 +61,14 @@ pub(crate) fn serving(state: &State, pool: Pool) -> usize {
 ///
 /// A part is read either where it lies or over its holder's uplink. In a fleet that is not much larger than the shuffle,
 /// the shuffle needs every uplink. Then only one part for each mapper is sure to be of use.
-pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Option<Wanted> {
+pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Option<PrefetchOrder> {
     let (input, stage) = (state.prefetches.inputs.get(&upload.job)?, upload.draft.input_stage());
     let mappers = upload.draft.stage(stage).tasks as usize;
     let are_uplinks_scarce =
         upload.draft.shuffled_to(stage).is_some() && workers < WORKERS_PER_MAPPER_TO_SPARE * mappers;
     let given = input.parts.len().saturating_sub(input.waiting.len());
     let part = *input.waiting.front().filter(|_| !are_uplinks_scarce || given < mappers)?;
-    has_lasted(state, upload.job).then(|| Wanted {
+    has_lasted(state, upload.job).then(|| PrefetchOrder {
         item: PrefetchItem::Part(part),
         names: vec![part],
         source: None,
@@ -77,7 +77,7 @@ pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Optio
 
 /// The upload's attachments, if more workers will need them and a holder is free to send them. Each holder serves one
 /// worker at a time, so their number doubles with each round, and the notaries send only the first copy.
-pub(crate) fn next_attachments(state: &State, upload: &Upload) -> Option<Wanted> {
+pub(crate) fn next_attachments(state: &State, upload: &Upload) -> Option<PrefetchOrder> {
     let (input, names) = (state.prefetches.inputs.get(&upload.job)?, shared_attachments(&upload.draft));
     if names.is_empty() || !has_lasted(state, upload.job) {
         return None;
@@ -92,7 +92,7 @@ pub(crate) fn next_attachments(state: &State, upload: &Upload) -> Option<Wanted>
         input.attachment_holders.iter().copied().find(|&it| sending.binary_search(&Some(it)).is_err());
     let copies = input.attachment_holders.len() + sending.len();
     let widest = upload.draft.stages.iter().map(|stage| stage.tasks as usize).max()?;
-    (copies < widest && (source.is_some() || copies == 0)).then_some(Wanted {
+    (copies < widest && (source.is_some() || copies == 0)).then_some(PrefetchOrder {
         item: PrefetchItem::Attachments,
         names,
         source,
@@ -105,10 +105,10 @@ fn has_lasted(state: &State, job: JobId) -> bool {
 }
 
 /// Whether a worker is idle, and has room for this.
-pub(crate) fn may_take(state: &State, job: JobId, wanted: &Wanted, worker: &Runner) -> bool {
+pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker: &RunnerState) -> bool {
     let mut leases = state.prefetches.of_worker(worker.id());
     let bytes = leases.clone().fold(wanted.bytes(), |sum, (_, lease)| lease.bytes.saturating_add(sum));
-    worker.serves(Pool::Narrow)
+    worker.serves(SlotPool::Narrow)
         && !worker.is_on_probation
         && worker.attempts.is_empty()
         && bytes <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
@@ -123,7 +123,7 @@ pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
     let (parts, mappers) = (job.pipeline.reads(id).producers, job.pipeline.stage(id.stage).tasks as usize);
     let is_held = |&part: &u32| state.prefetches.holder(job.id, job.parts[part as usize]).is_some();
     id.stage == job.pipeline.input_stage()
-        && state.fleet.ranked(job.id, Pool::Narrow).len() >= WORKERS_PER_MAPPER_TO_SPARE * mappers
+        && state.fleet.ranked(job.id, SlotPool::Narrow).len() >= WORKERS_PER_MAPPER_TO_SPARE * mappers
         && 2 * parts.clone().filter(is_held).count() > parts.len()
 }
 
@@ -137,7 +137,7 @@ pub(crate) fn most_local(state: &State, job: &Job, head: Queued, worker: NodeId)
     };
     let input = state.prefetches.inputs.get(&job.id).filter(|it| is_like_head(&head) && !it.parts.is_empty());
     let Some(input) = input else { return head };
-    let queue = &state.jobs[&job.id].queues[Pool::Narrow as usize];
+    let queue = &state.jobs[&job.id].queues[SlotPool::Narrow as usize];
 
     let mut local_bytes = BTreeMap::<TaskId, u64>::new();
     for (_, lease) in state.prefetches.of_worker(worker).filter(|(_, lease)| lease.job == job.id) {

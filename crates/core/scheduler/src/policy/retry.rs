@@ -13,19 +13,19 @@ use super::estimate;
 use crate::{
     Outage,
     params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN},
-    state::{Attempt, Pool, State},
+    state::{AttemptState, SlotPool, State},
 };
 
 /// Whether the task should wait and be tried again, with nothing counted against it.
 ///
 /// A worker's own trouble is mended by choosing another. So is a false claim of an outage, only more slowly.
-pub(crate) fn is_waited_out(state: &State, attempt: &Attempt, kind: FailureKind) -> bool {
+pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: FailureKind) -> bool {
     let is_disk_crowded = || {
         let worker = state.fleet.get(attempt.runner);
         worker.is_some_and(|it| it.free_disk_bytes() + attempt.cost.disk < it.disk_bytes / 2)
     };
     match kind {
-        _ if attempt.pool == Pool::Notary => true,
+        _ if attempt.pool == SlotPool::Notary => true,
         _ if attempt.kind == AttemptKind::Audit => false,
         FailureKind::Unavailable => true,
         // Room will come. A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
@@ -53,7 +53,7 @@ pub(crate) fn may_be_padded(
 }
 
 /// Whether the task reads an output that has yet to be proven, and so may be a lie that will be replaced.
-pub(crate) fn may_be_cured(job: &Job, task: TaskId) -> bool {
+pub(crate) fn reads_unproven_input(job: &Job, task: TaskId) -> bool {
     !job.inputs_proven(task) && !job.pipeline.is_sealed_against_input(task.stage)
 }
 
@@ -62,5 +62,5 @@ pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
     let is_fresh = |outage: &Outage| state.date() <= outage.latest + 2 * RETRY_DELAY_MAX.as_secs();
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
-        || state.fleet.ranked(job, Pool::Notary).len() == 0
+        || state.fleet.ranked(job, SlotPool::Notary).len() == 0
 }

@@ -13,11 +13,11 @@ use crate::{
         CHURN_ONE_IN, DOWNLINK_WIDTH, HOLDERS_PER_REDUCER, MAPPERS_AHEAD, REDUCER_WINDOW_MIN,
         SHUFFLE_GROUP_MIN, TINY_PIECE_BYTES, TYPICAL_UPLINK_MIN, UNMADE_PIECES_PER_PIECE,
     },
-    state::{Pool, Rank, Runner, State},
+    state::{RunnerRank, RunnerState, SlotPool, State},
 };
 
 /// Whether a worker could run out of pieces to send before one more mapper would be ready.
-pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &Runner) -> bool {
+pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> bool {
     let soft = state.stage(job.id, stage);
     let lead_s = estimate::typical_attempt_s(state, job, stage);
     let rate = worker.uplink.record.map_or(TYPICAL_UPLINK_MIN, |_| worker.uplink.rate);
@@ -30,7 +30,7 @@ pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &Runne
 pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> bool {
     let Some(stage) = job.pipeline.shuffled_from(reducers) else { return false };
     let mappers = job.pipeline.stage(stage).tasks;
-    let holders = mappers.min(state.fleet.ranked(job.id, Pool::Narrow).len() as u32);
+    let holders = mappers.min(state.fleet.ranked(job.id, SlotPool::Narrow).len() as u32);
     let window = REDUCER_WINDOW_MIN.max(holders / HOLDERS_PER_REDUCER);
     let soft = state.stage(job.id, stage);
     // A piece that does not exist yet keeps no uplink busy. It counts a little all the same, or every reducer would start
@@ -63,20 +63,21 @@ pub(crate) fn has_churn(state: &State, job: &Job) -> bool {
 /// Whoever joins a shuffle must dial all the rest. When pieces are megabytes that is nothing, and this never finds
 /// anybody. When they are small, the dials outweigh the data, and choosing so, task by task, stops the group at about
 /// the square root of the shuffle's bytes over a dial's.
-pub(crate) fn freest_member<'a>(
+pub(crate) fn least_loaded_member<'a>(
     state: &'a State,
     job: &Job,
     stage: u8,
-    pool: Pool,
-    is_fit: impl Fn(&Runner) -> bool,
-) -> Option<&'a Runner> {
-    if pool == Pool::Notary || !dials_outweigh(state, job, stage, 1) {
+    pool: SlotPool,
+    is_fit: impl Fn(&RunnerState) -> bool,
+) -> Option<&'a RunnerState> {
+    if pool == SlotPool::Notary || !dials_outweigh(state, job, stage, 1) {
         return None;
     }
     let members = state.jobs[&job.id].shuffle_group.iter().filter_map(|&id| state.fleet.get(id));
     let weighed = members.filter(|member| is_fit(member)).map(|it| (backlog(job, stage, pool, it), it));
-    let (backlog, freest) = weighed.min_by_key(|&(backlog, member)| (backlog, Rank::of(member, pool)))?;
-    dials_outweigh(state, job, stage, backlog).then_some(freest)
+    let (backlog, least_loaded) =
+        weighed.min_by_key(|&(backlog, member)| (backlog, RunnerRank::of(member, pool)))?;
+    dials_outweigh(state, job, stage, backlog).then_some(least_loaded)
 }
 
 /// Whether joining the shuffle would take longer than moving the bytes of this many of the stage's tasks.
@@ -87,7 +88,7 @@ pub(crate) fn dials_outweigh(state: &State, job: &Job, stage: u8, tasks: u32) ->
 }
 
 /// How many tasks' bytes a member has yet to move. Until the first reducer is done, all that it holds is still to be sent.
-fn backlog(job: &Job, stage: u8, pool: Pool, member: &Runner) -> u32 {
+fn backlog(job: &Job, stage: u8, pool: SlotPool, member: &RunnerState) -> u32 {
     let is_unsent =
         job.pipeline.shuffled_to(stage).is_some_and(|reducers| job.counts(reducers).committed == 0);
     member.load(pool) + if is_unsent { member.holdings_in(job.id, stage).count() as u32 } else { 0 }

@@ -8,7 +8,7 @@ use assay_protocol::{Peer, Source};
 use super::{estimate, prefetch, shuffle};
 use crate::{
     params::{CANDIDATES_MAX, HOLDERS_LISTED_MAX},
-    state::{Runner, State},
+    state::{RunnerState, State},
 };
 
 /// An output that is being redone is listed without holders, so that its readers wait for the new one.
@@ -16,8 +16,9 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     let output = job.task(id).output.as_ref().filter(|output| output.root != Root::REJECTED)?;
     let mut holders: Vec<_> = state.holders(job, id).collect();
     // An auditor from outside a shuffle of small pieces is not worth a dial from every reader, while a member serves.
-    let is_member = |holder: &&Runner| state.jobs[&job.id].shuffle_group.contains(&holder.id());
-    let is_sound_member = |holder: &&Runner| is_member(holder) && !holder.is_on_probation && !holder.leaving;
+    let is_member = |holder: &&RunnerState| state.jobs[&job.id].shuffle_group.contains(&holder.id());
+    let is_sound_member =
+        |holder: &&RunnerState| is_member(holder) && !holder.is_on_probation && !holder.leaving;
     if job.feeds_a_shuffle(id.stage)
         && shuffle::dials_outweigh(state, job, id.stage, 1)
         && holders.iter().any(is_sound_member)
@@ -66,10 +67,10 @@ fn input_holders(state: &State, job: &Job, id: TaskId, holders: impl Iterator<It
     peers(holders.filter(|holder| !holder.is_on_probation && !holder.is_notary()))
 }
 
-fn is_ready(state: &State, holder: &Runner) -> bool {
+fn is_ready(state: &State, holder: &RunnerState) -> bool {
     !holder.is_notary() && !holder.is_on_probation && estimate::is_idle(state, holder)
 }
 
-fn peers<'a>(holders: impl IntoIterator<Item = &'a Runner>) -> Vec<Peer> {
+fn peers<'a>(holders: impl IntoIterator<Item = &'a RunnerState>) -> Vec<Peer> {
     holders.into_iter().take(HOLDERS_LISTED_MAX).map(|holder| holder.peer.clone()).collect()
 }

@@ -25,26 +25,26 @@ use crate::{
         EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
         SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
     },
-    state::{Attempt, Pool, RateSample, Runner, State},
+    state::{AttemptState, RateSample, RunnerState, SlotPool, State},
 };
 
 /// The rule itself. A fresh attempt has to make the output again, which is the waste, and to send what is still wanted.
 fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s: f64, send_s: f64) -> bool {
-    expected_s > SPECULATION_MARGIN * (reluctance(state, job, stage) * make_s + send_s)
+    expected_s > SPECULATION_MARGIN * (waste_factor(state, job, stage) * make_s + send_s)
 }
 
 /// It starts at 1, and grows by as much each time that the stage's budget for speculation is spent.
-fn reluctance(state: &State, job: &Job, stage: u8) -> f64 {
+fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
     let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
     1.0 + f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
 }
 
 /// If the attempt should get a rival, how long it has been waited for.
-pub(crate) fn lateness(state: &State, job: &Job, attempt: &Attempt) -> Option<Duration> {
+pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
     let is_awaited = !attempt.kind.is_background(&job.pipeline, attempt.task)
         || attempt.kind == AttemptKind::Copy
         || audits::is_outsized(job, attempt.task);
-    if attempt.is_late || attempt.is_reported || attempt.pool == Pool::Notary || !is_awaited {
+    if attempt.is_late || attempt.is_reported || attempt.pool == SlotPool::Notary || !is_awaited {
         return None;
     }
     let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
@@ -73,19 +73,19 @@ fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
 }
 
 /// Since when nothing outside the worker has kept an attempt from finishing, going by what others have reported.
-pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &Attempt) -> Option<Duration> {
+pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
     let soft = &state.jobs[&job.id];
     let since = attempt.started.max(soft.notaries_out_at);
     let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
-    let produced = if attempt.pool == Pool::Gather { soft.stage(producers).all_committed? } else { since };
+    let produced = if attempt.pool == SlotPool::Wide { soft.stage(producers).all_committed? } else { since };
     Some(since.max(produced).max(soft.flowing_at.min(attempt.overtaken_at.unwrap_or(Duration::MAX))))
 }
 
 /// Whether most of the reducers that finished last had started after this one. Holders serve the oldest reader first, so
 /// full uplinks then do not explain its delay. TCP's RACK finds lost packets in the same way.
-pub(crate) fn is_overtaken(state: &State, attempt: &Attempt) -> bool {
+pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
     let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
-    attempt.pool == Pool::Gather && finishers.is_some_and(|started| attempt.started < started)
+    attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
 }
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.
@@ -102,18 +102,19 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     }
     // A copy would have to take turns with other jobs, just as the output does.
     let soft = &state.jobs[&job.id];
-    let fresh_rate = estimate::fresh_uplink(state) / soft.turns.jobs;
+    let fresh_rate = estimate::fresh_uplink(state) / soft.sharing.jobs;
     let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
-    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.turns.jobs;
-    let is_slow = |holder: &Runner| {
-        let Some(debt) = soft.debts.get(&holder.id()) else { return false };
+    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.sharing.jobs;
+    let is_slow = |holder: &RunnerState| {
+        let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
         let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
-        let Some(rate) = debt.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
+        let Some(rate) = backlog.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
             return false;
         };
         // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
-        let delay_s = debt.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
-        is_worth_redoing(state, job, id.stage, (debt.owed_bytes / rate).min(delay_s), make_s, send_s)
+        let delay_s =
+            backlog.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
+        is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     state.holders(job, id).all(is_slow)
 }
@@ -121,7 +122,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
 /// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
 /// task of many minutes, so they get as long as making the copy would take, and longer while there is no hurry.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
-    let price = reluctance(state, job, stage) * state.jobs[&job.id].turns.jobs;
+    let price = waste_factor(state, job, stage) * state.jobs[&job.id].sharing.jobs;
     let make_s = estimate::quickest_attempt_s(state, job, stage) * price;
     waited.as_secs_f64() >= make_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
 }

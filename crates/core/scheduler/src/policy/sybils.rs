@@ -9,7 +9,7 @@ use assay_ledger::Ledger;
 
 use crate::{
     params::{PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
-    state::{Runner, State},
+    state::{RunnerState, State},
 };
 
 /// The workers that should become surplus, or cease to be, and which.
@@ -18,19 +18,21 @@ pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
     let middle = sizes.len() / 2;
     let usual = if sizes.is_empty() { 0 } else { *sizes.select_nth_unstable(middle).1 * WORKERS_OVER_MEDIAN };
     let mut changes = Vec::new();
-    let has_surplus = |account| state.fleet.of_account(account).any(|worker| worker.is_surplus);
+    let has_excess = |account| state.fleet.of_account(account).any(|worker| worker.is_over_limit);
     for (account, _) in
-        state.fleet.account_sizes().filter(|&(account, size)| size > usual || has_surplus(account))
+        state.fleet.account_sizes().filter(|&(account, size)| size > usual || has_excess(account))
     {
         // A worker that pauses keeps its place while it holds outputs, or an account could fill one key after another.
-        let is_absent =
-            |worker: &Runner| !worker.takes_work() && !worker.holds_anything() && worker.attempts.is_empty();
+        let is_absent = |worker: &RunnerState| {
+            !worker.takes_work() && !worker.holds_anything() && worker.attempts.is_empty()
+        };
         let mut workers: Vec<_> = state.fleet.of_account(account).collect();
-        workers.sort_by_key(|worker| (is_absent(worker), worker.is_surplus, worker.arrival));
+        workers.sort_by_key(|worker| (is_absent(worker), worker.is_over_limit, worker.arrival));
         let earned = ledger.members().account(account).proven_tasks / PROVEN_TASKS_PER_WORKER;
         for (place, worker) in workers.into_iter().enumerate() {
-            let is_surplus = place as u64 >= usual as u64 + if worker.is_on_probation { 0 } else { earned };
-            changes.extend((is_surplus != worker.is_surplus).then_some((worker.id(), is_surplus)));
+            let is_over_limit =
+                place as u64 >= usual as u64 + if worker.is_on_probation { 0 } else { earned };
+            changes.extend((is_over_limit != worker.is_over_limit).then_some((worker.id(), is_over_limit)));
         }
     }
     changes

@@ -91,7 +91,7 @@ impl Demand {
 }
 
 /// How far one attempt has come with what it reads, and so its part of a stage's [`Demand`].
-pub(crate) struct Reading {
+pub(crate) struct ReadProgress {
     /// The stage that it reads, and the first task there.
     pub stage: u8,
     first: u32,
@@ -99,7 +99,7 @@ pub(crate) struct Reading {
     /// The part of each source that it reads, out of [`FULL_WEIGHT`].
     weight: u64,
     runs_kernel: bool,
-    credence: Credence,
+    credibility: Credibility,
     is_credible: bool,
     missing: Missing,
     /// The least that it has ever lacked, once a transfer has broken off and that is less than `missing`.
@@ -110,7 +110,7 @@ pub(crate) struct Reading {
 
 /// When a reader is believed without a quorum.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Credence {
+pub(crate) enum Credibility {
     Never,
     /// It replaces a late attempt, which a holder may have starved. If it is hostile too, it can accuse only a few.
     IfItLacksFew,
@@ -120,14 +120,14 @@ pub(crate) enum Credence {
     Trusted,
 }
 
-impl Reading {
+impl ReadProgress {
     /// An attempt that lacks everything of these tasks of a stage, and reads this share of each.
     pub fn new(
         stage: u8,
         tasks: std::ops::Range<u32>,
         share: f64,
         runs_kernel: bool,
-        credence: Credence,
+        credibility: Credibility,
     ) -> Self {
         let (first, sources) = (tasks.start, tasks.len() as u32);
         let weight = ((share * FULL_WEIGHT as f64) as u64).clamp(1, FULL_WEIGHT);
@@ -138,18 +138,18 @@ impl Reading {
             sources,
             weight,
             runs_kernel,
-            credence,
+            credibility,
             is_credible: false,
             missing,
             least_missing: None,
             is_inherited,
         };
-        reading.is_credible = reading.deserves_credence();
+        reading.is_credible = reading.is_credible_now();
         reading
     }
 
     /// Whether none of its first source has arrived, or some that had has been lost again.
-    pub fn is_getting_nowhere(&self) -> bool {
+    pub fn is_making_no_progress(&self) -> bool {
         self.missing.share(0) == Missing::WHOLE || self.least_missing.is_some()
     }
 
@@ -168,7 +168,7 @@ impl Reading {
         let is_recent = !std::mem::take(&mut self.is_inherited);
         for source in self.missing.differences(report).into_iter().filter(|&source| source < self.sources) {
             let (before, reported) = (self.missing.share(source), report.share(source));
-            if reported > before && self.credence == Credence::Trusted {
+            if reported > before && self.credibility == Credibility::Trusted {
                 self.least_missing.get_or_insert_with(|| self.missing.clone());
             } else if reported >= before {
                 continue;
@@ -183,20 +183,20 @@ impl Reading {
                 demand.outputs[(self.first + source) as usize].delivered += arrived;
             }
         }
-        if self.is_credible != self.deserves_credence() {
+        if self.is_credible != self.is_credible_now() {
             self.take_from(demand);
             self.is_credible = !self.is_credible;
             self.add_to(demand);
         }
     }
 
-    fn deserves_credence(&self) -> bool {
-        match self.credence {
-            Credence::Never => false,
-            Credence::IfItLacksFew => {
+    fn is_credible_now(&self) -> bool {
+        match self.credibility {
+            Credibility::Never => false,
+            Credibility::IfItLacksFew => {
                 self.missing.count() <= FEW_SOURCES_MIN.max(self.sources / UNBELIEVED_ONE_IN)
             }
-            Credence::Always | Credence::Trusted => true,
+            Credibility::Always | Credibility::Trusted => true,
         }
     }
 
@@ -224,8 +224,8 @@ mod tests {
     const MAPPERS: u32 = 160;
     const REDUCERS: u32 = 100;
 
-    fn reducer(demand: &mut Demand, credence: Credence) -> Reading {
-        let reading = Reading::new(0, 0..MAPPERS, 1.0 / f64::from(REDUCERS), true, credence);
+    fn reducer(demand: &mut Demand, credibility: Credibility) -> ReadProgress {
+        let reading = ReadProgress::new(0, 0..MAPPERS, 1.0 / f64::from(REDUCERS), true, credibility);
         reading.add_to(demand);
         reading
     }
@@ -240,7 +240,7 @@ mod tests {
     fn workers_are_believed_only_when_more_agree_than_could_collude() {
         let demand = &mut Demand::new(MAPPERS);
         let believed = [(); 8].map(|()| {
-            reducer(demand, Credence::Never);
+            reducer(demand, Credibility::Never);
             demand.of(0).believed(true) > 0.0
         });
         assert_eq!(believed, [false, false, false, false, false, false, true, true]);
@@ -250,7 +250,7 @@ mod tests {
     #[test]
     fn a_replacement_is_believed_once_it_lacks_few() {
         let demand = &mut Demand::new(MAPPERS);
-        let mut reading = reducer(demand, Credence::IfItLacksFew);
+        let mut reading = reducer(demand, Credibility::IfItLacksFew);
         let believed = [11, 10].map(|sources| {
             reading.advance(demand, &lacking(sources));
             demand.of(0).believed(true) > 0.0
@@ -264,7 +264,7 @@ mod tests {
     #[test]
     fn a_worker_cannot_credit_a_holder_twice_with_one_piece() {
         let demand = &mut Demand::new(MAPPERS);
-        let mut reading = reducer(demand, Credence::Never);
+        let mut reading = reducer(demand, Credibility::Never);
         [0, 1, 0, 1, 0].into_iter().for_each(|sources| reading.advance(demand, &lacking(sources)));
         assert!((0.009..0.011).contains(&demand.of(0).delivered()));
     }

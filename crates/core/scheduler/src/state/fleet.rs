@@ -15,28 +15,28 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, Build, Peer, ProgramVersion};
 
 use super::{
-    POOLS, Pool, Runner, Uplink,
-    attempt::Cost,
-    ranking::{Ranking, UNRANKED, ranks_of},
+    POOLS, RunnerState, SlotPool, UplinkEstimate,
+    attempt::AttemptCost,
+    ranking::{RunnerRanking, UNRANKED, ranks_of},
 };
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
 #[derive(Default)]
-pub(crate) struct Fleet {
-    runners: BTreeMap<NodeId, Runner>,
+pub(crate) struct FleetState {
+    runners: BTreeMap<NodeId, RunnerState>,
     /// One for each version of a program that a running job uses.
-    rankings: Vec<Ranking>,
-    accounts: BTreeMap<AccountId, Account>,
+    rankings: Vec<RunnerRanking>,
+    accounts: BTreeMap<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
-    answering: Vec<AccountId>,
+    eligible_accounts: Vec<AccountId>,
     turns: u64,
     arrivals: u64,
-    pub uplinks: Uplinks,
+    pub uplinks: FleetUplinks,
 }
 
 /// The workers' uplinks as a whole, as of the last tick. Rates are in bytes a second.
 #[derive(Clone, Copy)]
-pub(crate) struct Uplinks {
+pub(crate) struct FleetUplinks {
     /// The median.
     pub typical_rate: f64,
     /// The slowest of the fastest third. Being faster than this attracts no task to an idle worker, or liars with
@@ -51,7 +51,7 @@ pub(crate) struct Uplinks {
     pub idle: u32,
 }
 
-impl Default for Uplinks {
+impl Default for FleetUplinks {
     fn default() -> Self {
         let rate = UPLINK_ASSUMED;
         Self {
@@ -66,7 +66,7 @@ impl Default for Uplinks {
 }
 
 /// What is remembered of an account, for as long as this leader lasts.
-struct Account {
+struct AccountState {
     workers: BTreeSet<NodeId>,
     /// The latest measurement of any of its workers.
     uplink: Option<(f64, Duration)>,
@@ -77,45 +77,56 @@ struct Account {
 
 /// The least is considered first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank {
+pub(crate) struct RunnerRank {
     is_on_probation: bool,
     fullness: u32,
     /// In seconds, on a logarithmic scale, so that workers with about the same backlog take turns.
     backlog: u8,
-    seniors: usize,
+    rank_in_account: usize,
     slowness: u8,
     turn: u64,
     id: NodeId,
 }
 
-impl Fleet {
-    pub fn get(&self, id: NodeId) -> Option<&Runner> {
+impl FleetState {
+    pub fn get(&self, id: NodeId) -> Option<&RunnerState> {
         self.runners.get(&id)
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Runner> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &RunnerState> {
         self.runners.values()
     }
 
     /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
-    pub fn ranked(&self, job: JobId, pool: Pool) -> impl ExactSizeIterator<Item = &Runner> + Clone {
+    pub fn ranked(&self, job: JobId, pool: SlotPool) -> impl ExactSizeIterator<Item = &RunnerState> + Clone {
         self.ranking(job, pool).iter().map(|rank| &self.runners[&rank.id])
     }
 
     /// Those of them who are on probation.
-    pub fn ranked_on_probation(&self, job: JobId, pool: Pool) -> impl Iterator<Item = &Runner> + Clone {
+    pub fn ranked_on_probation(
+        &self,
+        job: JobId,
+        pool: SlotPool,
+    ) -> impl Iterator<Item = &RunnerState> + Clone {
         let id = NodeId::from_bytes([0; 32]);
-        let first =
-            Rank { is_on_probation: true, fullness: 0, backlog: 0, seniors: 0, slowness: 0, turn: 0, id };
+        let first = RunnerRank {
+            is_on_probation: true,
+            fullness: 0,
+            backlog: 0,
+            rank_in_account: 0,
+            slowness: 0,
+            turn: 0,
+            id,
+        };
         self.ranking(job, pool).range(first..).map(|rank| &self.runners[&rank.id])
     }
 
-    fn ranking(&self, job: JobId, pool: Pool) -> &BTreeSet<Rank> {
+    fn ranking(&self, job: JobId, pool: SlotPool) -> &BTreeSet<RunnerRank> {
         let ranking = self.rankings.iter().find(|ranking| ranking.jobs.contains(&job));
         &ranking.expect("a job is ranked for as long as it is open").pools[pool as usize]
     }
 
-    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &Runner> {
+    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &RunnerState> {
         self.accounts.get(&account).into_iter().flat_map(|it| &it.workers).map(|id| &self.runners[id])
     }
 
@@ -124,8 +135,8 @@ impl Fleet {
         self.accounts.iter().map(|(&id, account)| (id, account.workers.len())).filter(|&(_, size)| size > 0)
     }
 
-    pub fn answering(&self) -> &[AccountId] {
-        &self.answering
+    pub fn eligible_accounts(&self) -> &[AccountId] {
+        &self.eligible_accounts
     }
 
     /// Adds a runner that does not take work yet.
@@ -137,24 +148,24 @@ impl Fleet {
         peer: Peer,
         build: Arc<Build>,
         account: Option<AccountId>,
-        lots: [u32; POOLS.len()],
+        tie_breaks: [u32; POOLS.len()],
         now: Duration,
     ) {
-        let mut runner = Runner::new(peer, build, account);
-        (runner.turn, runner.uplink.rate) = (lots.map(u64::from), self.uplinks.typical_rate);
+        let mut runner = RunnerState::new(peer, build, account);
+        (runner.turn, runner.uplink.rate) = (tie_breaks.map(u64::from), self.uplinks.typical_rate);
         self.arrivals += 1;
         runner.arrival = self.arrivals;
         if let Some(account) = account {
-            let account = self.accounts.entry(account).or_insert_with(|| Account {
+            let account = self.accounts.entry(account).or_insert_with(|| AccountState {
                 workers: BTreeSet::new(),
                 uplink: None,
                 probation_until: Duration::ZERO,
                 turn: runner.turn,
                 has_been_sampled: false,
             });
-            (runner.seniors, runner.turn) = (account.workers.len(), account.turn);
+            (runner.rank_in_account, runner.turn) = (account.workers.len(), account.turn);
             // The next tick says whether the account may have so many.
-            runner.is_surplus = runner.seniors >= WORKERS_OVER_MEDIAN;
+            runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
             runner.is_on_probation = now < account.probation_until;
             // A new key may be another PC, so it inherits a slow record but not a fast one.
             runner.uplink.record = account.uplink.filter(|&(rate, _)| rate < runner.uplink.rate);
@@ -172,7 +183,7 @@ impl Fleet {
     }
 
     /// Changes a runner, if it is here, and keeps the orders true.
-    pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Runner)) {
+    pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
         let (before, was_willing) = (ranks_of(runner), runner.is_willing());
         change(runner);
@@ -183,10 +194,10 @@ impl Fleet {
             }
         }
         if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
-            let is_answering = self.of_account(account).any(Runner::is_willing);
-            match (self.answering.binary_search(&account), is_answering) {
-                (Err(at), true) => self.answering.insert(at, account),
-                (Ok(at), false) => _ = self.answering.remove(at),
+            let is_eligible = self.of_account(account).any(RunnerState::is_willing);
+            match (self.eligible_accounts.binary_search(&account), is_eligible) {
+                (Err(at), true) => self.eligible_accounts.insert(at, account),
+                (Ok(at), false) => _ = self.eligible_accounts.remove(at),
                 _ => {}
             }
         }
@@ -205,7 +216,7 @@ impl Fleet {
     }
 
     /// Stores new figures for a worker's uplink, and its record with its account.
-    pub fn set_uplink(&mut self, id: NodeId, uplink: Uplink) {
+    pub fn set_uplink(&mut self, id: NodeId, uplink: UplinkEstimate) {
         let Some(runner) = self.get(id) else { return };
         if let Some(account) = runner.account.filter(|_| uplink.record != runner.uplink.record) {
             self.account(account).uplink = uplink.record;
@@ -226,11 +237,11 @@ impl Fleet {
     }
 
     pub fn end_probations(&mut self, now: Duration) {
-        let is_over = |runner: &&Runner| {
+        let is_over = |runner: &&RunnerState| {
             runner.is_on_probation
                 && runner.account.is_some_and(|it| self.accounts[&it].probation_until <= now)
         };
-        for id in self.iter().filter(is_over).map(Runner::id).collect::<Vec<_>>() {
+        for id in self.iter().filter(is_over).map(RunnerState::id).collect::<Vec<_>>() {
             self.update(id, |runner| runner.is_on_probation = false);
         }
     }
@@ -244,7 +255,7 @@ impl Fleet {
         self.accounts.entry(account).and_modify(|account| account.has_been_sampled = true);
     }
 
-    pub(super) fn load(&mut self, id: NodeId, pool: Pool, attempt: AttemptId, cost: Cost) {
+    pub(super) fn load(&mut self, id: NodeId, pool: SlotPool, attempt: AttemptId, cost: AttemptCost) {
         self.turns += 1;
         let turn = u64::from(u32::MAX) + self.turns;
         self.update(id, |runner| {
@@ -259,7 +270,7 @@ impl Fleet {
         }
     }
 
-    pub(super) fn unload(&mut self, id: NodeId, pool: Pool, attempt: AttemptId, cost: Cost) {
+    pub(super) fn unload(&mut self, id: NodeId, pool: SlotPool, attempt: AttemptId, cost: AttemptCost) {
         self.update(id, |runner| {
             runner.attempts.remove(&attempt);
             runner.load[pool as usize] -= 1;
@@ -273,7 +284,7 @@ impl Fleet {
         let program = ProgramVersion::from(&job.pipeline.program);
         match self.rankings.iter_mut().find(|ranking| ranking.program == program) {
             Some(ranking) => _ = ranking.jobs.insert(job.id),
-            None => self.rankings.push(Ranking::new(program, job.id, self.runners.values())),
+            None => self.rankings.push(RunnerRanking::new(program, job.id, self.runners.values())),
         }
     }
 
@@ -285,18 +296,18 @@ impl Fleet {
         self.runners.keys().copied().collect()
     }
 
-    fn account(&mut self, id: AccountId) -> &mut Account {
+    fn account(&mut self, id: AccountId) -> &mut AccountState {
         self.accounts.get_mut(&id).expect("an account is recorded with its first worker")
     }
 }
 
-impl Rank {
-    pub fn of(runner: &Runner, pool: Pool) -> Self {
+impl RunnerRank {
+    pub fn of(runner: &RunnerState, pool: SlotPool) -> Self {
         Self {
             is_on_probation: runner.is_on_probation,
             fullness: runner.load(pool) * 1024 / runner.slots(pool),
             backlog: (runner.uplink.backlog_s() as u64).saturating_add(1).ilog2() as u8,
-            seniors: runner.seniors,
+            rank_in_account: runner.rank_in_account,
             slowness: runner.uplink.slowness,
             turn: runner.turn[pool as usize],
             id: runner.id(),

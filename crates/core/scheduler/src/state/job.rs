@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    Attempt, Demand, POOLS, Party, Pool,
+    AttemptState, Demand, POOLS, Principal, SlotPool,
     meter::{RateMeter, RateSample, RecentMedian},
     read_order::{ReadOrder, is_ordered_read},
 };
@@ -31,21 +31,21 @@ pub(crate) struct JobState {
     /// The last moment at which its outputs were flowing to readers that can be believed. Until then, waiting was normal.
     pub flowing_at: Duration,
     /// The workers that have some of its bytes to send.
-    pub debts: BTreeMap<NodeId, Debt>,
-    pub turns: Turns,
+    pub backlogs: BTreeMap<NodeId, SendBacklog>,
+    pub sharing: UplinkSharing,
     pub forecaster: Forecaster,
 }
 
 /// What it means for a job that holders serve all jobs in turns, until its last byte is sent. Both figures are 1 when it is alone.
 #[derive(Clone, Copy)]
-pub(crate) struct Turns {
+pub(crate) struct UplinkSharing {
     /// How many jobs send in that time, on average, and so how much slower each one goes.
     pub jobs: f64,
     /// The share of all jobs' unsent bytes that goes in that time.
     pub share_of_backlog: f64,
 }
 
-impl Turns {
+impl UplinkSharing {
     const ALONE: Self = Self { jobs: 1.0, share_of_backlog: 1.0 };
 
     /// For a job with `own` bytes unsent, among `all` jobs, itself included. No other gets more bytes sent than it does.
@@ -61,7 +61,7 @@ impl Turns {
 /// What one worker has to send for one job, and how fast it does. Jobs take turns on an uplink, so what it owes to
 /// another job does not stand in this one's way, and what it sends to another is of no use to this one.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Debt {
+pub(crate) struct SendBacklog {
     pub meter: RateMeter,
     /// The latest window, if the worker had a backlog all through it.
     pub latest: Option<RateSample>,
@@ -111,7 +111,7 @@ pub(crate) struct StageState {
     pub finishers_started: RecentMedian<Duration>,
     pub output_bytes: RecentMedian<u64>,
     pub demand: Demand,
-    pub traffic: Traffic,
+    pub traffic: StageTraffic,
     pub read_order: ReadOrder,
     /// If it feeds a shuffle: how many of its outputs each worker is making, or has yet to send to most readers.
     pub unsent: BTreeMap<NodeId, u32>,
@@ -128,7 +128,7 @@ pub(crate) struct StageState {
 
 /// The transfer of a stage's outputs from workers to their readers, taken as a whole.
 #[derive(Default)]
-pub(crate) struct Traffic {
+pub(crate) struct StageTraffic {
     pub meter: RateMeter,
     /// What workers have yet to send of it, to readers that have not started too.
     pub unsent_bytes: f64,
@@ -157,7 +157,7 @@ pub(crate) struct TaskState {
     pub attempts: Vec<AttemptId>,
     pub was_tried: bool,
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
-    pub avoided: Vec<Party>,
+    pub avoided: Vec<Principal>,
     pub failures: u8,
     /// How many of those failures were attempts that ran late.
     pub late_attempts: u8,
@@ -206,8 +206,8 @@ impl JobState {
             outage: None,
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,
-            debts: BTreeMap::new(),
-            turns: Turns::ALONE,
+            backlogs: BTreeMap::new(),
+            sharing: UplinkSharing::ALONE,
             forecaster: Forecaster::default(),
         }
     }
@@ -228,14 +228,14 @@ impl JobState {
         &mut self.stage_mut(task.stage).tasks[task.index as usize]
     }
 
-    pub fn enqueue(&mut self, pool: Pool, task: TaskId, kind: AttemptKind, is_routine: bool) {
+    pub fn enqueue(&mut self, pool: SlotPool, task: TaskId, kind: AttemptKind, is_routine: bool) {
         let tag = self.task(task).read_tag.filter(|_| is_ordered_read(kind)).unwrap_or_default();
         let queued = Queued { is_routine, stage: task.stage, tag, task, kind };
         let is_new = self.queues[pool as usize].insert(queued);
         self.stage_mut(task.stage).queued += u32::from(is_new && is_routine && kind == AttemptKind::Produce);
     }
 
-    pub fn dequeue(&mut self, pool: Pool, queued: Queued) {
+    pub fn dequeue(&mut self, pool: SlotPool, queued: Queued) {
         let was_first_try = queued.is_routine && queued.kind == AttemptKind::Produce;
         let was_there = self.queues[pool as usize].remove(&queued);
         let stage = self.stage_mut(queued.task.stage);
@@ -243,7 +243,7 @@ impl JobState {
         stage.read_order.advance_to(queued.tag);
     }
 
-    pub(super) fn count_attempt(&mut self, attempt: &Attempt) {
+    pub(super) fn count_attempt(&mut self, attempt: &AttemptState) {
         self.count(attempt, 1);
         let task = self.task_mut(attempt.task);
         task.attempts.push(attempt.id);
@@ -253,7 +253,7 @@ impl JobState {
         }
     }
 
-    pub(super) fn uncount_attempt(&mut self, attempt: &Attempt) {
+    pub(super) fn uncount_attempt(&mut self, attempt: &AttemptState) {
         self.count(attempt, -1);
         self.task_mut(attempt.task).attempts.retain(|&other| other != attempt.id);
         if let Some(reading) = &attempt.reading {
@@ -261,7 +261,7 @@ impl JobState {
         }
     }
 
-    fn count(&mut self, attempt: &Attempt, sign: i32) {
+    fn count(&mut self, attempt: &AttemptState, sign: i32) {
         let add = |figure: &mut u32, is: bool| *figure = figure.strict_add_signed(sign * i32::from(is));
         add(&mut self.running[attempt.pool as usize], true);
         let stage = self.stage_mut(attempt.task.stage);

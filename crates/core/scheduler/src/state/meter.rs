@@ -12,11 +12,11 @@ use crate::params::SAMPLES;
 /// Measures how fast a queue of bytes is served, one window of time after another.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RateMeter {
-    window: Option<Window>,
+    window: Option<RateWindow>,
 }
 
 #[derive(Clone, Copy)]
-struct Window {
+struct RateWindow {
     opened: Duration,
     delivered: f64,
     /// What is left of the bytes that were owed when the window opened.
@@ -52,7 +52,7 @@ impl RateMeter {
             })
         });
         if sample.is_some() || self.window.is_none() {
-            self.window = (owed > 0.0).then_some(Window { opened: now, delivered: 0.0, backlog: owed });
+            self.window = (owed > 0.0).then_some(RateWindow { opened: now, delivered: 0.0, backlog: owed });
         }
         sample
     }

@@ -13,8 +13,8 @@ use assay_protocol::{AttemptId, PrefetchItem};
 #[derive(Default)]
 pub(crate) struct Prefetches {
     /// For uploads that are still open, and for the jobs that they have become.
-    pub inputs: BTreeMap<JobId, Input>,
-    leases: BTreeMap<AttemptId, Lease>,
+    pub inputs: BTreeMap<JobId, PrefetchedInput>,
+    leases: BTreeMap<AttemptId, PrefetchLease>,
     by_worker: BTreeSet<(NodeId, AttemptId)>,
     /// The leases whose bytes have not all arrived.
     under_way: BTreeSet<AttemptId>,
@@ -22,7 +22,7 @@ pub(crate) struct Prefetches {
 
 /// One prefetch, from when it is ordered until the worker may delete what it fetched.
 #[derive(Clone, Copy)]
-pub(crate) struct Lease {
+pub(crate) struct PrefetchLease {
     pub job: JobId,
     pub item: PrefetchItem,
     pub bytes: u64,
@@ -33,7 +33,7 @@ pub(crate) struct Lease {
 }
 
 /// Where one job's input is, besides on the notaries.
-pub(crate) struct Input {
+pub(crate) struct PrefetchedInput {
     /// When this leader first heard of the upload, and when it last heard of a new part.
     pub first_seen: Duration,
     pub last_saved: Duration,
@@ -49,7 +49,7 @@ pub(crate) struct Input {
     pub readers: BTreeMap<PieceRef, TaskId>,
 }
 
-impl Input {
+impl PrefetchedInput {
     /// Records which task reads each part, unless that is known already.
     pub fn learn_readers(&mut self, job: &Job) {
         if self.readers.is_empty() {
@@ -63,8 +63,8 @@ impl Input {
 }
 
 impl Prefetches {
-    pub fn input_mut(&mut self, job: JobId, now: Duration) -> &mut Input {
-        self.inputs.entry(job).or_insert_with(|| Input {
+    pub fn input_mut(&mut self, job: JobId, now: Duration) -> &mut PrefetchedInput {
+        self.inputs.entry(job).or_insert_with(|| PrefetchedInput {
             first_seen: now,
             last_saved: now,
             parts: BTreeMap::new(),
@@ -81,11 +81,11 @@ impl Prefetches {
         *self.inputs.get(&job)?.parts.get(&part)?
     }
 
-    pub fn get(&self, id: AttemptId) -> Option<&Lease> {
+    pub fn get(&self, id: AttemptId) -> Option<&PrefetchLease> {
         self.leases.get(&id)
     }
 
-    pub fn of_worker(&self, worker: NodeId) -> impl Iterator<Item = (AttemptId, &Lease)> + Clone {
+    pub fn of_worker(&self, worker: NodeId) -> impl Iterator<Item = (AttemptId, &PrefetchLease)> + Clone {
         let ids = self.by_worker.range((worker, AttemptId(0))..=(worker, AttemptId(u64::MAX)));
         ids.map(|&(_, id)| (id, &self.leases[&id]))
     }
@@ -94,7 +94,7 @@ impl Prefetches {
         self.leases.iter().filter(|(_, lease)| lease.job == job).map(|(&id, _)| id).collect()
     }
 
-    pub fn under_way(&self) -> impl Iterator<Item = (AttemptId, &Lease)> + Clone {
+    pub fn under_way(&self) -> impl Iterator<Item = (AttemptId, &PrefetchLease)> + Clone {
         self.under_way.iter().map(|&id| (id, &self.leases[&id]))
     }
 
@@ -103,7 +103,7 @@ impl Prefetches {
     }
 
     /// Records a prefetch: a new one, or one that a worker brings from an earlier leader.
-    pub fn begin(&mut self, id: AttemptId, lease: Lease) {
+    pub fn begin(&mut self, id: AttemptId, lease: PrefetchLease) {
         let input = self.input_mut(lease.job, lease.started);
         if let PrefetchItem::Part(part) = lease.item {
             input.parts.entry(part).or_default();
@@ -124,7 +124,7 @@ impl Prefetches {
     }
 
     /// Forgets a lease. A part that is left without a holder waits for another.
-    pub fn end(&mut self, id: AttemptId) -> Option<Lease> {
+    pub fn end(&mut self, id: AttemptId) -> Option<PrefetchLease> {
         let lease = self.leases.remove(&id)?;
         self.by_worker.remove(&(lease.worker, id));
         self.under_way.remove(&id);
@@ -141,7 +141,7 @@ impl Prefetches {
     }
 
     /// Forgets all about a job, and returns the leases that this ends.
-    pub fn forget_job(&mut self, job: JobId) -> Vec<(AttemptId, Lease)> {
+    pub fn forget_job(&mut self, job: JobId) -> Vec<(AttemptId, PrefetchLease)> {
         if self.inputs.remove(&job).is_none() {
             return Vec::new();
         }

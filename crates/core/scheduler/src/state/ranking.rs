@@ -9,26 +9,30 @@ use std::collections::BTreeSet;
 use assay_dataflow::JobId;
 use assay_protocol::ProgramVersion;
 
-use super::{POOLS, Rank, Runner};
+use super::{POOLS, RunnerRank, RunnerState};
 
 /// A runner's rank in each pool that it serves.
-pub(super) type Ranks = [Option<Rank>; POOLS.len()];
+pub(super) type Ranks = [Option<RunnerRank>; POOLS.len()];
 
 pub(super) const UNRANKED: Ranks = [None; POOLS.len()];
 
-pub(super) fn ranks_of(runner: &Runner) -> Ranks {
-    POOLS.map(|pool| runner.serves(pool).then(|| Rank::of(runner, pool)))
+pub(super) fn ranks_of(runner: &RunnerState) -> Ranks {
+    POOLS.map(|pool| runner.serves(pool).then(|| RunnerRank::of(runner, pool)))
 }
 
-pub(super) struct Ranking {
+pub(super) struct RunnerRanking {
     pub program: ProgramVersion,
     /// The running jobs that use it. The ranking goes with the last of them.
     pub jobs: BTreeSet<JobId>,
-    pub pools: [BTreeSet<Rank>; POOLS.len()],
+    pub pools: [BTreeSet<RunnerRank>; POOLS.len()],
 }
 
-impl Ranking {
-    pub fn new<'a>(program: ProgramVersion, job: JobId, runners: impl Iterator<Item = &'a Runner>) -> Self {
+impl RunnerRanking {
+    pub fn new<'a>(
+        program: ProgramVersion,
+        job: JobId,
+        runners: impl Iterator<Item = &'a RunnerState>,
+    ) -> Self {
         let mut ranking = Self { program, jobs: [job].into(), pools: Default::default() };
         for runner in runners {
             if runner.build.programs.contains(&ranking.program) {

@@ -11,7 +11,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Build, Peer};
 
-use super::{attempt::Cost, meter::RateMeter};
+use super::{attempt::AttemptCost, meter::RateMeter};
 use crate::params::{
     ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, REDUCERS_PER_CORE,
 };
@@ -19,23 +19,23 @@ use crate::params::{
 /// Kinds of work that do not compete for a slot. If they did, tasks waiting for the far side of a shuffle could
 /// fill the fleet and leave no room for their own producers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Pool {
+pub(crate) enum SlotPool {
     /// Workers' tasks that read a few sources, all of which exist before the task starts.
     Narrow,
     /// Workers' tasks that read across a shuffle.
-    Gather,
+    Wide,
     Notary,
 }
 
-pub(crate) const POOLS: [Pool; 3] = [Pool::Narrow, Pool::Gather, Pool::Notary];
+pub(crate) const POOLS: [SlotPool; 3] = [SlotPool::Narrow, SlotPool::Wide, SlotPool::Notary];
 
-impl Pool {
+impl SlotPool {
     pub fn of(job: &Job, task: TaskId, kind: AttemptKind) -> Self {
         match kind {
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore
                 if job.pipeline.shuffled_from(task.stage).is_some() =>
             {
-                Self::Gather
+                Self::Wide
             }
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore | AttemptKind::Copy => {
                 Self::Narrow
@@ -47,12 +47,12 @@ impl Pool {
 
 /// Who answers for a runner. A failure counts against the account, or its next identity would get the retry.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Party {
+pub(crate) enum Principal {
     Account(AccountId),
     Notary(NodeId),
 }
 
-pub(crate) struct Runner {
+pub(crate) struct RunnerState {
     pub peer: Peer,
     /// Its release, and the programs that it can run.
     pub build: Arc<Build>,
@@ -66,27 +66,27 @@ pub(crate) struct Runner {
     /// Its account has lately caused a delay, and gets work only if others have no room.
     pub is_on_probation: bool,
     /// Its account has as many other workers at work as it may.
-    pub is_surplus: bool,
+    pub is_over_limit: bool,
     /// Counts the runners that came before it.
     pub arrival: u64,
-    pub uplink: Uplink,
+    pub uplink: UplinkEstimate,
     pub attempts: BTreeSet<AttemptId>,
     /// The size of each output that it holds, and their sum.
     holdings: BTreeMap<(JobId, TaskId), u64>,
     held_bytes: u64,
     /// The sum of its attempts' costs.
-    pub(super) reserved: Cost,
+    pub(super) reserved: AttemptCost,
     pub(super) load: [u32; POOLS.len()],
     /// How many of its account's workers were here when it came. Identities are free, so among equally idle
     /// workers every account's first goes before any account's second.
-    pub(super) seniors: usize,
+    pub(super) rank_in_account: usize,
     /// When it last got work from each pool, counted in assignments. Equals take turns.
     pub(super) turn: [u64; POOLS.len()],
 }
 
 /// A worker's uplink, as its readers have seen it.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Uplink {
+pub(crate) struct UplinkEstimate {
     /// What it is expected to carry, in bytes a second: its own record, or else the fleet's typical rate.
     pub rate: f64,
     /// How far that is below the rate of the fastest third of the fleet, in steps of the square root of two.
@@ -100,14 +100,14 @@ pub(crate) struct Uplink {
     pub unsent_bytes: f64,
 }
 
-impl Uplink {
+impl UplinkEstimate {
     /// How long it should take over what it is asked for, in seconds.
     pub fn backlog_s(&self) -> f64 {
         self.claimed_bytes / self.rate
     }
 }
 
-impl Runner {
+impl RunnerState {
     pub(super) fn new(peer: Peer, build: Arc<Build>, account: Option<AccountId>) -> Self {
         Self {
             peer,
@@ -118,15 +118,15 @@ impl Runner {
             leaving: false,
             away_until: None,
             is_on_probation: false,
-            is_surplus: false,
+            is_over_limit: false,
             arrival: 0,
-            uplink: Uplink::default(),
+            uplink: UplinkEstimate::default(),
             attempts: BTreeSet::new(),
             holdings: BTreeMap::new(),
             held_bytes: 0,
-            reserved: Cost::default(),
+            reserved: AttemptCost::default(),
             load: Default::default(),
-            seniors: 0,
+            rank_in_account: 0,
             turn: Default::default(),
         }
     }
@@ -139,8 +139,8 @@ impl Runner {
         self.account.is_none()
     }
 
-    pub fn party(&self) -> Party {
-        self.account.map_or(Party::Notary(self.id()), Party::Account)
+    pub fn principal(&self) -> Principal {
+        self.account.map_or(Principal::Notary(self.id()), Principal::Account)
     }
 
     /// Whether its account can be drawn for it. When a coordinator dies, attackers can reconnect at once while honest
@@ -153,28 +153,28 @@ impl Runner {
         self.is_willing() && self.away_until.is_none()
     }
 
-    pub fn serves(&self, pool: Pool) -> bool {
-        self.takes_work() && !self.is_surplus && (pool == Pool::Notary) == self.is_notary()
+    pub fn serves(&self, pool: SlotPool) -> bool {
+        self.takes_work() && !self.is_over_limit && (pool == SlotPool::Notary) == self.is_notary()
     }
 
-    pub fn load(&self, pool: Pool) -> u32 {
+    pub fn load(&self, pool: SlotPool) -> u32 {
         self.load[pool as usize]
     }
 
-    /// Whether it has fewer than `stretch` times its usual number of attempts.
-    pub fn has_slot(&self, pool: Pool, stretch: u32) -> bool {
-        self.load(pool) < self.slots(pool) * stretch
+    /// Whether it has fewer than `overcommit` times its usual number of attempts.
+    pub fn has_slot(&self, pool: SlotPool, overcommit: u32) -> bool {
+        self.load(pool) < self.slots(pool) * overcommit
     }
 
     pub fn credible_cores(&self) -> u32 {
         self.cores.clamp(1, CORES_MAX)
     }
 
-    pub(super) fn slots(&self, pool: Pool) -> u32 {
+    pub(super) fn slots(&self, pool: SlotPool) -> u32 {
         match pool {
-            Pool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
-            Pool::Gather => self.credible_cores() * REDUCERS_PER_CORE,
-            Pool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
+            SlotPool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
+            SlotPool::Wide => self.credible_cores() * REDUCERS_PER_CORE,
+            SlotPool::Notary => (self.credible_cores() * NOTARY_ATTEMPTS_PER_CORE).max(NOTARY_ATTEMPTS_MIN),
         }
     }
 

@@ -77,8 +77,8 @@ fn update(state: &mut State, job: &Job, about: &[TaskId], to: BTreeSet<NodeId>) 
 /// Tells attempts that came with an inventory all that they read, in one message for each list of sources.
 pub(super) fn to_returned_attempts(state: &mut State, ledger: &Ledger) {
     let mut updates: Vec<(Vec<NodeId>, _, _, _)> = Vec::new();
-    let uninformed = std::mem::take(&mut state.uninformed);
-    let attempts = uninformed.iter().filter_map(|id| state.attempts.get(id));
+    let lacking_sources = std::mem::take(&mut state.lacking_sources);
+    let attempts = lacking_sources.iter().filter_map(|id| state.attempts.get(id));
     let mut readers: Vec<_> = attempts.map(|it| (it.job, it.pool, it.task, it.kind, it.runner)).collect();
     readers.sort();
     for (job, _, task, kind, runner) in readers {

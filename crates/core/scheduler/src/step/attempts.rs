@@ -7,15 +7,15 @@ use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunn
 
 use super::announce;
 use crate::{
-    Effect, Proposal,
+    Effect, ProposalId,
     params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
         claims, estimate,
-        needs::{self, Needs, Start},
-        placement::{self, Choice},
+        needs::{self, Readiness, TaskNeeds},
+        placement::{self, Placement},
         prefetch, sources,
     },
-    state::{Attempt, POOLS, Pool, Queued, State},
+    state::{AttemptState, POOLS, Queued, SlotPool, State},
 };
 
 /// Jobs share each pool evenly: the next attempt goes to the job that has the fewest, the older first.
@@ -26,7 +26,7 @@ pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
         let mut waiting: Vec<&Job> = ledger.running_jobs().filter(has_queue).collect();
         let share = |state: &State, job: &Job| (state.jobs[&job.id].running[pool as usize], job.number);
         while let Some(next) = (0..waiting.len()).min_by_key(|&at| share(state, waiting[at])) {
-            let is_paced = pool != Pool::Notary
+            let is_paced = pool != SlotPool::Notary
                 && state.is_expecting_runners()
                 && state.takeover.assignments * 1000
                     > TAKEOVER_ASSIGNMENTS_PER_SECOND * state.now.as_millis() as u64;
@@ -38,29 +38,29 @@ pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
 }
 
 /// Deals with the head of a queue. Returns false if there is none, or it has to wait for capacity.
-fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
+fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
     let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
     let Queued { task, kind, .. } = queued;
     let choice = match start(state, job, queued) {
-        Start::Now => Some(placement::choose(state, job, pool, queued)),
-        Start::Later => Some(Choice::Skip),
-        Start::No => None,
+        Readiness::Now => Some(placement::choose(state, job, pool, queued)),
+        Readiness::Later => Some(Placement::Skip),
+        Readiness::No => None,
     };
     match choice {
-        Some(Choice::Wait) => return false,
-        Some(Choice::Assign(runner)) => {
+        Some(Placement::Wait) => return false,
+        Some(Placement::Assign(runner)) => {
             let local = prefetch::most_local(state, job, queued, runner);
-            if local != queued && start(state, job, local) == Start::Now {
+            if local != queued && start(state, job, local) == Readiness::Now {
                 queued = local;
             }
             assign(state, job, queued.task, kind, runner);
-            state.takeover.assignments += u64::from(pool != Pool::Notary);
+            state.takeover.assignments += u64::from(pool != SlotPool::Notary);
         }
-        Some(Choice::Escalate) => {
+        Some(Placement::Escalate) => {
             state.task_mut(job.id, task).failures = WORKER_FAILURES_MAX;
             state.parked.insert((job.id, task));
         }
-        Some(Choice::Skip) => _ = state.parked.insert((job.id, task)),
+        Some(Placement::Skip) => _ = state.parked.insert((job.id, task)),
         None => {}
     }
     state.job_mut(job.id).dequeue(pool, queued);
@@ -68,9 +68,9 @@ fn place_first(state: &mut State, job: &Job, pool: Pool) -> bool {
 }
 
 /// A queue is not kept up to date, so each entry is checked again when its turn comes.
-fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Start {
-    let is_needed = Needs::of(state, job, task).duties().any(|needed| needed == kind);
-    if is_needed { needs::start(state, job, task, kind) } else { Start::No }
+fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Readiness {
+    let is_needed = TaskNeeds::of(state, job, task).duties().any(|needed| needed == kind);
+    if is_needed { needs::start(state, job, task, kind) } else { Readiness::No }
 }
 
 pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) {
@@ -111,12 +111,12 @@ pub(crate) fn begin(
     id: AttemptId,
 ) {
     let on = state.fleet.get(runner).expect("only a runner that is here has attempts");
-    let attempt = Attempt {
+    let attempt = AttemptState {
         id,
         job: job.id,
         task,
         kind,
-        pool: Pool::of(job, task, kind),
+        pool: SlotPool::of(job, task, kind),
         runner,
         account: on.account,
         root: job.task(task).root(),
@@ -136,14 +136,14 @@ pub(crate) fn begin(
     if attempt.is_making() && job.feeds_a_shuffle(task.stage) {
         *soft.stage_mut(task.stage).unsent.entry(runner).or_default() += 1;
     }
-    if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == Pool::Gather) {
+    if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {
         soft.shuffle_group.insert(runner);
     }
     state.begin_attempt(attempt);
 }
 
 /// The runner's own attempt, if it still owes an outcome. Nobody gets a say on a task that was not theirs.
-pub(crate) fn open(state: &mut State, runner: NodeId, id: AttemptId) -> Option<&Attempt> {
+pub(crate) fn open(state: &mut State, runner: NodeId, id: AttemptId) -> Option<&AttemptState> {
     if !state.attempts.contains_key(&id) {
         state.send(vec![runner], ToRunner::End(id));
     }
@@ -156,20 +156,20 @@ pub(crate) fn fail(state: &mut State, ledger: &Ledger, id: AttemptId) {
 }
 
 /// Ends an attempt whose runner is here, and ran late or gave up. The workers that it reads from may be the cause.
-pub(crate) fn break_off(state: &mut State, ledger: &Ledger, id: AttemptId) {
+pub(crate) fn end_late_or_given_up(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let silence = if attempt.reads_from_workers { Silence::Starved } else { Silence::Unanswered };
     end_unanswered(state, ledger, id, silence);
 }
 
 /// Ends all of a runner's attempts, but for those whose outcome is on its way into the log.
-pub(crate) fn recall(state: &mut State, ledger: &Ledger, runner: NodeId) {
+pub(crate) fn fail_all_of(state: &mut State, ledger: &Ledger, runner: NodeId) {
     state.attempts_of(runner).into_iter().for_each(|attempt| fail(state, ledger, attempt));
 }
 
 fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Silence) {
     let Some(attempt) = state.attempts.get(&id).filter(|attempt| !attempt.is_reported) else { return };
-    let Attempt { task, runner, started, is_late, .. } = *attempt;
+    let AttemptState { task, runner, started, is_late, .. } = *attempt;
     match (ledger.running_job(attempt.job), attempt.account, attempt.kind) {
         (Some(job), Some(account), AttemptKind::Audit) => end_audit(state, job, task, account, silence),
         (Some(job), Some(_), _) if !is_late => state.count_failure(job.id, task, runner),
@@ -182,5 +182,5 @@ fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Si
 pub(super) fn end_audit(state: &mut State, job: &Job, task: TaskId, auditor: AccountId, why: Silence) {
     let why = if job.is_sealed(task) { Silence::Overdue } else { why };
     let command = Command::EndAudit { job: job.id, task, auditor, why };
-    state.propose_once(Proposal::EndAudit(job.id, task, auditor), command);
+    state.propose_once(ProposalId::EndAudit(job.id, task, auditor), command);
 }

@@ -13,12 +13,12 @@ use assay_protocol::AttemptKind;
 use crate::{
     params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
     policy::estimate,
-    state::{JobState, Pool, Runner, State, Turns, Uplink, Uplinks},
+    state::{FleetUplinks, JobState, RunnerState, SlotPool, State, UplinkEstimate, UplinkSharing},
 };
 
 /// One worker's bytes, for one job or for all.
 #[derive(Clone, Copy, Default)]
-struct Sums {
+struct HolderBytes {
     claimed: f64,
     owed: f64,
     /// The part of `owed` that no other holder could serve.
@@ -27,7 +27,7 @@ struct Sums {
     delivered: f64,
 }
 
-impl Sums {
+impl HolderBytes {
     fn add(&mut self, other: Self) {
         self.claimed += other.claimed;
         self.owed += other.owed;
@@ -39,7 +39,7 @@ impl Sums {
 
 /// Returns how many outputs it looked at.
 pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
-    let (mut sums, mut outputs) = (BTreeMap::<NodeId, Sums>::new(), 0);
+    let (mut sums, mut outputs) = (BTreeMap::<NodeId, HolderBytes>::new(), 0);
     for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
         let mut of_job = BTreeMap::new();
         for stage in 0..job.stages.len() as u8 {
@@ -47,30 +47,30 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
             count_unsent_mappers(state, job, stage);
             state.stage_mut(job.id, stage).demand.settle();
         }
-        measure_debts(state, job, &of_job);
+        measure_backlogs(state, job, &of_job);
         of_job.into_iter().for_each(|(worker, part)| sums.entry(worker).or_default().add(part));
     }
     let measured =
-        |worker: &Runner| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
+        |worker: &RunnerState| Some((worker.id(), measure_uplink(state, worker, sums.get(&worker.id()))?));
     for (worker, uplink) in workers(state).filter_map(measured).collect::<Vec<_>>() {
         state.fleet.set_uplink(worker, uplink);
     }
     state.fleet.uplinks = summarize_uplinks(state);
-    divide_turns(state);
+    share_uplinks_among_jobs(state);
     outputs
 }
 
-fn divide_turns(state: &mut State) {
+fn share_uplinks_among_jobs(state: &mut State) {
     let unsent = |job: &JobState| job.stages.iter().map(|stage| stage.traffic.unsent_bytes).sum();
     let all: Vec<f64> = state.jobs.values().map(unsent).collect();
-    state.jobs.values_mut().zip(&all).for_each(|(job, &own)| job.turns = Turns::among(own, &all));
+    state.jobs.values_mut().zip(&all).for_each(|(job, &own)| job.sharing = UplinkSharing::among(own, &all));
 }
 
-fn workers(state: &State) -> impl Iterator<Item = &Runner> {
+fn workers(state: &State) -> impl Iterator<Item = &RunnerState> {
     state.fleet.iter().filter(|runner| !runner.is_notary())
 }
 
-fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, Sums>) -> usize {
+fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<NodeId, HolderBytes>) -> usize {
     let soft = state.stage(job.id, stage);
     let unstarted = estimate::unstarted_share(state, job, stage);
     let outputs: Vec<_> = if unstarted > 0.0 {
@@ -83,7 +83,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
-        if is_settled && holders.clone().any(Runner::is_notary) {
+        if is_settled && holders.clone().any(RunnerState::is_notary) {
             continue;
         }
         let holders = holders.filter(|holder| !holder.is_notary());
@@ -125,17 +125,17 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
 }
 
 /// Meters each worker's service of this job alone, which is what decides whether it is too slow for the job.
-fn measure_debts(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, Sums>) {
+fn measure_backlogs(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, HolderBytes>) {
     let (now, window) = (state.now, state.rate_window());
-    let debts = &mut state.job_mut(job.id).debts;
-    sums.keys().for_each(|&worker| _ = debts.entry(worker).or_default());
-    debts.retain(|worker, debt| {
-        let Sums { owed, unsent, delivered, .. } = sums.get(worker).copied().unwrap_or_default();
-        (debt.owed_bytes, debt.unsent_bytes) = (owed, unsent);
-        if let Some(sample) = debt.meter.observe(now, window, delivered, owed) {
-            debt.latest = sample.is_backlogged.then_some(sample);
+    let backlogs = &mut state.job_mut(job.id).backlogs;
+    sums.keys().for_each(|&worker| _ = backlogs.entry(worker).or_default());
+    backlogs.retain(|worker, backlog| {
+        let HolderBytes { owed, unsent, delivered, .. } = sums.get(worker).copied().unwrap_or_default();
+        (backlog.owed_bytes, backlog.unsent_bytes) = (owed, unsent);
+        if let Some(sample) = backlog.meter.observe(now, window, delivered, owed) {
+            backlog.latest = sample.is_backlogged.then_some(sample);
         }
-        sums.contains_key(worker) || !debt.meter.is_idle()
+        sums.contains_key(worker) || !backlog.meter.is_idle()
     });
 }
 
@@ -148,7 +148,7 @@ fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
     let mut unsent = BTreeMap::new();
     for id in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
         let is_unsent = 2 * soft.demand.of(id.index).readers > soft.demand.readers && soft.demand.readers > 0;
-        let holders = state.holders(job, id).filter(|_| is_unsent).map(Runner::id);
+        let holders = state.holders(job, id).filter(|_| is_unsent).map(RunnerState::id);
         let makers = state
             .attempts_at(job.id, id)
             .filter(|it| it.cost.uplink > 0 && !it.is_reported)
@@ -159,11 +159,11 @@ fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
 }
 
 /// A worker's new figures, or `None` if they are as they were.
-fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option<Uplink> {
-    let (before, Sums { claimed, owed, owed_alone, unsent, delivered }) =
+fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes>) -> Option<UplinkEstimate> {
+    let (before, HolderBytes { claimed, owed, owed_alone, unsent, delivered }) =
         (worker.uplink, sums.copied().unwrap_or_default());
     let (mut uplink, fleet) =
-        (Uplink { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
+        (UplinkEstimate { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
     if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
         // What a shared output yields is only attributed by the records, and says nothing new about them.
         if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
@@ -181,10 +181,10 @@ fn measure_uplink(state: &State, worker: &Runner, sums: Option<&Sums>) -> Option
     (!is_at_rest || (uplink.rate, uplink.slowness) != (before.rate, before.slowness)).then_some(uplink)
 }
 
-fn summarize_uplinks(state: &State) -> Uplinks {
-    let working = || workers(state).filter(|worker| worker.serves(Pool::Narrow));
+fn summarize_uplinks(state: &State) -> FleetUplinks {
+    let working = || workers(state).filter(|worker| worker.serves(SlotPool::Narrow));
     if working().next().is_none() {
-        return Uplinks::default();
+        return FleetUplinks::default();
     }
     // A few workers of the assumed rate stand beside the measured, so that the first to be measured do not set the norm.
     let measured = working().filter(|worker| worker.uplink.record.is_some() && !worker.is_on_probation);
@@ -194,18 +194,19 @@ fn summarize_uplinks(state: &State) -> Uplinks {
     let quantile = |values: &mut [f64], share: f64| {
         *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
     };
-    let is_copying = |worker: &Runner| {
+    let is_copying = |worker: &RunnerState| {
         worker
             .attempts
             .iter()
             .map(|id| &state.attempts[id])
             .any(|it| it.kind == AttemptKind::Restore && !it.is_late)
     };
-    let load_s = |worker: &Runner| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
+    let load_s =
+        |worker: &RunnerState| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
     let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
     let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
-    Uplinks {
+    FleetUplinks {
         typical_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,

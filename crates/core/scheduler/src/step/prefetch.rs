@@ -10,13 +10,13 @@ use assay_protocol::{AttemptId, FetchCapability, Grant, Prefetch, PrefetchItem, 
 use crate::{
     Effect,
     params::{PREFETCH_IDLE_MAX, PREFETCHES_PER_WORKER, SCANNED_MAX},
-    policy::prefetch::{self, Wanted},
-    state::{Lease, Pool, Runner, State},
+    policy::prefetch::{self, PrefetchOrder},
+    state::{PrefetchLease, RunnerState, SlotPool, State},
 };
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     let has_expired =
-        |lease: &Lease| (state.now - lease.started).as_secs() > FetchCapability::LIFETIME_SECONDS;
+        |lease: &PrefetchLease| (state.now - lease.started).as_secs() > FetchCapability::LIFETIME_SECONDS;
     let expired = state.prefetches.under_way().filter(|(_, lease)| has_expired(lease));
     expired.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| fail(state, id));
 
@@ -31,7 +31,7 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
         return;
     }
     // Uploads take turns, for as long as there is room and any of them can start one.
-    let (mut room, workers) = (prefetch::room(state), prefetch::serving(state, Pool::Narrow));
+    let (mut room, workers) = (prefetch::room(state), prefetch::serving(state, SlotPool::Narrow));
     while room > 0 && !uploads.is_empty() {
         uploads.retain(|upload| {
             let has_started = room > 0 && start_one(state, upload, workers);
@@ -51,14 +51,15 @@ fn start_one(state: &mut State, upload: &Upload, workers: usize) -> bool {
 }
 
 /// Offers a prefetch to the accounts in turn, so that neither speed nor many workers get an account more than its share.
-fn offer(state: &mut State, upload: &Upload, wanted: Wanted) -> bool {
+fn offer(state: &mut State, upload: &Upload, wanted: PrefetchOrder) -> bool {
     let job = upload.job;
-    let (accounts, first) = (state.fleet.answering(), state.prefetches.inputs[&job].next_account);
+    let (accounts, first) = (state.fleet.eligible_accounts(), state.prefetches.inputs[&job].next_account);
     let turns = first..first + accounts.len().min(SCANNED_MAX);
     let taker = |turn: usize| {
         let workers = state.fleet.of_account(accounts[turn % accounts.len()]);
         let workers = workers.filter(|worker| worker.build.runs(&upload.draft.program));
-        let able = workers.filter(|worker| prefetch::may_take(state, job, &wanted, worker)).map(Runner::id);
+        let able =
+            workers.filter(|worker| prefetch::may_take(state, job, &wanted, worker)).map(RunnerState::id);
         Some((turn, able.min_by_key(|&worker| state.prefetches.of_worker(worker).count())?))
     };
     let found = turns.clone().find_map(taker);
@@ -66,14 +67,14 @@ fn offer(state: &mut State, upload: &Upload, wanted: Wanted) -> bool {
     found.map(|(_, worker)| order(state, job, wanted, worker)).is_some()
 }
 
-fn order(state: &mut State, job: JobId, wanted: Wanted, worker: NodeId) {
-    let (bytes, Wanted { item, names, source }) = (wanted.bytes(), wanted);
+fn order(state: &mut State, job: JobId, wanted: PrefetchOrder, worker: NodeId) {
+    let (bytes, PrefetchOrder { item, names, source }) = (wanted.bytes(), wanted);
     if item != PrefetchItem::Attachments {
         state.prefetches.input_mut(job, state.now).waiting.pop_front();
     }
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
-    state.prefetches.begin(attempt, Lease { job, item, bytes, worker, source, started: state.now });
+    state.prefetches.begin(attempt, PrefetchLease { job, item, bytes, worker, source, started: state.now });
     let holders = source.and_then(|id| state.fleet.get(id)).map(|it| it.peer.clone()).into_iter().collect();
     let prefetch = Prefetch { job, attempt, item, names, holders };
     state.effects.push(Effect::Prefetch { to: worker, prefetch });
@@ -141,7 +142,8 @@ fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, capability: &FetchC
         PrefetchItem::Part(part) => part.bytes,
         PrefetchItem::Attachments => prefetch::total_bytes(&prefetch::shared_attachments(pipeline)),
     };
-    let lease = Lease { job: capability.job, item: *item, bytes, worker, source: None, started: state.now };
+    let lease =
+        PrefetchLease { job: capability.job, item: *item, bytes, worker, source: None, started: state.now };
     state.prefetches.begin(capability.attempt, lease);
     let input = state.prefetches.input_mut(capability.job, state.now);
     // The accounts' turns go on from about where the earlier leader left them.
@@ -159,7 +161,7 @@ pub(crate) fn remove_worker(state: &mut State, worker: NodeId) {
 
 /// Ends a prefetch that its worker has lost or given up. The probation keeps it from having a part sent again and again.
 pub(crate) fn fail(state: &mut State, id: AttemptId) {
-    if let Some(&Lease { worker, .. }) = state.prefetches.get(id) {
+    if let Some(&PrefetchLease { worker, .. }) = state.prefetches.get(id) {
         state.fleet.penalize(worker, state.now, Duration::ZERO);
         end(state, id);
     }

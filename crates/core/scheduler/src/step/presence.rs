@@ -15,14 +15,14 @@ pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
     for attempt in state.attempts_of(id) {
         state.attempts.entry(attempt).and_modify(|attempt| attempt.is_reported = false);
     }
-    attempts::recall(state, ledger, id);
+    attempts::fail_all_of(state, ledger, id);
     for (job, task) in state.holdings_of(id) {
         state.fleet.penalize(id, state.now, Duration::ZERO);
         state.remove_holder(job, task, id);
     }
     for job in state.jobs.values_mut() {
         job.shuffle_workers_lost += usize::from(job.shuffle_group.remove(&id));
-        job.debts.remove(&id);
+        job.backlogs.remove(&id);
     }
     prefetch::remove_worker(state, id);
     state.fleet.remove(id);

@@ -9,15 +9,15 @@ use rand::Rng;
 
 use super::attempts;
 use crate::{
-    Proposal,
+    ProposalId,
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
-        audits::{self, Step},
+        audits::{self, AuditStep},
         estimate,
-        needs::{self, Needs, Start},
+        needs::{self, Readiness, TaskNeeds},
         shuffle,
     },
-    state::{Pool, StageSummary, State, is_ordered_read},
+    state::{SlotPool, StageSummary, State, is_ordered_read},
 };
 
 pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
@@ -43,7 +43,7 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
 
 fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
     refresh_availability(state, job, id);
-    let needs = Needs::of(state, job, id);
+    let needs = TaskNeeds::of(state, job, id);
     for attempt in state.task(job.id, id).attempts.clone() {
         if !needs.are_served_by(job, &state.attempts[&attempt]) {
             state.end_attempt(attempt);
@@ -54,13 +54,13 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     pursue_audits(state, job, id);
     for kind in needs.duties() {
         match needs::start(state, job, id, kind) {
-            Start::Now => {
+            Readiness::Now => {
                 let is_routine = needs::is_routine(state, job, id, kind);
                 tag_read(state, job, id, kind);
-                state.job_mut(job.id).enqueue(Pool::of(job, id, kind), id, kind, is_routine);
+                state.job_mut(job.id).enqueue(SlotPool::of(job, id, kind), id, kind, is_routine);
             }
-            Start::Later => _ = state.parked.insert((job.id, id)),
-            Start::No => {}
+            Readiness::Later => _ = state.parked.insert((job.id, id)),
+            Readiness::No => {}
         }
     }
 }
@@ -116,7 +116,7 @@ fn set_wants_inputs(state: &mut State, job: &Job, id: TaskId, wants: bool) {
 }
 
 fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
-    let (task, proposal) = (job.task(id), Proposal::Draw(job.id, id));
+    let (task, proposal) = (job.task(id), ProposalId::Draw(job.id, id));
     let Some(mut count) = job.auditors_owed(id).filter(|_| !state.proposed.contains(&proposal)) else {
         return;
     };
@@ -138,18 +138,18 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
     for &auditor in &job.task(id).auditors {
         let due = state.now + state.reconnect_time();
         match audits::next_step(state, job, id, auditor) {
-            Step::Nothing => continue,
-            Step::AwaitReturn => {
+            AuditStep::Nothing => continue,
+            AuditStep::AwaitReturn => {
                 state.task_mut(job.id, id).auditor_due.get_or_insert(due);
                 state.parked.insert((job.id, id));
                 continue;
             }
-            Step::AwaitRoom => {
+            AuditStep::AwaitRoom => {
                 state.parked.insert((job.id, id));
                 continue;
             }
-            Step::Assign(worker) => attempts::assign(state, job, id, AttemptKind::Audit, worker),
-            Step::End(why) => attempts::end_audit(state, job, id, auditor, why),
+            AuditStep::Assign(worker) => attempts::assign(state, job, id, AttemptKind::Audit, worker),
+            AuditStep::End(why) => attempts::end_audit(state, job, id, auditor, why),
         }
         state.task_mut(job.id, id).auditor_due = None;
     }

@@ -12,7 +12,7 @@ use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
     policy::{disk, estimate, needs, retry, speculation, sybils},
-    state::{Attempt, Pool, Reading, Runner, State},
+    state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
 };
 
 pub(super) fn run(state: &mut State, ledger: &Ledger) {
@@ -36,8 +36,8 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
 }
 
 fn review_runners(state: &mut State, ledger: &Ledger) {
-    let those = |state: &State, test: &dyn Fn(&Runner) -> bool| -> Vec<NodeId> {
-        state.fleet.iter().filter(|runner| test(runner)).map(Runner::id).collect()
+    let those = |state: &State, test: &dyn Fn(&RunnerState) -> bool| -> Vec<NodeId> {
+        state.fleet.iter().filter(|runner| test(runner)).map(RunnerState::id).collect()
     };
     for id in those(state, &|runner| runner.away_until.is_some_and(|until| until <= state.now)) {
         presence::remove(state, ledger, id);
@@ -46,19 +46,19 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
     let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));
     state.send(released, ToRunner::Released);
-    for id in those(state, &disk::is_short) {
-        discard_spares(state, ledger, id);
+    for id in those(state, &disk::is_short_of_disk) {
+        discard_redundant_outputs(state, ledger, id);
     }
     state.fleet.end_probations(state.now);
-    for (id, is_surplus) in sybils::changes(state, ledger) {
-        state.fleet.update(id, |worker| worker.is_surplus = is_surplus);
+    for (id, is_over_limit) in sybils::changes(state, ledger) {
+        state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);
     }
 }
 
-fn discard_spares(state: &mut State, ledger: &Ledger, id: NodeId) {
+fn discard_redundant_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
     for (job, task) in state.holdings_of(id) {
         let (Some(worker), Some(running)) = (state.fleet.get(id), ledger.running_job(job)) else { continue };
-        if disk::is_short(worker) && disk::is_spare(state, running, task, worker) {
+        if disk::is_short_of_disk(worker) && disk::is_redundant(state, running, task, worker) {
             state.remove_holder(job, task, id);
             state.send(vec![id], ToRunner::Discard { job, task });
         }
@@ -86,23 +86,23 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
     let unsent = state.stage(job.id, id.stage).demand.of(id.index).claimed()
         + estimate::unstarted_share(state, job, id.stage);
-    for holder in state.holders(job, id).map(Runner::id).collect::<Vec<_>>() {
+    for holder in state.holders(job, id).map(RunnerState::id).collect::<Vec<_>>() {
         state.avoid(job.id, id, holder);
         state.fleet.penalize(holder, state.now, waited);
         // Its other outputs are judged by what it still owes, so that no more of them are copied than it takes.
-        state.job_mut(job.id).debts.entry(holder).and_modify(|debt| {
-            debt.owed_bytes = (debt.owed_bytes - share * bytes).max(0.0);
-            debt.unsent_bytes = (debt.unsent_bytes - unsent * bytes).max(0.0);
+        state.job_mut(job.id).backlogs.entry(holder).and_modify(|backlog| {
+            backlog.owed_bytes = (backlog.owed_bytes - share * bytes).max(0.0);
+            backlog.unsent_bytes = (backlog.unsent_bytes - unsent * bytes).max(0.0);
         });
-        state.fleet.update(holder, |Runner { uplink, .. }| {
+        state.fleet.update(holder, |RunnerState { uplink, .. }| {
             uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
         });
     }
     // A notary that gets nowhere may be the one that is cut off, so another tries, and measures the holders afresh.
-    let is_starved = |it: &&Attempt| {
-        it.pool == Pool::Notary
+    let is_starved = |it: &&AttemptState| {
+        it.pool == SlotPool::Notary
             && !it.kind.runs_kernel()
-            && it.reading.as_ref().is_some_and(Reading::is_getting_nowhere)
+            && it.reading.as_ref().is_some_and(ReadProgress::is_making_no_progress)
     };
     for (attempt, notary) in
         state.attempts_at(job.id, id).filter(is_starved).map(|it| (it.id, it.runner)).collect::<Vec<_>>()
@@ -119,7 +119,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
 fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let Some(job) = ledger.running_job(attempt.job) else { return };
-    let Attempt { task, kind, runner, capability_expires, .. } = *attempt;
+    let AttemptState { task, kind, runner, capability_expires, .. } = *attempt;
     let has_waited_for_repair = attempt.has_waited_for_repair
         || speculation::unhindered_since(state, job, attempt).is_some()
             && !needs::can_fetch(state, job, task, kind);
@@ -137,11 +137,11 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     state.stage_mut(job.id, task.stage).speculated += 1;
     if kind == AttemptKind::Audit {
         // An auditor can have no rival, because only the ledger's draw may name one.
-        return attempts::break_off(state, ledger, id);
+        return attempts::end_late_or_given_up(state, ledger, id);
     }
     state.count_failure(job.id, task, runner);
     state.fleet.penalize(runner, state.now, waited);
     let soft = state.task_mut(job.id, task);
     soft.late_attempts = soft.late_attempts.saturating_add(1);
-    state.write_off(id);
+    state.mark_late(id);
 }

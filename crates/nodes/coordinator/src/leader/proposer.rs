@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use assay_ledger::{Command, Outcome};
-use assay_scheduler::Proposal;
+use assay_scheduler::ProposalId;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
     time::{Instant, timeout_at},
@@ -24,11 +24,11 @@ const BATCH_BYTES: usize = 1 << 20;
 const FEW_COMMANDS: usize = 32;
 const GAP: Duration = Duration::from_millis(25);
 
-pub(super) type Decisions = Vec<(Proposal, Option<Outcome>)>;
+pub(super) type Decisions = Vec<(ProposalId, Option<Outcome>)>;
 
 pub(super) async fn run(
     shared: &Shared,
-    mut queue: UnboundedReceiver<(Proposal, Command)>,
+    mut queue: UnboundedReceiver<(ProposalId, Command)>,
     decided: UnboundedSender<Decisions>,
 ) {
     let mut not_before = Instant::now();
@@ -49,10 +49,10 @@ pub(super) async fn run(
 }
 
 async fn fill_batch(
-    first: (Proposal, Command),
-    queue: &mut UnboundedReceiver<(Proposal, Command)>,
+    first: (ProposalId, Command),
+    queue: &mut UnboundedReceiver<(ProposalId, Command)>,
     not_before: Instant,
-) -> ((Vec<Proposal>, Vec<Command>), usize) {
+) -> ((Vec<ProposalId>, Vec<Command>), usize) {
     let size = |command: &Command| postcard::experimental::serialized_size(command).unwrap_or(0);
     let (mut bytes, mut batch) = (size(&first.1), vec![first]);
     while batch.len() < BATCH_COMMANDS_MAX && bytes < BATCH_BYTES {

@@ -11,7 +11,7 @@ use std::{
 use assay_api::Fleet;
 use assay_ledger::Command;
 use assay_raft::{Feed, Lapsed};
-use assay_scheduler::{Activity, Effect, Event, JobActivity, Proposal, Scheduler, Start};
+use assay_scheduler::{Effect, FleetActivity, JobActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use tokio::{
     runtime::Handle,
     sync::mpsc,
@@ -40,7 +40,7 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver
     let (stop, runtime, ours) = (CancellationToken::new(), Handle::current(), shared.clone());
     let _stop_when_dropped = stop.clone().drop_guard();
     let thread = tokio::task::spawn_blocking(move || {
-        let start = Start { term, seed: rand::random(), unix_time: unix_time() };
+        let start = TermStart { term, seed: rand::random(), unix_time: unix_time() };
         let (scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
@@ -59,7 +59,7 @@ struct Term {
     ledger: Arc<Replicated>,
     feed: Feed<Replicated>,
     routes: Routes,
-    proposals: mpsc::UnboundedSender<(Proposal, Command)>,
+    proposals: mpsc::UnboundedSender<(ProposalId, Command)>,
 }
 
 impl Term {
@@ -80,11 +80,11 @@ impl Term {
                 }
                 news = self.routes.receive() => self.events_of(news),
                 Some(decided) = decisions.recv() => {
-                    decided.into_iter().map(|(proposal, outcome)| Event::Decided { proposal, outcome }).collect()
+                    decided.into_iter().map(|(proposal, outcome)| SchedulerEvent::Decided { proposal, outcome }).collect()
                 }
                 _ = views.tick() => {
                     self.publish_view();
-                    vec![Event::Heartbeat(self.heartbeat())]
+                    vec![SchedulerEvent::Heartbeat(self.heartbeat())]
                 }
                 () = self.feed.ready() => Vec::new(),
                 _ = ticks.tick() => Vec::new(),
@@ -93,12 +93,12 @@ impl Term {
         }
     }
 
-    fn turn(&mut self, events: Vec<Event>) -> Result<(), Lapsed> {
+    fn turn(&mut self, events: Vec<SchedulerEvent>) -> Result<(), Lapsed> {
         let (busy, now) = (Instant::now(), self.began.elapsed());
         // Taken after the events arrived, so the ledger knows all that they assume.
         let changes;
         (self.ledger, changes) = self.feed.take()?;
-        for event in changes.into_iter().map(Event::Changed).chain(events) {
+        for event in changes.into_iter().map(SchedulerEvent::Changed).chain(events) {
             self.scheduler.handle(&self.ledger, now, event);
         }
         for effect in self.scheduler.step(&self.ledger, now) {
@@ -126,26 +126,26 @@ impl Term {
         }
     }
 
-    fn events_of(&self, news: Vec<News>) -> Vec<Event> {
+    fn events_of(&self, news: Vec<News>) -> Vec<SchedulerEvent> {
         let event = |news| match news {
             News::Inventory(inventory, build) => {
                 let runner = inventory.peer.id;
-                Event::Present {
+                SchedulerEvent::Present {
                     runner,
                     notary: self.shared.config.roster.is_notary(runner),
                     build,
                     inventory: *inventory,
                 }
             }
-            News::Report(runner, report) => Event::Report { runner, report },
-            News::Gone(runner) => Event::Gone(runner),
-            News::Away(runner) => Event::Away(runner),
+            News::Report(runner, report) => SchedulerEvent::Report { runner, report },
+            News::Gone(runner) => SchedulerEvent::Gone(runner),
+            News::Away(runner) => SchedulerEvent::Away(runner),
         };
         news.into_iter().map(event).collect()
     }
 
     fn publish_view(&mut self) {
-        let Activity { workers, cores, accounts, notaries, notary_builds, jobs, .. } =
+        let FleetActivity { workers, cores, accounts, notaries, notary_builds, jobs, .. } =
             self.scheduler.activity();
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
         let roster = self.shared.config.roster.notaries.iter().enumerate();

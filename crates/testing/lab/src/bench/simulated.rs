@@ -2,7 +2,7 @@
 
 use std::{thread, time::Instant};
 
-use assay_sim::profile::{Liars, Profile, Run};
+use assay_sim::profile::{Liars, Profile, RunReport};
 use serde_json::{Value, json};
 
 #[derive(clap::Args)]
@@ -40,7 +40,13 @@ pub fn home(seed: u64) -> Value {
     figures("home-simulated", &profile, &unchecked, &profile.run(seed), began)
 }
 
-fn figures(name: &str, profile: &Profile, unchecked: &Run, sealed: &Run, began: Instant) -> Value {
+fn figures(
+    name: &str,
+    profile: &Profile,
+    unchecked: &RunReport,
+    sealed: &RunReport,
+    began: Instant,
+) -> Value {
     json!({
         "profile": name,
         "correct": unchecked.correct && sealed.correct,

@@ -7,58 +7,58 @@ use rand::{RngExt, seq::index};
 use crate::{
     NodeIndex, Sim,
     data::{Flaws, MALFORMED, PADDED, RESPELLED},
-    network::Transfer,
-    node::Attempt,
+    network::SimTransfer,
+    node::SimAttempt,
 };
 
 pub(crate) const INFLATION: u64 = 1000;
 /// In bytes a second. It was once just too fast for a reader to complain of.
-const DRIP_RATE: f64 = 21_250.0;
+const SLOW_SENDER_RATE: f64 = 21_250.0;
 
 /// The attacks on a job's time that the `profile` example and the tests know by name.
-pub const ATTACKS: [(&str, Conduct); 19] = [
-    ("withhold", Conduct::Withholds),
-    ("starve", Conduct::Starves(16)),
-    ("trickle", Conduct::Trickles(140.0)),
-    ("trickle-21k", Conduct::Trickles(DRIP_RATE)),
-    ("trickle-input", Conduct::TricklesInput(200_000.0)),
-    ("pulse", Conduct::Pulses),
-    ("fade", Conduct::Fades),
-    ("tire", Conduct::Tires),
-    ("drip", Conduct::Drips),
-    ("inflate", Conduct::Inflates),
-    ("pad", Conduct::Pads),
-    ("respell", Conduct::Respells),
-    ("confess", Conduct::Confesses),
-    ("stall", Conduct::Stalls),
-    ("stall-reducers", Conduct::StallsIn(1)),
-    ("read-slowly", Conduct::ReadsSlowly(2000.0)),
-    ("claim-missing", Conduct::ClaimsMissing),
-    ("claim-received", Conduct::ClaimsReceived),
-    ("blame", Conduct::Blames(8)),
+pub const ATTACKS: [(&str, Behaviour); 19] = [
+    ("withhold", Behaviour::Withholds),
+    ("starve", Behaviour::Starves(16)),
+    ("trickle", Behaviour::SendsSlowly(140.0)),
+    ("trickle-21k", Behaviour::SendsSlowly(SLOW_SENDER_RATE)),
+    ("trickle-input", Behaviour::SendsInputSlowly(200_000.0)),
+    ("pulse", Behaviour::SendsInBursts),
+    ("fade", Behaviour::SlowsAsTransferEnds),
+    ("tire", Behaviour::SlowsAsStageEnds),
+    ("drip", Behaviour::InflatesSlowly),
+    ("inflate", Behaviour::Inflates),
+    ("pad", Behaviour::Pads),
+    ("respell", Behaviour::Respells),
+    ("confess", Behaviour::RevealsLieLate),
+    ("stall", Behaviour::Stalls),
+    ("stall-reducers", Behaviour::StallsIn(1)),
+    ("read-slowly", Behaviour::ReadsSlowly(2000.0)),
+    ("claim-missing", Behaviour::ClaimsMissing),
+    ("claim-received", Behaviour::ClaimsReceived),
+    ("blame", Behaviour::Blames(8)),
 ];
 
 /// How a worker behaves. In all that its conduct does not mention, it is honest.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Conduct {
+pub enum Behaviour {
     Honest,
     /// Lies in each run with this chance, audits included, so it also accuses the honest.
     Lies(f64, Spread),
     /// Lies in the first task of this stage that it produces.
     LiesOnce(u8, Spread),
     /// Tells no lie of its own.
-    Vouches,
+    Colludes,
     /// Pads each table that it produces as far as a notary will still read it, and serves it at 21 kB/s.
     Pads,
     /// Spells a few pieces of each of its mappers in another way, and serves them at 21 kB/s.
     Respells,
     /// Respells likewise, serves at full speed, and has its false roots found out as the reducers finish.
-    Confesses,
+    RevealsLieLate,
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
     /// Sends a notary a reducer's table in this many seconds, but hangs up before its last bytes, every time.
-    Teases(f64),
+    HangsUpBeforeEnd(f64),
     /// Sends each reducer all but the last 2% of what it asks for.
     StopsShort,
     /// Withholds the outputs of this job only.
@@ -68,17 +68,17 @@ pub enum Conduct {
     /// Withholds from one reader in so many, but never from a notary.
     Starves(u32),
     /// Serves every transfer at this many bytes a second.
-    Trickles(f64),
+    SendsSlowly(f64),
     /// Serves parts of the input at this many bytes a second.
-    TricklesInput(f64),
+    SendsInputSlowly(f64),
     /// Serves at full speed for three seconds in every minute, and sends a byte a second in between.
-    Pulses,
+    SendsInBursts,
     /// Slows each transfer as its remainder shrinks, so that it always seems to be nearly done.
-    Fades,
+    SlowsAsTransferEnds,
     /// Serves ever more slowly as the readers' stage nears its end.
-    Tires,
+    SlowsAsStageEnds,
     /// Claims that its long tables are a thousand times their size, and feeds notaries that much at 21 kB/s.
-    Drips,
+    InflatesSlowly,
     /// Claims the same, and feeds notaries that much as fast as its line allows.
     Inflates,
 
@@ -109,17 +109,17 @@ pub enum Spread {
     Rejection,
 }
 
-impl Conduct {
+impl Behaviour {
     /// Whether it ever signs a false root.
     pub fn may_lie(self) -> bool {
         matches!(
             self,
             Self::Lies(..)
                 | Self::LiesOnce(..)
-                | Self::Vouches
+                | Self::Colludes
                 | Self::Pads
                 | Self::Respells
-                | Self::Confesses
+                | Self::RevealsLieLate
         )
     }
 
@@ -129,7 +129,7 @@ impl Conduct {
     }
 
     /// What goes into an attempt's progress report.
-    pub(crate) fn claims_to_lack(self, attempt: &Attempt) -> Missing {
+    pub(crate) fn claims_to_lack(self, attempt: &SimAttempt) -> Missing {
         let sources = attempt.fetch.sources();
         let all_but = |is_here: &dyn Fn(&u32) -> bool| {
             let mut missing = Missing::all(sources);
@@ -147,53 +147,53 @@ impl Conduct {
 
 impl Sim {
     /// The most bytes a second that a transfer's two ends are willing to move.
-    pub(crate) fn pace(&self, transfer: &Transfer) -> f64 {
+    pub(crate) fn pace(&self, transfer: &SimTransfer) -> f64 {
         let (holder, reader) = (&self.nodes[transfer.holder], &self.nodes[transfer.reader]);
-        let sends = match holder.conduct {
-            Conduct::Withholds => 0.0,
-            Conduct::StopsShort if !reader.is_notary && transfer.task.stage == 1 => {
+        let sends = match holder.behaviour {
+            Behaviour::Withholds => 0.0,
+            Behaviour::StopsShort if !reader.is_notary && transfer.task.stage == 1 => {
                 transfer.left.saturating_sub(transfer.last_piece_bytes() / 50) as f64
             }
-            Conduct::Teases(seconds) if reader.is_notary && transfer.task.stage == 1 => {
+            Behaviour::HangsUpBeforeEnd(seconds) if reader.is_notary && transfer.task.stage == 1 => {
                 (transfer.left + transfer.received) as f64 / seconds
             }
-            Conduct::WithholdsIn(job) if transfer.job == job => 0.0,
-            Conduct::StarvesCopies if !reader.is_notary && transfer.task.stage == 0 => 0.0,
-            Conduct::Starves(one_in) if !reader.is_notary && transfer.task.index.is_multiple_of(one_in) => {
+            Behaviour::WithholdsIn(job) if transfer.job == job => 0.0,
+            Behaviour::StarvesCopies if !reader.is_notary && transfer.task.stage == 0 => 0.0,
+            Behaviour::Starves(one_in) if !reader.is_notary && transfer.task.index.is_multiple_of(one_in) => {
                 0.0
             }
-            Conduct::Trickles(rate) => rate,
-            Conduct::TricklesInput(rate) if transfer.is_input => rate,
-            Conduct::Pulses if self.now.as_secs() % 60 < 57 => 1.0,
-            Conduct::Fades => {
+            Behaviour::SendsSlowly(rate) => rate,
+            Behaviour::SendsInputSlowly(rate) if transfer.is_input => rate,
+            Behaviour::SendsInBursts if self.now.as_secs() % 60 < 57 => 1.0,
+            Behaviour::SlowsAsTransferEnds => {
                 (transfer.left as f64 / (2.0 + (self.now - transfer.opened).as_secs_f64())).max(1.0)
             }
-            Conduct::Tires => {
+            Behaviour::SlowsAsStageEnds => {
                 let (job, stage) = (self.job(transfer.job), transfer.task.stage);
                 let done = f64::from(job.counts(stage).current) / f64::from(job.pipeline.stage(stage).tasks);
                 (holder.machine.up_bytes_per_s() * (1.0 - done).powi(4)).max(100.0)
             }
             // The padding itself is left out: each second brings the same share of the true bytes.
-            Conduct::Drips if reader.is_notary => DRIP_RATE / INFLATION as f64,
-            Conduct::Inflates if reader.is_notary => holder.machine.up_bytes_per_s() / INFLATION as f64,
-            Conduct::Pads if reader.is_notary && transfer.task.stage == 1 => DRIP_RATE,
-            Conduct::Respells if transfer.task.stage <= 1 => DRIP_RATE,
+            Behaviour::InflatesSlowly if reader.is_notary => SLOW_SENDER_RATE / INFLATION as f64,
+            Behaviour::Inflates if reader.is_notary => holder.machine.up_bytes_per_s() / INFLATION as f64,
+            Behaviour::Pads if reader.is_notary && transfer.task.stage == 1 => SLOW_SENDER_RATE,
+            Behaviour::Respells if transfer.task.stage <= 1 => SLOW_SENDER_RATE,
             _ => f64::INFINITY,
         };
-        match reader.conduct {
-            Conduct::ReadsSlowly(rate) => sends.min(rate),
+        match reader.behaviour {
+            Behaviour::ReadsSlowly(rate) => sends.min(rate),
             _ => sends,
         }
     }
 
-    /// Once half of the reducers are done, a worker that [`Confesses`](Conduct::Confesses) drops its mappers' outputs.
+    /// Once half of the reducers are done, a worker that [`RevealsLieLate`](Conduct::Confesses) drops its mappers' outputs.
     /// Whoever restores them signs the true roots.
-    pub(crate) fn confess_when_it_hurts(&mut self, who: NodeIndex, id: JobId) {
+    pub(crate) fn reveal_lie_when_costly(&mut self, who: NodeIndex, id: JobId) {
         let job = self.job(id);
-        if self.nodes[who].conduct == Conduct::Confesses
+        if self.nodes[who].behaviour == Behaviour::RevealsLieLate
             && 2 * job.counts(1).current >= job.pipeline.stage(1).tasks
         {
-            self.nodes[who].conduct = Conduct::Honest;
+            self.nodes[who].behaviour = Behaviour::Honest;
             for held in
                 self.nodes[who].disk.holdings().into_iter().filter(|it| (it.job, it.task.stage) == (id, 0))
             {
@@ -204,39 +204,44 @@ impl Sim {
     }
 
     /// What a worker signs, given what it computed.
-    pub(crate) fn testify(&mut self, who: NodeIndex, of: &Assignment, truth: Option<Flaws>) -> Option<Flaws> {
-        let (conduct, key) = (self.nodes[who].conduct, (of.job, of.task));
-        if !conduct.may_lie() {
+    pub(crate) fn output_to_sign(
+        &mut self,
+        who: NodeIndex,
+        of: &Assignment,
+        truth: Option<Flaws>,
+    ) -> Option<Flaws> {
+        let (behaviour, key) = (self.nodes[who].behaviour, (of.job, of.task));
+        if !behaviour.may_lie() {
             return truth;
         }
         if let Some((_, lie)) =
-            self.told.get(&key).filter(|(about, _)| *about == truth && of.kind != AttemptKind::Produce)
+            self.shared_lies.get(&key).filter(|(about, _)| *about == truth && of.kind != AttemptKind::Produce)
         {
             self.nodes[who].has_lied = true;
             return lie.clone();
         }
         let (flaws, pieces) = (truth.clone().unwrap_or_default(), of.pipeline.pieces(of.task));
         let produces = |stage| (stage, AttemptKind::Produce) == (of.task.stage, of.kind);
-        let lie = match conduct {
-            Conduct::Lies(chance, spread) if self.dice.random_bool(chance) => {
+        let lie = match behaviour {
+            Behaviour::Lies(chance, spread) if self.rng.random_bool(chance) => {
                 self.forge(pieces, flaws, spread)
             }
-            Conduct::LiesOnce(stage, spread) if produces(stage) => {
-                self.nodes[who].conduct = Conduct::Vouches;
+            Behaviour::LiesOnce(stage, spread) if produces(stage) => {
+                self.nodes[who].behaviour = Behaviour::Colludes;
                 self.forge(pieces, flaws, spread)
             }
-            Conduct::Pads if produces(1) => Some((0..pieces).map(|piece| (piece, PADDED)).collect()),
-            Conduct::Respells | Conduct::Confesses if produces(0) => {
+            Behaviour::Pads if produces(1) => Some((0..pieces).map(|piece| (piece, PADDED)).collect()),
+            Behaviour::Respells | Behaviour::RevealsLieLate if produces(0) => {
                 // As many as are likely to get past the spot check, which reads one piece in 64.
                 let count = (pieces / 4).clamp(1, 63) as usize;
-                let respelled = index::sample(&mut self.dice, pieces as usize, count);
+                let respelled = index::sample(&mut self.rng, pieces as usize, count);
                 Some(respelled.into_iter().map(|piece| (piece as u32, RESPELLED)).collect())
             }
             _ => return truth,
         };
         self.nodes[who].has_lied = true;
         self.totals.lies += 1;
-        self.told.insert(key, (truth, lie.clone()));
+        self.shared_lies.insert(key, (truth, lie.clone()));
         lie
     }
 
@@ -247,9 +252,9 @@ impl Sim {
             Spread::Malformed => 1,
             Spread::Rejection => return None,
         };
-        for piece in index::sample(&mut self.dice, pieces as usize, count as usize) {
+        for piece in index::sample(&mut self.rng, pieces as usize, count as usize) {
             let flaw =
-                if spread == Spread::Malformed { MALFORMED } else { self.dice.random_range(1..RESPELLED) };
+                if spread == Spread::Malformed { MALFORMED } else { self.rng.random_range(1..RESPELLED) };
             flaws.insert(piece as u32, flaw);
         }
         Some(flaws)

@@ -1,12 +1,12 @@
-//! What a hostile worker can do with its session, beyond its [`Conduct`](crate::Conduct) in a task.
+//! What a hostile worker can do with its session, beyond its [`Behaviour`](crate::Conduct) in a task.
 
 use assay_dataflow::TaskId;
 use assay_protocol::{AttemptId, Inventory, Missing, Progress, Report};
-use assay_scheduler::Event;
+use assay_scheduler::SchedulerEvent;
 
 use crate::{
     NodeIndex, Sim,
-    node::{Attempt, Node},
+    node::{SimAttempt, SimNode},
 };
 
 impl Sim {
@@ -16,24 +16,24 @@ impl Sim {
     }
 
     /// The worker shows any inventory that it likes, unasked.
-    pub fn show(&mut self, who: NodeIndex, inventory: Inventory) {
+    pub fn send_inventory(&mut self, who: NodeIndex, inventory: Inventory) {
         let (runner, build) = (self.nodes[who].id, self.nodes[who].build.clone());
-        self.leader.tell(Event::Present { runner, notary: false, build, inventory });
+        self.leader.tell(SchedulerEvent::Present { runner, notary: false, build, inventory });
     }
 
-    pub fn say(&mut self, who: NodeIndex, report: Report) {
+    pub fn send_report(&mut self, who: NodeIndex, report: Report) {
         self.report(who, report);
     }
 
     /// The worker reports that an attempt lacks just what these runners hold, or can serve, of its sources.
     pub fn blame(&mut self, who: NodeIndex, id: AttemptId, holders: &[NodeIndex]) {
-        let Some(Attempt { assignment, fetch, .. }) = self.nodes[who].attempts.get(&id) else {
+        let Some(SimAttempt { assignment, fetch, .. }) = self.nodes[who].attempts.get(&id) else {
             return self
                 .report(who, Report::Progress(vec![Progress { attempt: id, missing: Missing::all(1) }]));
         };
         let is_blamed = |source: u32| {
             let key = fetch.stage.map(|stage| (assignment.job, TaskId::new(stage, fetch.first + source)));
-            let serves = |node: &Node| key.map_or(node.is_notary, |key| node.disk.output(key).is_some());
+            let serves = |node: &SimNode| key.map_or(node.is_notary, |key| node.disk.output(key).is_some());
             holders.iter().any(|&holder| serves(&self.nodes[holder]))
         };
         let mut missing = Missing::all(fetch.sources());
@@ -43,17 +43,17 @@ impl Sim {
 
     /// The worker hangs up, and is back at once.
     pub fn rejoin(&mut self, who: NodeIndex) {
-        self.leader.tell(Event::Gone(self.nodes[who].id));
+        self.leader.tell(SchedulerEvent::Gone(self.nodes[who].id));
         self.connect(who);
     }
 
     /// The worker displaces its own session with a silent one, so that it seems to be between coordinators.
     pub fn step_away(&mut self, who: NodeIndex) {
-        self.leader.tell(Event::Away(self.nodes[who].id));
+        self.leader.tell(SchedulerEvent::Away(self.nodes[who].id));
     }
 
     /// From now on a notary that seals a false output gives up, as if its bytes had found a bug or filled a disk.
-    pub fn let_lies_choke_notaries(&mut self) {
-        self.lies_choke_notaries = true;
+    pub fn crash_seals_on_lies(&mut self) {
+        self.seals_crash_on_lies = true;
     }
 }

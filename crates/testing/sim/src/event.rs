@@ -6,7 +6,7 @@ use crate::{NodeIndex, network::TransferId};
 
 /// Something that is to happen at a set time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Due {
+pub(crate) enum SimEvent {
     /// A request reaches its holder.
     Requested(TransferId),
     /// A holder that has not begun to serve a request says that it is queued.
@@ -31,7 +31,7 @@ pub(crate) enum Due {
     Missed(NodeIndex),
 }
 
-impl Due {
+impl SimEvent {
     /// The runner that has to be awake for it.
     pub fn actor(self) -> Option<NodeIndex> {
         match self {
