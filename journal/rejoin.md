@@ -12,12 +12,12 @@
 Raft is safe only if a disk remembers every vote and acknowledgement. Operators wipe folders and restore backups,
 and a backup looks valid from inside. The smallest loss takes three members: one misses a write, one acknowledges it
 and then forgets, and the leader dies. The two that are left elect a leader that never saw the write.
-`without_the_gate_an_acknowledged_write_is_lost` does exactly that with openraft, for a wiped disk and a restored one,
+`without_recovery_an_acknowledged_write_is_lost` does exactly that with openraft, for a wiped disk and a restored one,
 and reads back an empty machine.
 
 ## What we built
 
-Every boot starts closed (`crates/infra/raft/src/gate.rs`). In a live cluster the leader commits an empty entry without
+Every boot starts closed (`crates/infra/raft/src/recovery.rs`). In a live cluster the leader commits an empty entry without
 the closed member, which follows from then on and opens when it has applied that entry. When too few are open for that,
 the rest close as well, and the newest log on a *roll* of closed members stands for election. A roll takes so many
 members that no majority could consist of those that are absent and those that may have forgotten.

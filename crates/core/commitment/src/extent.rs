@@ -41,7 +41,7 @@ impl Extent {
     /// Reads from `skip` bytes into the extent.
     pub(crate) fn open(&self, skip: u64) -> io::Result<impl Read + use<>> {
         let file = File::open(&*self.file)?;
-        let mut reader = Reader { file, extent: self.clone(), next_range: 0, bytes_left: 0 };
+        let mut reader = ExtentReader { file, extent: self.clone(), next_range: 0, bytes_left: 0 };
         reader.enter_range(skip)?;
         Ok(reader)
     }
@@ -57,7 +57,7 @@ fn length(range: &Range<u64>) -> u64 {
     range.end.saturating_sub(range.start)
 }
 
-struct Reader {
+struct ExtentReader {
     file: File,
     extent: Extent,
     next_range: usize,
@@ -65,7 +65,7 @@ struct Reader {
     bytes_left: u64,
 }
 
-impl Reader {
+impl ExtentReader {
     /// Moves to `skip` bytes past the start of the next range.
     fn enter_range(&mut self, mut skip: u64) -> io::Result<()> {
         const CONTIGUOUS: &[Range<u64>] = &[Range { start: 0, end: u64::MAX }];
@@ -81,7 +81,7 @@ impl Reader {
     }
 }
 
-impl Read for Reader {
+impl Read for ExtentReader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.bytes_left == 0 {
             self.enter_range(0)?;

@@ -20,14 +20,14 @@ const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 #[derive(Clone)]
 pub struct Piece {
     name: PieceRef,
-    body: Body,
+    body: PieceStorage,
     /// `None` for a piece of one chunk.
     tree: Option<Arc<Tree>>,
     is_sent_unchecked: bool,
 }
 
 #[derive(Clone)]
-pub(crate) enum Body {
+pub(crate) enum PieceStorage {
     Memory(Bytes),
     Disk(Extent),
 }
@@ -56,13 +56,13 @@ impl Piece {
         if bytes.len() <= CHUNK_BYTES {
             return Self {
                 name: PieceRef::of(&bytes),
-                body: Body::Memory(bytes),
+                body: PieceStorage::Memory(bytes),
                 tree: None,
                 is_sent_unchecked: false,
             };
         }
-        let (name, tree) = Tree::grow(&*bytes, bytes.len() as u64).expect("memory is always readable");
-        Self::assemble(name, Body::Memory(bytes), tree)
+        let (name, tree) = Tree::build(&*bytes, bytes.len() as u64).expect("memory is always readable");
+        Self::assemble(name, PieceStorage::Memory(bytes), tree)
     }
 
     /// Checks bytes that someone else gave us.
@@ -73,8 +73,8 @@ impl Piece {
     /// Names a stretch of a file, by reading it once.
     pub fn from_file(at: Extent, bytes: u64) -> io::Result<Self> {
         let file = BufReader::with_capacity(WINDOW_BYTES, at.open(0)?.take(bytes));
-        let (name, tree) = Tree::grow(file, bytes)?;
-        Ok(Self::assemble(name, Body::Disk(at), tree))
+        let (name, tree) = Tree::build(file, bytes)?;
+        Ok(Self::assemble(name, PieceStorage::Disk(at), tree))
     }
 
     /// Checks a stretch of a file, by reading it once.
@@ -86,7 +86,7 @@ impl Piece {
         Ok(Self::from_file(at, name.bytes)?.named(name)?)
     }
 
-    pub(crate) fn assemble(name: PieceRef, body: Body, tree: Tree) -> Self {
+    pub(crate) fn assemble(name: PieceRef, body: PieceStorage, tree: Tree) -> Self {
         Self {
             name,
             body,
@@ -101,7 +101,7 @@ impl Piece {
 
     /// The same piece, read from a copy of its bytes. Should the copy be wrong, reading it fails.
     pub fn moved_to(&self, copy: Extent) -> Self {
-        Self { body: Body::Disk(copy), is_sent_unchecked: false, ..self.clone() }
+        Self { body: PieceStorage::Disk(copy), is_sent_unchecked: false, ..self.clone() }
     }
 
     /// Lets an [`Encoder`](crate::Encoder) send the piece from its file without hashing it once more, for a sender that has
@@ -117,8 +117,8 @@ impl Piece {
     /// All of it at once, if it is in memory.
     pub fn in_memory(&self) -> Option<&Bytes> {
         match &self.body {
-            Body::Memory(bytes) => Some(bytes),
-            Body::Disk(_) => None,
+            PieceStorage::Memory(bytes) => Some(bytes),
+            PieceStorage::Disk(_) => None,
         }
     }
 
@@ -149,8 +149,8 @@ impl Piece {
         let mut file = None;
         move |out, bytes| {
             match &self.body {
-                Body::Memory(whole) => out.extend_from_slice(&whole[offset as usize..][..bytes]),
-                Body::Disk(at) => {
+                PieceStorage::Memory(whole) => out.extend_from_slice(&whole[offset as usize..][..bytes]),
+                PieceStorage::Disk(at) => {
                     let file = match &mut file {
                         Some(file) => file,
                         None => file.insert(at.open(offset)?),
@@ -172,8 +172,8 @@ impl Piece {
     /// Verified bytes from `offset` on. From disk, whole chunks are read, up to `bytes_max`.
     fn window(&self, offset: u64, bytes_max: usize) -> io::Result<Bytes> {
         let at = match &self.body {
-            Body::Memory(bytes) => return Ok(bytes.slice(offset as usize..)),
-            Body::Disk(at) => at,
+            PieceStorage::Memory(bytes) => return Ok(bytes.slice(offset as usize..)),
+            PieceStorage::Disk(at) => at,
         };
         let first = (offset / CHUNK_BYTES as u64) as usize;
         let start = first as u64 * CHUNK_BYTES as u64;

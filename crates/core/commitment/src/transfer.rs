@@ -7,14 +7,14 @@ use std::io;
 
 use crate::{
     CHUNK_BYTES, Extent, Mismatch, Piece, PieceRef,
-    piece::Body,
-    tree::{Descent, Node, PARENT_BYTES, walk},
+    piece::PieceStorage,
+    tree::{PARENT_BYTES, TreeItem, TreeVerifier, walk},
 };
 
 /// How much a decoder gathers between writes to disk.
 const FLUSH_BYTES: usize = 8 * CHUNK_BYTES;
 
-type Walk = Box<dyn Iterator<Item = Node> + Send + Sync>;
+type Walk = Box<dyn Iterator<Item = TreeItem> + Send + Sync>;
 
 /// Turns a piece into bytes to send. It holds none of them between calls, however long a reader dawdles.
 pub struct Encoder {
@@ -35,11 +35,11 @@ impl Encoder {
         while out.len() < bytes {
             match self.walk.next() {
                 None => return Ok(true),
-                Some(Node::Parent) => {
+                Some(TreeItem::Parent) => {
                     out.extend_from_slice(self.piece.tree().parents[self.parents_sent].as_flattened());
                     self.parents_sent += 1;
                 }
-                Some(Node::Chunk { bytes: chunk_bytes }) => {
+                Some(TreeItem::Chunk { bytes: chunk_bytes }) => {
                     append_chunk(out, chunk_bytes)?;
                     self.offset += chunk_bytes as u64;
                 }
@@ -54,10 +54,10 @@ pub struct Decoder {
     name: PieceRef,
     walk: Walk,
     /// What is being received, and where it starts in `buffer`. Before that lie verified bytes.
-    current: Option<Node>,
+    current: Option<TreeItem>,
     start: usize,
     buffer: Vec<u8>,
-    descent: Descent,
+    verifier: TreeVerifier,
     disk: Option<Extent>,
     flushed: u64,
 }
@@ -75,7 +75,7 @@ impl Decoder {
             walk,
             start: 0,
             buffer,
-            descent: name.hash.into(),
+            verifier: name.hash.into(),
             disk,
             flushed: 0,
         }
@@ -85,7 +85,7 @@ impl Decoder {
     /// Wrong bytes give a [`Mismatch`]; any other error is the disk's.
     pub fn feed(&mut self, input: &mut &[u8]) -> io::Result<Option<Piece>> {
         while let Some(node) = self.current {
-            let end = self.start + if let Node::Chunk { bytes } = node { bytes } else { PARENT_BYTES };
+            let end = self.start + if let TreeItem::Chunk { bytes } = node { bytes } else { PARENT_BYTES };
             let (taken, rest) = input.split_at(input.len().min(end - self.buffer.len()));
             self.buffer.extend_from_slice(taken);
             *input = rest;
@@ -105,14 +105,14 @@ impl Decoder {
         Ok(None)
     }
 
-    fn check(&mut self, node: Node) -> Result<(), Mismatch> {
+    fn check(&mut self, node: TreeItem) -> Result<(), Mismatch> {
         let received = &self.buffer[self.start..];
         let is_sound = match node {
-            Node::Chunk { .. } => self.descent.accepts_chunk(received),
-            Node::Parent => {
+            TreeItem::Chunk { .. } => self.verifier.accepts_chunk(received),
+            TreeItem::Parent => {
                 let children = received.as_chunks().0.try_into().expect("a parent is two hashes");
                 self.buffer.truncate(self.start);
-                self.descent.accepts_parent(children)
+                self.verifier.accepts_parent(children)
             }
         };
         if !is_sound {
@@ -133,7 +133,7 @@ impl Decoder {
 
     fn finish(&mut self) -> Piece {
         let buffer = std::mem::take(&mut self.buffer);
-        let body = self.disk.take().map_or_else(|| Body::Memory(buffer.into()), Body::Disk);
-        Piece::assemble(self.name, body, std::mem::take(&mut self.descent.tree))
+        let body = self.disk.take().map_or_else(|| PieceStorage::Memory(buffer.into()), PieceStorage::Disk);
+        Piece::assemble(self.name, body, std::mem::take(&mut self.verifier.tree))
     }
 }

@@ -25,22 +25,22 @@ pub(crate) struct Tree {
 
 /// One item of a piece's bao encoding.
 #[derive(Clone, Copy)]
-pub(crate) enum Node {
+pub(crate) enum TreeItem {
     Parent,
     Chunk { bytes: usize },
 }
 
 /// The items that encode a piece of this size, parents before their children.
-pub(crate) fn walk(bytes: u64) -> impl Iterator<Item = Node> + Send + Sync {
+pub(crate) fn walk(bytes: u64) -> impl Iterator<Item = TreeItem> + Send + Sync {
     ResponseIter::new(BaoTree::new(bytes, BLOCK), ChunkRanges::all()).map(|item| match item {
-        BaoChunk::Parent { .. } => Node::Parent,
-        BaoChunk::Leaf { size, .. } => Node::Chunk { bytes: size },
+        BaoChunk::Parent { .. } => TreeItem::Parent,
+        BaoChunk::Leaf { size, .. } => TreeItem::Chunk { bytes: size },
     })
 }
 
 impl Tree {
     /// Hashes exactly `bytes` of `data`, where they lie in its buffer.
-    pub fn grow(mut data: impl BufRead, bytes: u64) -> io::Result<(PieceRef, Self)> {
+    pub fn build(mut data: impl BufRead, bytes: u64) -> io::Result<(PieceRef, Self)> {
         if bytes <= CHUNK_BYTES as u64 {
             return Ok((with_next(&mut data, bytes as usize, PieceRef::of)?, Self::default()));
         }
@@ -99,18 +99,18 @@ fn hash_chunk(index: usize, chunk: &[u8]) -> ChainingValue {
 }
 
 /// Learns a tree from the root down, in the order of [`walk`]. Each node is vouched for by the one above it.
-pub(crate) struct Descent {
+pub(crate) struct TreeVerifier {
     expected: Vec<ChainingValue>,
     pub tree: Tree,
 }
 
-impl From<Hash> for Descent {
+impl From<Hash> for TreeVerifier {
     fn from(root: Hash) -> Self {
         Self { expected: vec![root.0], tree: Tree::default() }
     }
 }
 
-impl Descent {
+impl TreeVerifier {
     #[must_use]
     pub fn accepts_parent(&mut self, [left, right]: [ChainingValue; 2]) -> bool {
         let hash = if self.tree.parents.is_empty() {

@@ -94,15 +94,15 @@ proptest! {
     }
 
     #[test]
-    fn rot_gives_an_error_and_never_wrong_bytes(size in sizes(), at: usize) {
+    fn corruption_gives_an_error_and_never_wrong_bytes(size in sizes(), at: usize) {
         let (data, file) = (noise(size + 1), NamedTempFile::new()?);
         fs::write(&file, &data)?;
         let (name, extent) = (PieceRef::of(&data), Extent::start_of(file.path().to_owned()));
         let piece = Piece::verify_file(name, extent.clone())?;
 
-        let mut rotten = data.clone();
-        rotten[at % data.len()] ^= 1;
-        fs::write(&file, rotten)?;
+        let mut corrupted = data.clone();
+        corrupted[at % data.len()] ^= 1;
+        fs::write(&file, corrupted)?;
         let (bytes, outcome) = read(&piece, 0);
         prop_assert!(Mismatch::caused(&outcome.unwrap_err()));
         prop_assert!(data.starts_with(&bytes));

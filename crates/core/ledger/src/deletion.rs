@@ -113,7 +113,7 @@ impl Ledger {
         job.is_deleted = true;
         self.keys.remove(&job.key);
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
-            let bytes = job.shed_data();
+            let bytes = job.drop_data();
             self.quotas.free_result(&job.owner, bytes);
             self.add_tombstone(id);
         }

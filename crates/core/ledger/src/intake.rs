@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
-use assay_protocol::JobState;
+use assay_protocol::StorageState;
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
@@ -56,33 +56,33 @@ impl Ledger {
     }
 
     /// What the store should hold for `id`.
-    pub fn job_state(&self, id: JobId) -> JobState {
+    pub fn storage_state(&self, id: JobId) -> StorageState {
         match (self.job(id), self.upload(id)) {
-            (Some(job), _) if job.is_deleted => JobState::Discarded,
+            (Some(job), _) if job.is_deleted => StorageState::Discarded,
             (Some(job), _) => match &job.ending {
-                None => JobState::Running {
+                None => StorageState::Running {
                     pipeline: job.pipeline.clone(),
                     draft: job.draft.clone(),
                     parts: job.parts.clone(),
                 },
-                Some(Ending::Finalized { listing, .. }) => JobState::Finalized { listing: *listing },
-                Some(Ending::Failed { .. }) => JobState::Discarded,
+                Some(Ending::Finalized { listing, .. }) => StorageState::Finalized { listing: *listing },
+                Some(Ending::Failed { .. }) => StorageState::Discarded,
             },
-            (None, Some(upload)) => JobState::Uploading {
+            (None, Some(upload)) => StorageState::Uploading {
                 draft: upload.draft.clone(),
                 is_metered: self.quota(&upload.owner).bytes.is_some(),
             },
-            (None, None) if self.tombstones.has_id(id) => JobState::Discarded,
-            (None, None) => JobState::Unknown,
+            (None, None) if self.tombstones.has_id(id) => StorageState::Discarded,
+            (None, None) => StorageState::Unknown,
         }
     }
 
     /// Every upload and job that the store must hold something for, with its listing if it is finalized.
     pub fn stored_jobs(&self) -> impl Iterator<Item = (JobId, Option<PieceRef>)> {
-        self.uploads.keys().chain(self.jobs.keys()).filter_map(|&id| match self.job_state(id) {
-            JobState::Uploading { .. } | JobState::Running { .. } => Some((id, None)),
-            JobState::Finalized { listing } => Some((id, Some(listing))),
-            JobState::Unknown | JobState::Discarded => None,
+        self.uploads.keys().chain(self.jobs.keys()).filter_map(|&id| match self.storage_state(id) {
+            StorageState::Uploading { .. } | StorageState::Running { .. } => Some((id, None)),
+            StorageState::Finalized { listing } => Some((id, Some(listing))),
+            StorageState::Unknown | StorageState::Discarded => None,
         })
     }
 
@@ -96,7 +96,7 @@ impl Ledger {
             return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
         }
         let id = upload.job;
-        if self.job_state(id) != JobState::Unknown {
+        if self.storage_state(id) != StorageState::Unknown {
             return Outcome::Stale;
         }
         if let Err(refusal) = self.check_room_for_job(&upload.owner, upload.expected_bytes) {

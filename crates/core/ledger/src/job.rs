@@ -9,7 +9,9 @@ use assay_protocol::{PersistedOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, OutputStatus, SealState, Submission, Taint, Task, UnixTime, Upload, task::Runs};
+use crate::{
+    AccountId, OutputStatus, SealState, Submission, Taint, Task, UnixTime, Upload, task::SignedRuns,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -32,7 +34,7 @@ pub struct Job {
     pub audits: AuditPolicy,
     pub phase: Phase,
     pub ending: Option<Ending>,
-    pub progress: Progress,
+    pub progress: JobProgress,
     pub stages: Vec<StageCounts>,
     /// One for each conviction that was made in this job, or touched it. It only grows.
     pub taints: Vector<Taint>,
@@ -93,7 +95,7 @@ pub enum Ending {
 
 /// Figures that never fall.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct JobProgress {
     pub tasks: u64,
     /// Tasks that have ever had a commitment.
     pub committed: u64,
@@ -173,7 +175,7 @@ impl Job {
             audits,
             phase: Phase::Accepted,
             ending: None,
-            progress: Progress { tasks: pipeline.task_count(), ..Progress::default() },
+            progress: JobProgress { tasks: pipeline.task_count(), ..JobProgress::default() },
             stages: vec![StageCounts::default(); pipeline.stages.len()],
             taints: Vector::new(),
             revision: 0,
@@ -273,7 +275,7 @@ impl Job {
     }
 
     /// Adds a task's runs to their accounts' earnings, or with `-1` takes them away.
-    pub(crate) fn earn(&mut self, (accounts, bytes): &Runs, sign: i64) {
+    pub(crate) fn earn(&mut self, (accounts, bytes): &SignedRuns, sign: i64) {
         for &account in accounts {
             let earned = self.earnings.entry(account).or_default();
             earned.tasks = earned.tasks.strict_add_signed(sign);
@@ -282,15 +284,15 @@ impl Job {
     }
 
     /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
-    pub(crate) fn shed_tasks(&mut self) {
+    pub(crate) fn drop_tasks(&mut self) {
         (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
         if self.phase == Phase::Failed {
-            self.shed_data();
+            self.drop_data();
         }
     }
 
     /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job stored.
-    pub(crate) fn shed_data(&mut self) -> u64 {
+    pub(crate) fn drop_data(&mut self) -> u64 {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
         std::mem::take(&mut self.stored_bytes)
     }

@@ -33,8 +33,8 @@ pub use conviction::{CaughtBy, Conviction, Taint};
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
 pub use format::Format;
 pub use intake::{Submission, Upload};
-pub use job::{AuditPolicy, Ending, Job, Phase, Progress, StageCounts};
-pub use members::{Account, AccountId, Admin, Invitation, Members, Scope, Token};
+pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
+pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token};
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
@@ -212,7 +212,7 @@ impl Ledger {
                 self.members.credit(&job.earnings);
                 self.quotas.add_result(&job.owner, job.stored_bytes);
             }
-            job.shed_tasks();
+            job.drop_tasks();
             if !has_result {
                 self.add_tombstone(id);
             }

@@ -44,7 +44,7 @@ impl Account {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Invitation {
+pub struct InvitationRecord {
     pub account: AccountId,
     /// It admits no new worker after this. Those already enrolled stay.
     pub expires: Option<UnixTime>,
@@ -109,7 +109,7 @@ pub enum Admin {
 pub struct Members {
     accounts: Vector<Account>,
     by_name: OrdMap<String, AccountId>,
-    invitations: OrdMap<Hash, Invitation>,
+    invitations: OrdMap<Hash, InvitationRecord>,
     /// The invitation that each worker came with.
     workers: OrdMap<NodeId, Hash>,
     tokens: OrdMap<Hash, Token>,
@@ -158,7 +158,7 @@ impl Members {
         (0..).map(AccountId).zip(&self.accounts)
     }
 
-    pub fn invitations(&self) -> &OrdMap<Hash, Invitation> {
+    pub fn invitations(&self) -> &OrdMap<Hash, InvitationRecord> {
         &self.invitations
     }
 
@@ -170,7 +170,7 @@ impl Members {
         self.accounts.get(id.0 as usize).is_some_and(|account| !account.suspended)
     }
 
-    fn usable(&self, invitation: &Hash) -> Result<&Invitation, Refusal> {
+    fn usable(&self, invitation: &Hash) -> Result<&InvitationRecord, Refusal> {
         let found = self.invitations.get(invitation).ok_or(Refusal::UnknownInvitation)?;
         self.account(found.account).check_standing()?;
         if found.revoked { Err(Refusal::InvitationRevoked) } else { Ok(found) }
@@ -247,7 +247,7 @@ impl Members {
     }
 
     fn invite(&mut self, invitation: Hash, account: AccountId, expires: Option<UnixTime>) {
-        self.invitations.entry(invitation).or_insert(Invitation {
+        self.invitations.entry(invitation).or_insert(InvitationRecord {
             account,
             expires,
             revoked: false,

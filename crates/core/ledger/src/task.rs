@@ -92,7 +92,7 @@ pub struct Signer {
 }
 
 /// The accounts that signed an output, and its size.
-pub(crate) type Runs = (Vec<AccountId>, u64);
+pub(crate) type SignedRuns = (Vec<AccountId>, u64);
 
 impl Task {
     /// The root of an output in good standing.
@@ -119,7 +119,7 @@ impl Task {
         self.accounts().any(|involved| involved == account)
     }
 
-    pub(crate) fn runs(&self) -> Runs {
+    pub(crate) fn runs(&self) -> SignedRuns {
         let accounts = self.signers.iter().map(|signer| signer.account).collect();
         (accounts, self.output.as_ref().map_or(0, |output| output.bytes))
     }
@@ -130,7 +130,7 @@ impl Task {
     }
 
     /// Strikes off all that was said of the task on inputs that it no longer has.
-    pub(crate) fn forget_testimony(&mut self) {
+    pub(crate) fn clear_answers(&mut self) {
         (self.signers, self.dissenters, self.auditors) = Default::default();
         (self.disputed, self.adjudicated) = (false, false);
         (self.promised, self.silences) = (None, 0);

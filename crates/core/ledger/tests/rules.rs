@@ -6,7 +6,7 @@ use assay_ledger::{
     AccountId, Admin, AuditPolicy, Command, Ending, Job, Ledger, Outcome, Phase, Refusal, Silence,
     Submission, Upload,
 };
-use assay_protocol::{Answer, AttemptId, AttemptKind, Commitment, Finding, JobState, Table};
+use assay_protocol::{Answer, AttemptId, AttemptKind, Commitment, Finding, StorageState, TableLocation};
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -141,7 +141,7 @@ impl Grid {
             (AttemptId(self.attempts), job.pipeline.program.digest(), table(variant).root());
         let body = Commitment { job: JOB, task, attempt, program, manifest, root };
         let commitment = Signed { body, signer: node(who), signature: [Hash([0; 32]); 2] };
-        Answer { commitment, table: Table::Inline(table(variant)) }.into()
+        Answer { commitment, table: TableLocation::Inline(table(variant)) }.into()
     }
 
     fn answer(&mut self, who: u8, task: TaskId, variant: u8) -> Outcome {
@@ -243,7 +243,7 @@ fn another_witness_for_the_same_output_is_no_sign_of_an_unsound_seal() {
     for (who, witness) in [(1, LIE), (NOTARY, TRUTH)] {
         let table = PieceTable([table(TRUTH).0, table(witness).0].concat());
         let (mut answer, root) = (grid.signed(who, LAST, TRUTH), table.root());
-        (answer.commitment.body.root, answer.table) = (root, Table::Inline(table));
+        (answer.commitment.body.root, answer.table) = (root, TableLocation::Inline(table));
         match who {
             NOTARY => grid.find(LAST, Finding::Ran { answer, blame: None, rejection: None }),
             _ => grid.apply(Command::Answer { answer, kind: AttemptKind::Produce }),
@@ -407,7 +407,7 @@ fn a_table_that_does_not_fit_is_evidence_and_never_an_output() {
     let mut grid = Grid::sealed();
     let mut answer = grid.signed(0, FIRST, LIE);
     let huge = PieceTable(vec![PieceRef { hash: Hash([0; 32]), bytes: u64::MAX }]);
-    (answer.commitment.body.root, answer.table) = (huge.root(), Table::Inline(huge));
+    (answer.commitment.body.root, answer.table) = (huge.root(), TableLocation::Inline(huge));
     grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     assert_eq!(grid.job().task(FIRST).root(), None);
     grid.adjudicate(FIRST, TRUTH);
@@ -418,7 +418,7 @@ fn a_table_that_does_not_fit_is_evidence_and_never_an_output() {
 fn the_true_root_with_another_table_does_not_buy_a_notarys_run() {
     let mut grid = Grid::sealed();
     let mut answer = grid.signed(0, FIRST, TRUTH);
-    answer.table = Table::Inline(table(LIE));
+    answer.table = TableLocation::Inline(table(LIE));
     assert_eq!(grid.apply(Command::Answer { answer, kind: AttemptKind::Produce }), Outcome::Stale);
     assert!(!grid.job().task(FIRST).disputed);
 }
@@ -499,7 +499,10 @@ fn a_key_names_one_job_until_its_upload_is_abandoned() {
     assert_eq!(grid.apply(open(JobId(2), 0)), Outcome::Opened(JobId(1)));
     assert_eq!(grid.apply(open(JobId(2), 1)), Outcome::Refused(Refusal::KeyReused));
     grid.apply(Command::Abandon(JobId(1)));
-    assert_eq!((grid.ledger.job_state(JobId(1)), grid.ledger.jobs().count()), (JobState::Discarded, 0));
+    assert_eq!(
+        (grid.ledger.storage_state(JobId(1)), grid.ledger.jobs().count()),
+        (StorageState::Discarded, 0)
+    );
     assert_eq!(grid.apply(open(JobId(2), 1)), Outcome::Opened(JobId(2)));
 }
 
@@ -538,7 +541,7 @@ proptest! {
 
 /// Colluders produce every output, knock an honest auditor off where that may help, and give up the producer's
 /// account whenever the draw is against them. Returns whether their lie is ever proven.
-fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
+fn collude(auditors: u8, hostile_share: f64, rng: &mut StdRng) -> bool {
     let mut grid = Grid::new(ProofMethod::FullAudit(auditors), ProofMethod::NotaryRun);
     let mut accounts = 5..NOTARY;
     let mut recruit = |grid: &mut Grid| {
@@ -555,7 +558,7 @@ fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
             let drawn: Vec<_> = (0..owed).map(|_| recruit(&mut grid)).collect();
             grid.draw(FIRST, LIE, &drawn.iter().map(|&who| who.into()).collect::<Vec<_>>());
             for who in drawn {
-                if dice.random_bool(hostile_share) { friends.push(who) } else { honest.push(who) }
+                if rng.random_bool(hostile_share) { friends.push(who) } else { honest.push(who) }
             }
             if let ([only], 0) = (&honest[..], grid.job().task(FIRST).silences) {
                 grid.end_audit(FIRST, (*only).into(), Silence::Unanswered);
@@ -576,8 +579,8 @@ fn collude(auditors: u8, hostile_share: f64, dice: &mut StdRng) -> bool {
 #[test]
 fn colluders_who_produce_everything_and_burn_accounts_stay_under_the_stated_risk() {
     const JOBS: usize = 4000;
-    let (risk, dice) = (Risk { accepted: 0.5, hostile_share: 0.1 }, &mut StdRng::seed_from_u64(1));
-    let poisoned = (0..JOBS).filter(|_| collude(2, risk.hostile_share, dice)).count() as f64 / JOBS as f64;
+    let (risk, rng) = (Risk { accepted: 0.5, hostile_share: 0.1 }, &mut StdRng::seed_from_u64(1));
+    let poisoned = (0..JOBS).filter(|_| collude(2, risk.hostile_share, rng)).count() as f64 / JOBS as f64;
     let stated = risk.with(1, 2);
     println!("{poisoned} of the jobs were poisoned, against a bound of {stated}");
     assert!((stated / 2.0..stated).contains(&poisoned));

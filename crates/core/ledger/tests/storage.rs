@@ -6,7 +6,7 @@ use assay_ledger::{
     Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Outcome, Phase, Quota, Refusal, Retention,
     STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
 };
-use assay_protocol::{Answer, AttemptId, Commitment, Finding, JobState, Table};
+use assay_protocol::{Answer, AttemptId, Commitment, Finding, StorageState, TableLocation};
 
 const OWNER: &str = "ada";
 const TASK: TaskId = TaskId::new(0, 0);
@@ -96,7 +96,7 @@ impl Grid {
             root,
         };
         let commitment = Signed { body, signer: NodeId::from_bytes([9; 32]), signature: [Hash([0; 32]); 2] };
-        let answer = Answer { commitment, table: Table::Inline(table) }.into();
+        let answer = Answer { commitment, table: TableLocation::Inline(table) }.into();
         for finding in [Finding::Ran { answer, blame: None, rejection: None }, Finding::Persisted { root }] {
             self.apply(Command::Finding { job, task: TASK, finding, at });
         }
@@ -132,7 +132,7 @@ fn only_an_ended_job_is_deleted_and_then_its_key_makes_a_new_job() {
     assert_eq!(grid.open_as(2, "1", 0), Outcome::Opened(JobId(1)));
 
     grid.apply(Command::Delete(JobId(1)));
-    assert_eq!(grid.ledger.job_state(JobId(1)), JobState::Discarded);
+    assert_eq!(grid.ledger.storage_state(JobId(1)), StorageState::Discarded);
     assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, Phase::Finalized);
     assert_eq!(grid.open_as(2, "1", 0), Outcome::Opened(JobId(2)));
     // Commands may be applied twice.
@@ -211,15 +211,15 @@ fn the_ledger_stops_growing_however_many_jobs_are_deleted_or_uploads_abandoned()
     assert_eq!(grid.ledger.jobs().count(), STATUSES_KEPT_MAX + 1);
     assert_eq!(grid.ledger.job(JobId(*deleted.end())).unwrap().number, *deleted.end());
     assert!(grid.has_result(0) && grid.ledger.job(JobId(1)).is_none());
-    assert_eq!(grid.ledger.job_state(JobId(1)), JobState::Discarded, "an old disk may still hold it");
+    assert_eq!(grid.ledger.storage_state(JobId(1)), StorageState::Discarded, "an old disk may still hold it");
 
     for job in (1 << 32..).take(IDS_KEPT_MAX) {
         grid.open(job);
         grid.apply(Command::Abandon(JobId(job)));
     }
     assert_eq!(
-        [1, 1 << 32].map(|job| grid.ledger.job_state(JobId(job))),
-        [JobState::Unknown, JobState::Discarded]
+        [1, 1 << 32].map(|job| grid.ledger.storage_state(JobId(job))),
+        [StorageState::Unknown, StorageState::Discarded]
     );
     assert!(grid.has_result(0));
 }

@@ -35,12 +35,12 @@ pub fn manifest(roots: impl IntoIterator<Item = Root>) -> Hash {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     pub commitment: Signed<Commitment>,
-    pub table: Table,
+    pub table: TableLocation,
 }
 
 /// Where the piece table behind a root can be had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Table {
+pub enum TableLocation {
     Inline(PieceTable),
     Stored(Box<Signed<TableAck>>),
     /// A rejection has no table, and a run that only confirms a root needs none.

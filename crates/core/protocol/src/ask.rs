@@ -56,7 +56,7 @@ impl Trouble {
 pub enum Reply {
     /// Ask another coordinator, or ask later.
     Unavailable(String),
-    Job(JobState),
+    Job(StorageState),
     /// An empty page is the last. All pages of one listing must have the same revision.
     Persisted {
         revision: u64,
@@ -80,7 +80,7 @@ pub enum Reply {
 
 /// What the store should hold for a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum JobState {
+pub enum StorageState {
     /// Never heard of. That is no reason to delete anything.
     Unknown,
     /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width.

@@ -18,8 +18,10 @@ mod session;
 pub mod stamp;
 mod version;
 
-pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, Table, TableAck, manifest};
-pub use ask::{Access, Ask, ClientCapability, Credit, JobState, PersistedOutput, Reply, StorageAck, Trouble};
+pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
+pub use ask::{
+    Access, Ask, ClientCapability, Credit, PersistedOutput, Reply, StorageAck, StorageState, Trouble,
+};
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use assay_commitment::SecretKey;
 use assay_net::Endpoint;
 use assay_protocol::Peer;
-use assay_raft::{Config, Machine, Replica, format};
+use assay_raft::{Config, Replica, StateMachine, format};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ const SPELL: Duration = Duration::from_secs(4);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Table(imbl::OrdMap<u32, Bytes>);
 
-impl Machine for Table {
+impl StateMachine for Table {
     type Command = (u32, Bytes);
     type Outcome = ();
     type Change = ();
@@ -37,11 +37,11 @@ struct Process {
 }
 
 impl Process {
-    fn start(key: &SecretKey, seat: usize, config: Config) -> Self {
+    fn start(key: &SecretKey, id: usize, config: Config) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let replica = runtime.block_on(async {
-            let net = assay_net::Config::at(config.members[seat].peer.addresses[0]);
+            let net = assay_net::Config::at(config.members[id].peer.addresses[0]);
             Replica::start(config, &Endpoint::bind(&net, key).await.unwrap()).await.unwrap()
         });
         Self { runtime, replica }
@@ -82,16 +82,16 @@ fn main() {
     let members: Vec<_> =
         keys.iter().map(|key| Peer { id: key.id(), addresses: vec![free_port()] }).collect();
     let root = TempDir::new().unwrap();
-    let dir = |seat: usize| root.path().join(seat.to_string());
-    let start = |seat: usize| {
+    let dir = |id: usize| root.path().join(id.to_string());
+    let start = |id: usize| {
         Process::start(
-            &keys[seat],
-            seat,
-            Config { dir: dir(seat), members: assay_raft::Member::founders(members.clone()) },
+            &keys[id],
+            id,
+            Config { dir: dir(id), members: assay_raft::RaftMember::founders(members.clone()) },
         )
     };
 
-    (0..3).for_each(|seat| format(&dir(seat), 3).unwrap());
+    (0..3).for_each(|id| format(&dir(id), 3).unwrap());
     let mut processes: Vec<_> = (0..3).map(start).collect();
     println!("cold start: {:.2?}", processes[0].recover());
     let leader = |process: &Process| process.replica.leader().borrow().unwrap();
@@ -101,18 +101,18 @@ fn main() {
     }
     for (name, rank) in [("leader", 0), ("follower", 1)] {
         println!("at a {name}, in term {}:", leader(&processes[0]).term);
-        let process = &processes[(leader(&processes[0]).seat + rank) % 3];
+        let process = &processes[(leader(&processes[0]).member_id + rank) % 3];
         [(1, 1), (1000, 1), (8, 500)]
             .into_iter()
             .for_each(|(callers, commands)| process.load(callers, commands));
     }
     for round in 0..6 {
         let killed = leader(&processes[0]);
-        drop(processes.remove(killed.seat));
+        drop(processes.remove(killed.member_id));
         let failover = processes[0].recover();
-        let wiped = round % 2 == 1 && std::fs::remove_dir_all(dir(killed.seat)).is_ok();
-        processes.insert(killed.seat, start(killed.seat));
-        let rejoin = processes[killed.seat].recover();
+        let wiped = round % 2 == 1 && std::fs::remove_dir_all(dir(killed.member_id)).is_ok();
+        processes.insert(killed.member_id, start(killed.member_id));
+        let rejoin = processes[killed.member_id].recover();
         println!("term {}: failover {failover:.2?}, rejoin {rejoin:.2?}, wiped: {wiped}", killed.term);
     }
 }

@@ -5,7 +5,7 @@ use std::{io, path::PathBuf};
 use assay_commitment::NodeId;
 
 use crate::{
-    seats::{SEATS_MAX, Seat},
+    member_set::{MEMBER_IDS_MAX, MemberId},
     types::MEMBERS_MAX,
 };
 
@@ -43,9 +43,9 @@ pub enum StartError {
     #[error("{0} is listed as a member twice; give each member a key of its own")]
     Duplicate(NodeId),
     #[error(
-        "seat {0} is given twice, or is not below {SEATS_MAX}; use the configuration that was made for this host"
+        "member id {0} is given twice, or is not below {MEMBER_IDS_MAX}; use the configuration that was made for this host"
     )]
-    BadSeat(Seat),
+    BadMemberId(MemberId),
     #[error("{0} already holds a member's data; formatting is only for a brand-new cluster")]
     AlreadyFormatted(PathBuf),
     #[error("{0} is in use by another process; stop that one first")]

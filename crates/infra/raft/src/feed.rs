@@ -7,33 +7,33 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{Notify, watch};
 
-use crate::{Machine, gate::Position};
+use crate::{StateMachine, recovery::LogPosition};
 
 /// A subscriber this far behind is better off starting afresh. It is ten changes for each of 400,000 tasks.
 const CHANGES_MAX: usize = 4 << 20;
 
-pub(crate) struct Published<M: Machine> {
+pub(crate) struct Published<M: StateMachine> {
     latest: Mutex<Latest<M>>,
-    applied: watch::Sender<Option<Position>>,
+    applied: watch::Sender<Option<LogPosition>>,
 }
 
-struct Latest<M: Machine> {
+struct Latest<M: StateMachine> {
     machine: Arc<M>,
     subscriber: Option<Subscriber<M>>,
 }
 
-struct Subscriber<M: Machine> {
+struct Subscriber<M: StateMachine> {
     changes: Vec<M::Change>,
     wake: Arc<Notify>,
 }
 
-impl<M: Machine> Drop for Subscriber<M> {
+impl<M: StateMachine> Drop for Subscriber<M> {
     fn drop(&mut self) {
         self.wake.notify_one();
     }
 }
 
-impl<M: Machine> Published<M> {
+impl<M: StateMachine> Published<M> {
     pub fn new() -> Self {
         let latest = Mutex::new(Latest { machine: Arc::default(), subscriber: None });
         Self { latest, applied: watch::Sender::new(None) }
@@ -44,12 +44,12 @@ impl<M: Machine> Published<M> {
     }
 
     /// Never ahead of [`machine`](Self::machine).
-    pub fn applied(&self) -> watch::Receiver<Option<Position>> {
+    pub fn applied(&self) -> watch::Receiver<Option<LogPosition>> {
         self.applied.subscribe()
     }
 
     /// `changes` is `None` for a machine that came from a snapshot.
-    pub fn publish(&self, machine: M, applied: Option<Position>, changes: Option<Vec<M::Change>>) {
+    pub fn publish(&self, machine: M, applied: Option<LogPosition>, changes: Option<Vec<M::Change>>) {
         let mut latest = self.latest.lock().unwrap();
         let replaced = std::mem::replace(&mut latest.machine, Arc::new(machine));
         match (&mut latest.subscriber, changes) {
@@ -75,20 +75,20 @@ impl<M: Machine> Published<M> {
 }
 
 /// Every change since [`Replica::subscribe`](crate::Replica::subscribe), in order. Dropping it unsubscribes.
-pub struct Feed<M: Machine> {
+pub struct Feed<M: StateMachine> {
     published: Arc<Published<M>>,
     wake: Arc<Notify>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("changes were missed, through a snapshot, a backlog or a newer subscriber; subscribe afresh")]
-pub struct Lapsed;
+pub struct Lagged;
 
-impl<M: Machine> Feed<M> {
+impl<M: StateMachine> Feed<M> {
     /// The newest machine, and the changes between the one handed out last and it.
-    pub fn take(&mut self) -> Result<(Arc<M>, Vec<M::Change>), Lapsed> {
+    pub fn take(&mut self) -> Result<(Arc<M>, Vec<M::Change>), Lagged> {
         let mut latest = self.published.latest.lock().unwrap();
-        let changes = std::mem::take(self.changes(&mut latest).ok_or(Lapsed)?);
+        let changes = std::mem::take(self.changes(&mut latest).ok_or(Lagged)?);
         Ok((latest.machine.clone(), changes))
     }
 
@@ -108,7 +108,7 @@ impl<M: Machine> Feed<M> {
     }
 }
 
-impl<M: Machine> Drop for Feed<M> {
+impl<M: StateMachine> Drop for Feed<M> {
     fn drop(&mut self) {
         let mut latest = self.published.latest.lock().unwrap();
         if self.changes(&mut latest).is_some() {

@@ -4,12 +4,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::gate::Seat;
+use crate::recovery::MemberId;
 
 /// A term has one leader only, and a term that has ended is never announced again by its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
-    pub seat: Seat,
+    #[serde(rename = "seat")]
+    pub member_id: MemberId,
     pub term: u64,
 }
 
@@ -28,7 +29,7 @@ pub enum Health {
     /// Members have restarted, and those that are up cannot tell whether their disks are old copies.
     Waiting {
         /// The members that do not answer, and might know better.
-        absent: Vec<Seat>,
+        absent: Vec<MemberId>,
         /// Whether enough are up for a [forced recovery](crate::Replica::force_recovery).
         can_force: bool,
     },
@@ -50,7 +51,9 @@ impl Health {
 impl fmt::Display for Health {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Ready(Leader { seat, term }) => write!(f, "ready; seat {seat} leads in term {term}"),
+            Self::Ready(Leader { member_id, term }) => {
+                write!(f, "ready; member {member_id} leads in term {term}")
+            }
             Self::NoLeader => write!(f, "no leader: an election is under way, or no majority can be reached"),
             Self::Rejoining => {
                 write!(
@@ -62,7 +65,7 @@ impl fmt::Display for Health {
             Self::Waiting { absent, can_force } => {
                 write!(
                     f,
-                    "waiting: a restarted member may have an old disk, and the members in seats {absent:?} (counted \
+                    "waiting: a restarted member may have an old disk, and members {absent:?} (counted \
                      from 0) do not answer, so they may hold the only copy of something acknowledged. Start them, on \
                      empty disks if need be"
                 )?;

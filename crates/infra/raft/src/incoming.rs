@@ -7,7 +7,7 @@ use tokio::{io::AsyncWriteExt, sync::Mutex};
 use crate::{
     storage::{self, Snapshots, blocking},
     types::Snapshot,
-    wire::Chunk,
+    wire::SnapshotChunk,
 };
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ struct Transfer {
 
 impl Incoming {
     /// Returns the snapshot once it is whole and its checksum is right.
-    pub async fn save(&self, chunk: Chunk, snapshots: &Snapshots) -> io::Result<Option<Snapshot>> {
+    pub async fn save(&self, chunk: SnapshotChunk, snapshots: &Snapshots) -> io::Result<Option<Snapshot>> {
         let mut slot = self.0.lock().await;
         if chunk.offset == 0 {
             *slot = Some(Transfer { id: chunk.transfer, length: 0, file: snapshots.scratch()?.into() });

@@ -13,31 +13,31 @@
 //! # Changing the members
 //! Change [`Config::members`] on each member, and restart them one at a time.
 //!
-//! - To add a member, list it in a new seat and start it with an empty folder. It votes once it has caught up.
-//! - To remove one, list it as [leaving](Member::is_leaving), and drop it from the lists once it no longer
+//! - To add a member, list it in a new member id and start it with an empty folder. It votes once it has caught up.
+//! - To remove one, list it as [leaving](RaftMember::is_leaving), and drop it from the lists once it no longer
 //!   [votes](Replica::voters). At least three must stay.
-//! - To replace a dead one, start a new host in its seat with an empty folder. If it has another key or address, put
+//! - To replace a dead one, start a new host in its member id with an empty folder. If it has another key or address, put
 //!   those in every list, which also locks the old key out.
 
 mod error;
 mod feed;
-pub mod gate;
 mod health;
 mod incoming;
 mod link;
+mod maintenance;
+mod member_set;
 mod node;
 mod quic;
+pub mod recovery;
 mod rejoin;
 mod replica;
 mod requests;
-mod seats;
 mod serve;
 mod storage;
 #[cfg(test)]
 mod tests;
 mod transport;
 mod types;
-mod upkeep;
 mod voters;
 mod wire;
 
@@ -45,15 +45,15 @@ use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::{
     error::{ProposeError, StartError, Unavailable},
-    feed::{Feed, Lapsed},
+    feed::{Feed, Lagged},
     health::{Health, Leader},
-    replica::{Config, Member, Replica},
-    seats::SEATS_MAX,
+    member_set::MEMBER_IDS_MAX,
+    replica::{Config, RaftMember, Replica},
     storage::{format, holds_data},
 };
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.
-pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send;
     /// What the proposer of a command gets back.
     type Outcome: Serialize + DeserializeOwned + Send;

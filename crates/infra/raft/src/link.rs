@@ -14,10 +14,10 @@ use openraft::{
 use tokio::{io::AsyncReadExt, sync::watch};
 
 use crate::{
-    gate::{Gate, Seat},
+    recovery::{MemberId, RecoveryState},
     transport::Transport,
     types::{Snapshot, Types, Vote, entry_bytes},
-    wire::{Chunk, MESSAGE_BYTES, Reply, Request},
+    wire::{MESSAGE_BYTES, Reply, Request, SnapshotChunk},
 };
 
 /// For a message that carries nothing. Missing it also makes the transport dial afresh.
@@ -26,32 +26,32 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND_MIN: f64 = 500_000.0;
 
 #[derive(Clone)]
-pub struct Links {
+pub struct RaftLinks {
     pub transport: Arc<dyn Transport>,
-    pub gate: watch::Receiver<Gate>,
+    pub recovery: watch::Receiver<RecoveryState>,
 }
 
-pub struct Link {
-    links: Links,
-    to: Seat,
+pub struct RaftLink {
+    links: RaftLinks,
+    to: MemberId,
 }
 
-impl RaftNetworkFactory<Types> for Links {
-    type Network = Link;
+impl RaftNetworkFactory<Types> for RaftLinks {
+    type Network = RaftLink;
 
-    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
-        Link { links: self.clone(), to: target as Seat }
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> RaftLink {
+        RaftLink { links: self.clone(), to: target as MemberId }
     }
 }
 
-impl Link {
+impl RaftLink {
     async fn call(
         &self,
         request: Request,
         bytes: u64,
-        allowed: impl Fn(&Gate) -> bool,
+        allowed: impl Fn(&RecoveryState) -> bool,
     ) -> Result<Reply, Unreachable<Types>> {
-        let check = || allowed(&self.links.gate.borrow()).then_some(()).ok_or_else(refused);
+        let check = || allowed(&self.links.recovery.borrow()).then_some(()).ok_or_else(refused);
         let timeout = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         check()?;
         let reply = self.links.transport.call(self.to, request, timeout).await;
@@ -59,8 +59,12 @@ impl Link {
         reply.map_err(|failure| Unreachable::new(&failure))
     }
 
-    async fn canvass(&self, term: u64, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(request, 0, |gate| gate.campaigns(term)).await? {
+    async fn request_vote(
+        &self,
+        term: u64,
+        request: Request,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request, 0, |recovery| recovery.may_campaign(term)).await? {
             Reply::Voted(response) => Ok(response),
             _ => Err(refused().into()),
         }
@@ -73,10 +77,11 @@ impl Link {
             let mut bytes = Vec::with_capacity(MESSAGE_BYTES);
             let read = (&mut file).take(MESSAGE_BYTES as u64).read_to_end(&mut bytes).await;
             let length = read.map_err(|error| Unreachable::new(&error))? as u64;
-            let chunk = Request::Snapshot(Chunk { vote, transfer, offset, bytes: Bytes::from(bytes) });
+            let chunk =
+                Request::Snapshot(SnapshotChunk { vote, transfer, offset, bytes: Bytes::from(bytes) });
             // The last chunk is answered only once the whole file is installed.
             let work = if length == 0 { offset } else { length };
-            match self.call(chunk, work, |gate| gate.replicates(vote.leader_id.term)).await? {
+            match self.call(chunk, work, |recovery| recovery.may_replicate(vote.leader_id.term)).await? {
                 Reply::ChunkSaved => offset += length,
                 Reply::Installed(response) => return Ok(response),
                 _ => return Err(refused()),
@@ -89,7 +94,7 @@ fn refused() -> Unreachable<Types> {
     Unreachable::from_string("one of the two members is rejoining")
 }
 
-impl RaftNetworkV2<Types> for Link {
+impl RaftNetworkV2<Types> for RaftLink {
     type SnapshotData = File;
 
     async fn append_entries(
@@ -99,7 +104,7 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let term = request.vote.leader_id.term;
         let bytes = request.entries.iter().map(entry_bytes).sum::<usize>() as u64;
-        match self.call(Request::Append(request), bytes, |gate| gate.replicates(term)).await? {
+        match self.call(Request::Append(request), bytes, |recovery| recovery.may_replicate(term)).await? {
             Reply::Appended(result) => Ok(result.into()),
             _ => Err(refused().into()),
         }
@@ -110,8 +115,8 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let summons = self.links.gate.borrow().summons_for(self.to);
-        self.canvass(request.vote.leader_id.term, Request::Vote { request, summons }).await
+        let recovery_vote = self.links.recovery.borrow().token_for(self.to);
+        self.request_vote(request.vote.leader_id.term, Request::Vote { request, recovery_vote }).await
     }
 
     async fn pre_vote(
@@ -119,7 +124,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request.vote.leader_id.term, Request::PreVote(request)).await
+        self.request_vote(request.vote.leader_id.term, Request::PreVote(request)).await
     }
 
     async fn full_snapshot(

@@ -12,20 +12,20 @@ use openraft::{
 use tokio::sync::watch;
 
 use crate::{
-    Health, Leader, Machine, Unavailable,
+    Health, Leader, StateMachine, Unavailable,
     feed::Published,
-    gate::{self, Gate, Report, Seat, Seats, Voters},
     incoming::Incoming,
-    link::Links,
+    link::RaftLinks,
+    recovery::{self, MemberId, MemberReport, MemberSet, RecoveryState, Voters},
     storage::{Applier, Log, Snapshots, Storage},
-    transport::{Failure, Transport},
+    transport::{CallFailure, Transport},
     types::{LogId, Types, Vote},
-    voters::Plan,
+    voters::MembershipPlan,
     wire::{Reply, Request},
 };
 
 /// A leader unheard for this long, or that has heard no majority, is given up. Longer than an election takes.
-pub const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 pub const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
     those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
@@ -33,16 +33,16 @@ pub const FORKED: &str = "this member's ledger has entries that the others lost 
 /// No member sits here.
 const NOBODY: u64 = u64::MAX;
 
-pub struct Node<M: Machine> {
-    pub seat: Seat,
-    pub plan: Plan,
+pub struct RaftNode<M: StateMachine> {
+    pub member_id: MemberId,
+    pub plan: MembershipPlan,
     pub raft: Raft<Types, Applier<M>>,
-    pub gate: watch::Sender<Gate>,
+    pub recovery: watch::Sender<RecoveryState>,
     pub leader: watch::Sender<Option<Leader>>,
     /// Why this member has stopped, once it has.
     pub stopped: watch::Sender<Option<String>>,
     /// Who answered when we last looked for a roll.
-    pub survey: Mutex<Vec<Report>>,
+    pub reports: Mutex<Vec<MemberReport>>,
     pub published: Arc<Published<M>>,
     pub log: Log,
     pub snapshots: Arc<Snapshots>,
@@ -65,7 +65,7 @@ fn raft_config() -> openraft::Config {
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
-        // Entries differ too much in size to count them, so `upkeep` compacts by bytes.
+        // Entries differ too much in size to count them, so `maintenance` compacts by bytes.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         max_payload_entries: 4096,
@@ -75,27 +75,27 @@ fn raft_config() -> openraft::Config {
     }
 }
 
-impl<M: Machine> Node<M> {
+impl<M: StateMachine> RaftNode<M> {
     pub async fn start(
-        seat: Seat,
-        plan: Plan,
+        member_id: MemberId,
+        plan: MembershipPlan,
         storage: Storage<M>,
-        gate: Gate,
+        recovery: RecoveryState,
         transport: Arc<dyn Transport>,
     ) -> std::io::Result<Self> {
         let Storage { log, applier, snapshots, published, .. } = storage;
-        let gate = watch::Sender::new(gate);
-        let links = Links { transport: transport.clone(), gate: gate.subscribe() };
+        let recovery = watch::Sender::new(recovery);
+        let links = RaftLinks { transport: transport.clone(), recovery: recovery.subscribe() };
         let config = Arc::new(raft_config().validate().expect("the settings are constants"));
-        let raft = Raft::new(seat as u64, config, links, log.clone(), applier).await;
+        let raft = Raft::new(member_id as u64, config, links, log.clone(), applier).await;
         Ok(Self {
-            seat,
+            member_id,
             plan,
             raft: raft.map_err(std::io::Error::other)?,
-            gate,
+            recovery,
             leader: watch::Sender::new(None),
             stopped: watch::Sender::new(None),
-            survey: Mutex::default(),
+            reports: Mutex::default(),
             published,
             log,
             snapshots,
@@ -105,24 +105,29 @@ impl<M: Machine> Node<M> {
     }
 
     /// Asks any member, this one included.
-    pub async fn call(&self, to: Seat, request: Request, timeout: Duration) -> Result<Reply, Failure> {
-        if to == self.seat {
-            tokio::time::timeout(timeout, self.serve(request)).await.map_err(|_| Failure::NoReply)
+    pub async fn call(
+        &self,
+        to: MemberId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Reply, CallFailure> {
+        if to == self.member_id {
+            tokio::time::timeout(timeout, self.serve(request)).await.map_err(|_| CallFailure::NoReply)
         } else {
             self.transport.call(to, request, timeout).await
         }
     }
 
-    pub fn with_gate<R>(&self, change: impl FnOnce(&mut Gate) -> R) -> R {
+    pub fn with_recovery<R>(&self, change: impl FnOnce(&mut RecoveryState) -> R) -> R {
         let mut result = None;
-        self.gate.send_if_modified(|gate| {
-            let before = gate.clone();
-            result = Some(change(gate));
-            // Only on a change: this wakes Raft, which wakes `upkeep`, which comes back here.
-            if gate.is_open() != before.is_open() {
-                self.raft.runtime_config().elect(gate.is_open());
+        self.recovery.send_if_modified(|recovery| {
+            let before = recovery.clone();
+            result = Some(change(recovery));
+            // Only on a change: this wakes Raft, which wakes `maintenance`, which comes back here.
+            if recovery.is_active() != before.is_active() {
+                self.raft.runtime_config().elect(recovery.is_active());
             }
-            *gate != before
+            *recovery != before
         });
         result.expect("the closure has run")
     }
@@ -134,12 +139,12 @@ impl<M: Machine> Node<M> {
     /// Whether a quorum may rely on us, as far as our log says.
     pub fn is_voter(&self) -> bool {
         let voters = self.metrics(|metrics| Voters::of(metrics.membership_config.membership()));
-        (voters.old & voters.new).contains(self.seat)
+        (voters.old & voters.new).contains(self.member_id)
     }
 
     /// How long since we heard from a leader or, if we are one, from a majority. `None` if we have not.
     pub fn silence(&self) -> Option<Duration> {
-        let is_alone = self.possible_voters() == Seats::only(self.seat);
+        let is_alone = self.possible_voters() == MemberSet::only(self.member_id);
         self.metrics(|metrics| match metrics.state {
             ServerState::Leader if is_alone => Some(Duration::ZERO),
             ServerState::Leader => metrics.last_quorum_acked.map(|at| at.into_inner().elapsed()),
@@ -155,7 +160,7 @@ impl<M: Machine> Node<M> {
             last_log_id: Some(LogId::new_term_index(u64::MAX, 0)),
             leadership_transfer_from: Some(current),
         };
-        // If Raft has stopped, `upkeep` reports it.
+        // If Raft has stopped, `maintenance` reports it.
         let _ = self.raft.vote(request).await;
     }
 
@@ -182,25 +187,28 @@ impl<M: Machine> Node<M> {
             return Health::DiskHung;
         }
         let voters = self.possible_voters();
-        if self.plan.leaving.contains(self.seat) && !voters.is_empty() && !voters.contains(self.seat) {
+        if self.plan.leaving.contains(self.member_id)
+            && !voters.is_empty()
+            && !voters.contains(self.member_id)
+        {
             return Health::Retired;
         }
-        let gate = self.gate.borrow().clone();
-        if let Some(leader) = self.leader.borrow().filter(|_| gate.is_open()) {
+        let recovery = self.recovery.borrow().clone();
+        if let Some(leader) = self.leader.borrow().filter(|_| recovery.is_active()) {
             return Health::Ready(leader);
         }
-        let survey = self.survey.lock().unwrap();
-        if gate.is_open() {
+        let reports = self.reports.lock().unwrap();
+        if recovery.is_active() {
             // A majority that is up and still has no leader is waiting for somebody.
             let is_stuck =
-                survey.len() >= gate::majority(self.plan.listed.len()) && !gate::is_enough(&survey);
+                reports.len() >= recovery::majority(self.plan.listed.len()) && !recovery::is_enough(&reports);
             if is_stuck {
-                return self.shortfall(&survey);
+                return self.shortfall(&reports);
             }
             return if self.is_voter() { Health::NoLeader } else { Health::Rejoining };
         }
-        match gate.barrier() {
-            _ if !survey.is_empty() && !gate::is_enough(&survey) => self.shortfall(&survey),
+        match recovery.barrier() {
+            _ if !reports.is_empty() && !recovery::is_enough(&reports) => self.shortfall(&reports),
             Some(barrier) => {
                 let applied = self.published.applied().borrow().map_or(0, |applied| applied.index);
                 Health::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
@@ -209,10 +217,10 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    fn shortfall(&self, survey: &[Report]) -> Health {
-        if gate::is_mostly_wiped(survey) {
+    fn shortfall(&self, reports: &[MemberReport]) -> Health {
+        if recovery::is_mostly_wiped(reports) {
             return Health::Unformatted;
         }
-        Health::Waiting { absent: gate::absent(survey), can_force: gate::can_elect(survey) }
+        Health::Waiting { absent: recovery::absent(reports), can_force: recovery::can_elect(reports) }
     }
 }

@@ -14,10 +14,10 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Machine,
-    gate::Seat,
-    node::Node,
-    transport::{Failure, Transport},
+    StateMachine,
+    node::RaftNode,
+    recovery::MemberId,
+    transport::{CallFailure, Transport},
     types::MEMBERS_MAX,
     wire::{FRAME_BYTES_MAX, Reply, Request},
 };
@@ -30,17 +30,17 @@ const CONNECTIONS_MAX: usize = MEMBERS_MAX * 32;
 
 pub struct Quic {
     pool: ConnectionPool,
-    seat: Seat,
+    member_id: MemberId,
     boot: u64,
-    members: BTreeMap<Seat, Member>,
+    members: BTreeMap<MemberId, Remote>,
 }
 
-struct Member {
+struct Remote {
     peer: Peer,
     process: Mutex<Process>,
 }
 
-/// The process in a seat. When a new one speaks, calls to the old one end at once, and not when QUIC gives up.
+/// The process in a member id. When a new one speaks, calls to the old one end at once, and not when QUIC gives up.
 #[derive(Default)]
 struct Process {
     boot: Option<u64>,
@@ -51,23 +51,24 @@ struct Process {
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
     boot: u64,
-    /// The seats of sender and receiver, as the sender lists them. Members that disagreed could vote twice.
-    route: (Seat, Seat),
+    /// The member ids of sender and receiver, as the sender lists them. Members that disagreed could vote twice.
+    route: (MemberId, MemberId),
     body: T,
 }
 
 impl Quic {
-    pub fn new(endpoint: &Endpoint, seat: Seat, listed: Vec<crate::Member>) -> Self {
-        let member = |it: crate::Member| (it.seat, Member { peer: it.peer, process: Mutex::default() });
+    pub fn new(endpoint: &Endpoint, member_id: MemberId, listed: Vec<crate::RaftMember>) -> Self {
+        let member =
+            |it: crate::RaftMember| (it.member_id, Remote { peer: it.peer, process: Mutex::default() });
         let members = listed.into_iter().map(member).collect();
-        Self { pool: ConnectionPool::new(endpoint.clone(), ALPN), seat, boot: rand::random(), members }
+        Self { pool: ConnectionPool::new(endpoint.clone(), ALPN), member_id, boot: rand::random(), members }
     }
 
     /// Starts listening now. The future answers the other members, and nobody else, until it is dropped.
-    pub fn serve<M: Machine>(
+    pub fn serve<M: StateMachine>(
         self: Arc<Self>,
         endpoint: &Endpoint,
-        node: Arc<Node<M>>,
+        node: Arc<RaftNode<M>>,
     ) -> impl Future<Output = ()> + use<M> {
         let ids: Vec<_> = self.members.values().map(|member| member.peer.id).collect();
         let listener = endpoint.listen_to(ALPN, CONNECTIONS_MAX, move |id| ids.contains(&id));
@@ -79,27 +80,27 @@ impl Quic {
         })
     }
 
-    async fn answer<M: Machine>(
+    async fn answer<M: StateMachine>(
         self: Arc<Self>,
-        node: Arc<Node<M>>,
-        from: Seat,
+        node: Arc<RaftNode<M>>,
+        from: MemberId,
         request: Envelope<Request>,
     ) -> Envelope<Reply> {
         self.heard(from, request.boot);
-        let body = if request.route == (from, self.seat) {
+        let body = if request.route == (from, self.member_id) {
             node.serve(request.body).await
         } else {
-            tracing::warn!(from, "a member gives the members other seats; make the lists the same");
+            tracing::warn!(from, "a member gives the members other member ids; make the lists the same");
             Reply::Refused
         };
         self.envelope(from, body)
     }
 
-    fn envelope<T>(&self, to: Seat, body: T) -> Envelope<T> {
-        Envelope { boot: self.boot, route: (self.seat, to), body }
+    fn envelope<T>(&self, to: MemberId, body: T) -> Envelope<T> {
+        Envelope { boot: self.boot, route: (self.member_id, to), body }
     }
 
-    fn heard(&self, from: Seat, boot: u64) {
+    fn heard(&self, from: MemberId, boot: u64) {
         let mut process = self.members[&from].process.lock().unwrap();
         if process.boot.replace(boot).is_some_and(|known| known != boot) {
             process.connection.take().inspect(|connection| self.pool.forget(connection));
@@ -107,12 +108,17 @@ impl Quic {
         }
     }
 
-    async fn exchange(&self, to: Seat, request: Request, deadline: Instant) -> Result<Reply, Failure> {
-        let member = self.members.get(&to).ok_or(Failure::NotSent)?;
+    async fn exchange(
+        &self,
+        to: MemberId,
+        request: Request,
+        deadline: Instant,
+    ) -> Result<Reply, CallFailure> {
+        let member = self.members.get(&to).ok_or(CallFailure::NotSent)?;
         let gone = member.process.lock().unwrap().gone.clone();
         let dial = self.pool.connection(&member.peer);
         let connection = within(deadline.min(Instant::now() + DIAL_TIMEOUT), &gone, dial).await;
-        let connection = connection.ok_or(Failure::NotSent)?;
+        let connection = connection.ok_or(CallFailure::NotSent)?;
         member.process.lock().unwrap().connection = Some(connection.clone());
 
         let reply = within(deadline, &gone, async {
@@ -123,7 +129,7 @@ impl Quic {
         });
         let Some(reply) = reply.await else {
             self.pool.forget(&connection);
-            return Err(Failure::NoReply);
+            return Err(CallFailure::NoReply);
         };
         self.heard(to, reply.boot);
         Ok(reply.body)
@@ -131,7 +137,12 @@ impl Quic {
 }
 
 impl Transport for Quic {
-    fn call(&self, to: Seat, request: Request, timeout: Duration) -> BoxFuture<'_, Result<Reply, Failure>> {
+    fn call(
+        &self,
+        to: MemberId,
+        request: Request,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Reply, CallFailure>> {
         Box::pin(self.exchange(to, request, Instant::now() + timeout))
     }
 }

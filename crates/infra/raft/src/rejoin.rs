@@ -1,4 +1,4 @@
-//! Gets a member through its [gate](crate::gate): asks to be admitted, and calls a roll when nobody can admit it.
+//! Gets a member through its [gate](crate::recovery): asks to be admitted, and calls a roll when nobody can admit it.
 //!
 //! Safety is the gate's business. The timing here only decides how soon it opens.
 
@@ -8,10 +8,10 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Machine,
-    gate::{self, Position, Report, Roll, Seat, Seats, Ticket},
+    StateMachine,
     link::CALL_TIMEOUT,
-    node::{FORKED, Node, SILENCE_MAX},
+    node::{FORKED, LEADER_SILENCE_MAX, RaftNode},
+    recovery::{self, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryToken},
     wire::{Reply, Request},
 };
 
@@ -22,21 +22,24 @@ const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// other entries. A term drawn by lot is almost surely a new one, so that member will see the fork and stop.
 const TERMS_SKIPPED_MAX: u64 = 1024;
 
-impl<M: Machine> Node<M> {
+impl<M: StateMachine> RaftNode<M> {
     pub async fn rejoin(&self) {
-        let others = (self.plan.listed - Seats::only(self.seat)).iter();
-        tokio::join!(join_all(others.map(|seat| self.seek_admission(seat))), self.seek_roll());
+        let others = (self.plan.listed - MemberSet::only(self.member_id)).iter();
+        tokio::join!(join_all(others.map(|member_id| self.seek_admission(member_id))), self.seek_quorum());
     }
 
     /// Whenever the gate is closed, keeps asking one member. Only a leader with a majority says yes.
-    async fn seek_admission(&self, from: Seat) {
-        let mut gate = self.gate.subscribe();
+    async fn seek_admission(&self, from: MemberId) {
+        let mut recovery = self.recovery.subscribe();
         loop {
-            let ticket =
-                gate.wait_for(|gate| gate.ticket().is_some()).await.ok().and_then(|gate| gate.ticket());
-            let Some(ticket) = ticket else { return };
+            let token = recovery
+                .wait_for(|recovery| recovery.token().is_some())
+                .await
+                .ok()
+                .and_then(|recovery| recovery.token());
+            let Some(token) = token else { return };
             match self.call(from, Request::Admit, ADMIT_TIMEOUT).await {
-                Ok(Reply::Position(barrier)) => self.take_admission(ticket, barrier).await,
+                Ok(Reply::Position(barrier)) => self.take_admission(token, barrier).await,
                 _ => sleep(RETRY).await,
             }
         }
@@ -44,71 +47,73 @@ impl<M: Machine> Node<M> {
 
     /// A barrier is made while we are closed, so it lies beyond all that we have applied, unless the others have lost
     /// some of that.
-    async fn take_admission(&self, ticket: Ticket, barrier: Position) {
+    async fn take_admission(&self, token: RecoveryToken, barrier: LogPosition) {
         let applied = *self.published.applied().borrow();
         let has_forked = applied.is_some_and(|ours| barrier.index <= ours.index || barrier.term < ours.term);
-        if has_forked && self.gate.borrow().ticket() == Some(ticket) {
+        if has_forked && self.recovery.borrow().token() == Some(token) {
             self.stop(FORKED.into());
             return std::future::pending().await;
         }
-        self.with_gate(|gate| gate.admit(ticket, barrier));
+        self.with_recovery(|recovery| recovery.admit(token, barrier));
     }
 
-    async fn seek_roll(&self) {
-        let mut last_closed = Instant::now();
+    async fn seek_quorum(&self) {
+        let mut last_fenced = Instant::now();
         loop {
-            if self.gate.borrow().ticket().is_some() {
-                let reports = self.take_survey().await;
-                if let Some(roll) = Roll::call(&reports).filter(|roll| roll.convener == self.seat) {
-                    self.convene(roll).await;
+            if self.recovery.borrow().token().is_some() {
+                let reports = self.collect_reports().await;
+                if let Some(quorum) =
+                    RecoveryQuorum::find(&reports).filter(|quorum| quorum.candidate == self.member_id)
+                {
+                    self.campaign(quorum).await;
                 }
-                last_closed = Instant::now();
-            } else if last_closed.elapsed() > SILENCE_MAX && self.is_leaderless() {
-                if gate::needs_roll(&self.take_survey().await) && self.is_leaderless() {
-                    self.close().await;
+                last_fenced = Instant::now();
+            } else if last_fenced.elapsed() > LEADER_SILENCE_MAX && self.is_leaderless() {
+                if recovery::needs_joint_recovery(&self.collect_reports().await) && self.is_leaderless() {
+                    self.fence().await;
                 }
             } else {
-                self.survey.lock().unwrap().clear();
+                self.reports.lock().unwrap().clear();
             }
             sleep(RETRY).await;
         }
     }
 
     fn is_leaderless(&self) -> bool {
-        self.silence().is_none_or(|silence| silence > SILENCE_MAX)
+        self.silence().is_none_or(|silence| silence > LEADER_SILENCE_MAX)
     }
 
-    async fn take_survey(&self) -> Vec<Report> {
+    async fn collect_reports(&self) -> Vec<MemberReport> {
         let reports = self.ask_each(self.plan.listed, Request::Report).await;
-        self.survey.lock().unwrap().clone_from(&reports);
+        self.reports.lock().unwrap().clone_from(&reports);
         reports
     }
 
-    pub async fn ask_each(&self, seats: Seats, request: Request) -> Vec<Report> {
-        let ask = async |seat| match self.call(seat, request.clone(), CALL_TIMEOUT).await {
-            Ok(Reply::Report(report)) if report.seat == seat => Some(report),
+    pub async fn ask_each(&self, members: MemberSet, request: Request) -> Vec<MemberReport> {
+        let ask = async |member_id| match self.call(member_id, request.clone(), CALL_TIMEOUT).await {
+            Ok(Reply::Report(report)) if report.member_id == member_id => Some(report),
             _ => None,
         };
         let mut asks = Vec::new();
-        for seat in seats.iter() {
-            asks.push(ask(seat));
+        for member_id in members.iter() {
+            asks.push(ask(member_id));
         }
         join_all(asks).await.into_iter().flatten().collect()
     }
 
-    async fn close(&self) {
+    async fn fence(&self) {
         tracing::info!("too few members are open to elect a leader; closing, to recover together");
-        self.with_gate(|gate| gate.close(rand::random()));
+        self.with_recovery(|recovery| recovery.fence(rand::random()));
         self.resign().await;
     }
 
-    async fn convene(&self, called: Roll) {
-        let seats = called.present.iter().map(|&(seat, _)| seat).collect();
-        let pledges = self.ask_each(seats, Request::Pledge).await;
-        let Some(mut roll) = called.confirm(&pledges) else { return };
-        roll.term += rand::random_range(0..TERMS_SKIPPED_MAX);
-        let (term, present) = (roll.term, roll.present.len());
-        if self.with_gate(|gate| gate.convene(roll)) {
+    async fn campaign(&self, called: RecoveryQuorum) {
+        let members = called.present.iter().map(|&(member_id, _)| member_id).collect();
+        let promises = self.ask_each(members, Request::Promise).await;
+        let Some(mut quorum) = called.confirm(&promises) else { return };
+        quorum.term += rand::random_range(0..TERMS_SKIPPED_MAX);
+        let (term, present) = (quorum.term, quorum.present.len());
+        if self.with_recovery(|recovery| recovery.campaign(quorum)) {
             tracing::info!(term, present, "ours is the newest log on the roll; standing for election");
             self.abstain(self.metrics(|metrics| metrics.vote), term - 1).await;
             let _ = self.raft.trigger().elect(false).await;

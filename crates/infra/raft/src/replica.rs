@@ -14,16 +14,16 @@ use tokio_util::{
 };
 
 use crate::{
-    Feed, Health, Leader, Machine, ProposeError, SEATS_MAX, StartError, Unavailable,
-    gate::{Gate, Seat, Seats},
-    node::Node,
+    Feed, Health, Leader, MEMBER_IDS_MAX, ProposeError, StartError, StateMachine, Unavailable,
+    maintenance::LOG_BYTES_MIN,
+    node::RaftNode,
     quic::Quic,
-    requests::{PATIENCE, Proposal, QUEUED_MAX, Read},
+    recovery::{MemberId, MemberSet, RecoveryState},
+    requests::{QUEUED_MAX, QueuedProposal, QueuedRead, REQUEST_TIMEOUT},
     storage::Storage,
     transport::Transport,
-    types::{Batch, encode},
-    upkeep::LOG_BYTES_MIN,
-    voters::Plan,
+    types::{EncodedBatch, encode},
+    voters::MembershipPlan,
     wire::ENTRY_BYTES_MAX,
 };
 
@@ -32,70 +32,77 @@ pub struct Config {
     /// This member's own folder. If it is missing or empty, the member catches up from the others.
     pub dir: PathBuf,
     /// Everybody, this member included.
-    pub members: Vec<Member>,
+    pub members: Vec<RaftMember>,
 }
 
 /// One entry in the list of members.
 #[derive(Clone, Debug)]
-pub struct Member {
-    /// The same in every list. The founders have the seats from 0 up.
-    pub seat: Seat,
+pub struct RaftMember {
+    /// The same in every list. The founders have the member ids from 0 up.
+    pub member_id: MemberId,
     /// Its key, and where the other members reach it.
     pub peer: Peer,
     /// It is to give up its vote.
     pub is_leaving: bool,
 }
 
-impl Member {
+impl RaftMember {
     /// The members of a cluster that has not changed since it was [formatted](crate::format).
     pub fn founders(peers: impl IntoIterator<Item = Peer>) -> Vec<Self> {
-        peers.into_iter().enumerate().map(|(seat, peer)| Self { seat, peer, is_leaving: false }).collect()
+        peers
+            .into_iter()
+            .enumerate()
+            .map(|(member_id, peer)| Self { member_id, peer, is_leaving: false })
+            .collect()
     }
 }
 
-fn plan_of(members: &[Member]) -> Result<Plan, StartError> {
+fn plan_of(members: &[RaftMember]) -> Result<MembershipPlan, StartError> {
     for (at, member) in members.iter().enumerate() {
         if members[..at].iter().any(|other| other.peer.id == member.peer.id) {
             return Err(StartError::Duplicate(member.peer.id));
         }
-        if member.seat >= SEATS_MAX || members[..at].iter().any(|other| other.seat == member.seat) {
-            return Err(StartError::BadSeat(member.seat));
+        if member.member_id >= MEMBER_IDS_MAX
+            || members[..at].iter().any(|other| other.member_id == member.member_id)
+        {
+            return Err(StartError::BadMemberId(member.member_id));
         }
     }
-    Ok(Plan {
-        listed: members.iter().map(|member| member.seat).collect(),
-        leaving: members.iter().filter(|member| member.is_leaving).map(|member| member.seat).collect(),
+    Ok(MembershipPlan {
+        listed: members.iter().map(|member| member.member_id).collect(),
+        leaving: members.iter().filter(|member| member.is_leaving).map(|member| member.member_id).collect(),
     })
 }
 
 /// One member of a cluster. Clones share it, and it stops when the last is dropped.
 #[derive(Clone)]
-pub struct Replica<M: Machine> {
-    pub(crate) node: Arc<Node<M>>,
-    proposals: mpsc::Sender<Proposal>,
-    reads: mpsc::Sender<Read>,
+pub struct Replica<M: StateMachine> {
+    pub(crate) node: Arc<RaftNode<M>>,
+    proposals: mpsc::Sender<QueuedProposal>,
+    reads: mpsc::Sender<QueuedRead>,
     tasks: TaskTracker,
     stop: CancellationToken,
     _stop_on_drop: Arc<DropGuard>,
 }
 
-impl<M: Machine> Replica<M> {
+impl<M: StateMachine> Replica<M> {
     /// Loads the disk and starts listening on `endpoint`. The member then rejoins by itself: see [`Self::health`].
     pub async fn start(config: Config, endpoint: &Endpoint) -> Result<Self, StartError> {
         let Config { dir, members } = config;
         let plan = plan_of(&members)?;
         let own = members.iter().find(|member| member.peer.id == endpoint.id());
-        let seat = own.ok_or(StartError::NotAMember(endpoint.id()))?.seat;
+        let member_id = own.ok_or(StartError::NotAMember(endpoint.id()))?.member_id;
         let storage = Storage::open(&dir, members.len()).await?;
-        let gate = Gate::boot(rand::random(), storage.trust);
-        let quic = Arc::new(Quic::new(endpoint, seat, members));
-        let node = Node::start(seat, plan, storage, gate, quic.clone() as Arc<dyn Transport>).await;
+        let recovery = RecoveryState::boot(rand::random(), storage.trust);
+        let quic = Arc::new(Quic::new(endpoint, member_id, members));
+        let node =
+            RaftNode::start(member_id, plan, storage, recovery, quic.clone() as Arc<dyn Transport>).await;
         let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
         replica.spawn(quic.serve(endpoint, replica.node.clone()));
         Ok(replica)
     }
 
-    pub(crate) fn run(node: Node<M>, log_bytes_min: u64) -> Self {
+    pub(crate) fn run(node: RaftNode<M>, log_bytes_min: u64) -> Self {
         let (proposals, queued_proposals) = mpsc::channel(QUEUED_MAX);
         let (reads, queued_reads) = mpsc::channel(QUEUED_MAX);
         let (node, tasks, stop) = (Arc::new(node), TaskTracker::new(), CancellationToken::new());
@@ -132,20 +139,20 @@ impl<M: Machine> Replica<M> {
     /// Like [`propose`](Self::propose). The commands are applied in order, with no other between them, and all or
     /// none. Calls that overlap in time are applied in any order.
     pub async fn propose_many(&self, commands: Vec<M::Command>) -> Result<Vec<M::Outcome>, ProposeError> {
-        let commands = Batch(commands.into_iter().map(|command| encode(&command)).collect());
+        let commands = EncodedBatch(commands.into_iter().map(|command| encode(&command)).collect());
         if commands.0.is_empty() {
             return Ok(Vec::new());
         }
         if commands.bytes() > ENTRY_BYTES_MAX {
             return Err(ProposeError::TooLarge);
         }
-        let (deadline, (outcomes, answer)) = (Instant::now() + PATIENCE, oneshot::channel());
+        let (deadline, (outcomes, answer)) = (Instant::now() + REQUEST_TIMEOUT, oneshot::channel());
         let queued =
-            timeout_at(deadline, self.proposals.send(Proposal { commands, deadline, outcomes })).await;
+            timeout_at(deadline, self.proposals.send(QueuedProposal { commands, deadline, outcomes })).await;
         if !matches!(queued, Ok(Ok(()))) {
             return Err(self.node.unavailable().into());
         }
-        let answer = timeout_at(deadline + PATIENCE / 2, answer).await;
+        let answer = timeout_at(deadline + REQUEST_TIMEOUT / 2, answer).await;
         let outcomes = answer.ok().and_then(Result::ok).ok_or(ProposeError::Unknown)??;
         outcomes
             .0
@@ -156,7 +163,7 @@ impl<M: Machine> Replica<M> {
 
     /// Looks at a machine that has every command acknowledged so far, by any member, or fails within 5 s.
     pub async fn read<R>(&self, look: impl FnOnce(&M) -> R) -> Result<R, Unavailable> {
-        let caught_up = timeout(PATIENCE, async {
+        let caught_up = timeout(REQUEST_TIMEOUT, async {
             let (read, position) = oneshot::channel();
             self.reads.send(read).await.ok()?;
             let position = position.await.ok()?;
@@ -200,7 +207,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// The members that vote, or may yet, as far as this member's log says.
-    pub fn voters(&self) -> Seats {
+    pub fn voters(&self) -> MemberSet {
         self.node.possible_voters()
     }
 
@@ -209,7 +216,7 @@ impl<M: Machine> Replica<M> {
     /// the absent members must then come back on empty disks. Does nothing on a member that has caught up.
     pub fn force_recovery(&self) {
         tracing::warn!("the operator has asked to recover without the absent members");
-        self.node.with_gate(Gate::force);
+        self.node.with_recovery(RecoveryState::force);
     }
 
     /// Waits until this member stops for good, as it does when its disk fails, and says why.

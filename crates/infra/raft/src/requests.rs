@@ -12,32 +12,32 @@ use tokio::{
 };
 
 use crate::{
-    Leader, Machine, ProposeError,
-    gate::Position,
-    node::Node,
-    transport::Failure,
-    types::Batch,
+    Leader, ProposeError, StateMachine,
+    node::RaftNode,
+    recovery::LogPosition,
+    transport::CallFailure,
+    types::EncodedBatch,
     wire::{MESSAGE_BYTES, Reply, Request},
 };
 
 /// How long a call may take. It outlasts two failed elections, and a client still hears within ten seconds.
-pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Callers beyond this wait to queue, within their patience. It is one for each of 25,000 workers, and more.
 pub const QUEUED_MAX: usize = 32_768;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const IN_FLIGHT_MAX: usize = 8;
 const RETRY: Duration = Duration::from_millis(25);
 /// A deposed leader that is alive may still answer for what it had taken on.
-const LAST_WORD: Duration = Duration::from_millis(250);
+const DEPOSED_LEADER_GRACE: Duration = Duration::from_millis(250);
 
-pub struct Proposal {
-    pub commands: Batch,
+pub struct QueuedProposal {
+    pub commands: EncodedBatch,
     pub deadline: Instant,
-    pub outcomes: oneshot::Sender<Result<Batch, ProposeError>>,
+    pub outcomes: oneshot::Sender<Result<EncodedBatch, ProposeError>>,
 }
 
 /// Is told how far the log must be applied. Dropped if no leader could say.
-pub type Read = oneshot::Sender<Position>;
+pub type QueuedRead = oneshot::Sender<LogPosition>;
 
 /// Takes from `queue` in batches, each up to a message's worth by `bytes`, and runs `handle` on a few at a time.
 async fn in_batches<T, F: Future<Output = ()> + Send + 'static>(
@@ -61,16 +61,16 @@ async fn in_batches<T, F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-impl<M: Machine> Node<M> {
-    pub async fn forward_proposals(self: Arc<Self>, queue: mpsc::Receiver<Proposal>) {
+impl<M: StateMachine> RaftNode<M> {
+    pub async fn forward_proposals(self: Arc<Self>, queue: mpsc::Receiver<QueuedProposal>) {
         in_batches(queue, |proposal| proposal.commands.bytes(), |batch| self.clone().propose(batch)).await;
     }
 
-    pub async fn forward_reads(self: Arc<Self>, queue: mpsc::Receiver<Read>) {
-        in_batches(queue, |_| size_of::<Read>(), |batch| self.clone().locate(batch)).await;
+    pub async fn forward_reads(self: Arc<Self>, queue: mpsc::Receiver<QueuedRead>) {
+        in_batches(queue, |_| size_of::<QueuedRead>(), |batch| self.clone().locate(batch)).await;
     }
 
-    async fn propose(self: Arc<Self>, mut batch: Vec<Proposal>) {
+    async fn propose(self: Arc<Self>, mut batch: Vec<QueuedProposal>) {
         loop {
             let now = Instant::now();
             for late in batch.extract_if(.., |proposal| proposal.deadline <= now) {
@@ -78,12 +78,15 @@ impl<M: Machine> Node<M> {
             }
             let Some(first) = batch.iter().map(|proposal| proposal.deadline).min() else { return };
             let Some(leader) = self.await_leader(first).await else { continue };
-            let commands = Batch(batch.iter().flat_map(|proposal| proposal.commands.0.clone()).collect());
+            let commands =
+                EncodedBatch(batch.iter().flat_map(|proposal| proposal.commands.0.clone()).collect());
             let count = commands.0.len();
-            match self.ask(leader, Request::Propose(commands), first.max(Instant::now() + PATIENCE / 2)).await
+            match self
+                .ask(leader, Request::Propose(commands), first.max(Instant::now() + REQUEST_TIMEOUT / 2))
+                .await
             {
                 Ok(Reply::Outcomes(outcomes)) if outcomes.0.len() == count => return share(outcomes, batch),
-                Ok(Reply::Refused) | Err(Failure::NotSent) => {
+                Ok(Reply::Refused) | Err(CallFailure::NotSent) => {
                     sleep_until(first.min(Instant::now() + RETRY)).await
                 }
                 _ => break,
@@ -95,11 +98,11 @@ impl<M: Machine> Node<M> {
     }
 
     /// Every read in the batch began before the leader is asked, so one answer serves them all.
-    async fn locate(self: Arc<Self>, batch: Vec<Read>) {
+    async fn locate(self: Arc<Self>, batch: Vec<QueuedRead>) {
         while batch.iter().any(|read| !read.is_closed()) {
             let Some(leader) = self.await_leader(Instant::now() + RETRY).await else { continue };
             if let Ok(Reply::Position(at)) =
-                self.ask(leader, Request::ReadIndex, Instant::now() + PATIENCE / 2).await
+                self.ask(leader, Request::ReadIndex, Instant::now() + REQUEST_TIMEOUT / 2).await
             {
                 return batch.into_iter().for_each(|read| _ = read.send(at));
             }
@@ -113,23 +116,23 @@ impl<M: Machine> Node<M> {
     }
 
     /// Gives up soon after the leader is replaced: a dead one would keep us waiting until the deadline.
-    async fn ask(&self, leader: Leader, request: Request, deadline: Instant) -> Result<Reply, Failure> {
+    async fn ask(&self, leader: Leader, request: Request, deadline: Instant) -> Result<Reply, CallFailure> {
         let replaced = async {
             let _ = self.leader.subscribe().wait_for(|now| *now != Some(leader)).await;
-            tokio::time::sleep(LAST_WORD).await;
+            tokio::time::sleep(DEPOSED_LEADER_GRACE).await;
         };
         tokio::select! {
             biased;
-            reply = self.call(leader.seat, request, deadline - Instant::now()) => reply,
-            () = replaced => Err(Failure::NoReply),
+            reply = self.call(leader.member_id, request, deadline - Instant::now()) => reply,
+            () = replaced => Err(CallFailure::NoReply),
         }
     }
 }
 
-fn share(outcomes: Batch, batch: Vec<Proposal>) {
+fn share(outcomes: EncodedBatch, batch: Vec<QueuedProposal>) {
     let mut outcomes = outcomes.0.into_iter();
     for proposal in batch {
         let theirs = outcomes.by_ref().take(proposal.commands.0.len()).collect();
-        let _ = proposal.outcomes.send(Ok(Batch(theirs)));
+        let _ = proposal.outcomes.send(Ok(EncodedBatch(theirs)));
     }
 }

@@ -8,45 +8,45 @@ use openraft::{
 };
 
 use crate::{
-    Machine,
-    gate::{Ballot, Gate, Position, Ticket, Voters},
-    node::{FORKED, Node},
-    types::{Batch, LogId, Types, position},
-    wire::{Chunk, ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
+    StateMachine,
+    node::{FORKED, RaftNode},
+    recovery::{LogPosition, RecoveryState, RecoveryToken, VoteHandling, Voters},
+    types::{EncodedBatch, LogId, Types, position},
+    wire::{ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request, SnapshotChunk},
 };
 
-impl<M: Machine> Node<M> {
+impl<M: StateMachine> RaftNode<M> {
     pub async fn serve(&self, request: Request) -> Reply {
         let reply = match request {
             Request::Append(request) => self.append(request).await,
             Request::PreVote(request) => self.pre_vote(request).await,
-            Request::Vote { request, summons } => self.vote(request, summons).await,
+            Request::Vote { request, recovery_vote } => self.vote(request, recovery_vote).await,
             Request::Snapshot(chunk) => self.receive(chunk).await,
             Request::Propose(batch) if Self::is_valid(&batch) => Some(self.write(batch).await),
             Request::Propose(_) => None,
             Request::ReadIndex => self.read_index().await,
             Request::Admit => self.admit().await,
             Request::Report => self.report(|_| {}).await,
-            Request::Pledge => self.report(Gate::pledge).await,
+            Request::Promise => self.report(RecoveryState::promise).await,
         };
         reply.unwrap_or(Reply::Refused)
     }
 
-    fn replicates(&self, term: u64) -> Option<()> {
-        (self.stopped.borrow().is_none() && self.gate.borrow().replicates(term)).then_some(())
+    fn may_replicate(&self, term: u64) -> Option<()> {
+        (self.stopped.borrow().is_none() && self.recovery.borrow().may_replicate(term)).then_some(())
     }
 
     fn open(&self) -> Option<()> {
-        self.gate.borrow().is_open().then_some(())
+        self.recovery.borrow().is_active().then_some(())
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Reply> {
         let term = request.vote.leader_id.term;
-        self.replicates(term)?;
+        self.may_replicate(term)?;
         let entries = request.entries.iter().map(|entry| entry.log_id);
         self.stop_if_forked(term, request.prev_log_id.into_iter().chain(entries)).await?;
         let result = self.raft.append_entries(request).await.ok()?;
-        self.replicates(term)?;
+        self.may_replicate(term)?;
         Some(Reply::Appended(result.into()))
     }
 
@@ -55,7 +55,7 @@ impl<M: Machine> Node<M> {
     /// looks below a commit, would let both histories go on.
     async fn stop_if_forked(&self, term: u64, shown: impl IntoIterator<Item = LogId>) -> Option<()> {
         let Some(ours) = *self.published.applied().borrow() else { return Some(()) };
-        let contradicts = |theirs: Position| {
+        let contradicts = |theirs: LogPosition| {
             theirs.index <= ours.index && theirs.term > ours.term
                 || theirs.index >= ours.index && theirs.term < ours.term
         };
@@ -75,38 +75,44 @@ impl<M: Machine> Node<M> {
         self.raft.pre_vote(request).await.ok().map(Reply::Voted)
     }
 
-    async fn vote(&self, mut request: VoteRequest<Types>, summons: Option<Ticket>) -> Option<Reply> {
+    async fn vote(
+        &self,
+        mut request: VoteRequest<Types>,
+        recovery_vote: Option<RecoveryToken>,
+    ) -> Option<Reply> {
         let term = request.vote.leader_id.term;
-        match self.with_gate(|gate| gate.on_ballot(term, summons)) {
-            Ballot::Ignore => return None,
-            Ballot::Consider => {}
-            Ballot::Summons => request.leadership_transfer_from = Some(self.metrics(|metrics| metrics.vote)),
+        match self.with_recovery(|recovery| recovery.on_vote_request(term, recovery_vote)) {
+            VoteHandling::Ignore => return None,
+            VoteHandling::Consider => {}
+            VoteHandling::Recovery => {
+                request.leadership_transfer_from = Some(self.metrics(|metrics| metrics.vote))
+            }
         }
         let response = self.raft.vote(request).await.ok()?;
-        self.replicates(term)?;
+        self.may_replicate(term)?;
         Some(Reply::Voted(response))
     }
 
-    async fn receive(&self, chunk: Chunk) -> Option<Reply> {
+    async fn receive(&self, chunk: SnapshotChunk) -> Option<Reply> {
         let vote = chunk.vote;
-        self.replicates(vote.leader_id.term)?;
+        self.may_replicate(vote.leader_id.term)?;
         let saved = self.incoming.save(chunk, &self.snapshots).await;
         let saved = saved.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
         let Some(snapshot) = saved.ok()? else { return Some(Reply::ChunkSaved) };
-        self.replicates(vote.leader_id.term)?;
+        self.may_replicate(vote.leader_id.term)?;
         self.stop_if_forked(vote.leader_id.term, snapshot.meta.last_log_id).await?;
         let response = self.raft.install_full_snapshot(vote, snapshot).await.ok()?;
-        self.replicates(vote.leader_id.term)?;
+        self.may_replicate(vote.leader_id.term)?;
         Some(Reply::Installed(response))
     }
 
     /// A command that cannot be decoded would stop every member at every boot, so it must not reach the log.
-    fn is_valid(batch: &Batch) -> bool {
+    fn is_valid(batch: &EncodedBatch) -> bool {
         batch.bytes() <= ENTRY_BYTES_MAX + MESSAGE_BYTES
             && batch.0.iter().all(|command| postcard::from_bytes::<M::Command>(command).is_ok())
     }
 
-    async fn write(&self, batch: Batch) -> Reply {
+    async fn write(&self, batch: EncodedBatch) -> Reply {
         if self.open().is_none() {
             return Reply::Refused;
         }
@@ -126,21 +132,27 @@ impl<M: Machine> Node<M> {
 
     async fn admit(&self) -> Option<Reply> {
         self.open()?;
-        let barrier = self.raft.client_write(Batch::default()).await.ok()?;
+        let barrier = self.raft.client_write(EncodedBatch::default()).await.ok()?;
         Some(Reply::Position(position(barrier.log_id)))
     }
 
     /// The gate is read first, so the rest covers all that was promised before it closed.
-    async fn report(&self, first: fn(&mut Gate)) -> Option<Reply> {
-        let gate = self.with_gate(|gate| {
-            first(gate);
-            gate.clone()
+    async fn report(&self, first: fn(&mut RecoveryState)) -> Option<Reply> {
+        let recovery = self.with_recovery(|recovery| {
+            first(recovery);
+            recovery.clone()
         });
         let state = self.raft.with_raft_state(|state| {
             let voters = Voters::of(state.membership_state.effective().membership());
             (state.vote_ref().leader_id.term, state.log_ids.last().copied(), voters)
         });
         let (term, last, voters) = state.await.ok()?;
-        Some(Reply::Report(gate.report(self.seat, self.plan.listed, term, last.map(position), voters)))
+        Some(Reply::Report(recovery.report(
+            self.member_id,
+            self.plan.listed,
+            term,
+            last.map(position),
+            voters,
+        )))
     }
 }

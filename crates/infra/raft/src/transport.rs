@@ -5,16 +5,21 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 
 use crate::{
-    gate::Seat,
+    recovery::MemberId,
     wire::{Reply, Request},
 };
 
 pub trait Transport: Send + Sync + 'static {
-    fn call(&self, to: Seat, request: Request, timeout: Duration) -> BoxFuture<'_, Result<Reply, Failure>>;
+    fn call(
+        &self,
+        to: MemberId,
+        request: Request,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Reply, CallFailure>>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Failure {
+pub enum CallFailure {
     #[error("the member cannot be reached")]
     NotSent,
     #[error("the member did not answer")]

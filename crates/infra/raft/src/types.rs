@@ -10,14 +10,14 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::gate::{Position, Voters};
+use crate::recovery::{LogPosition, Voters};
 
 pub const MEMBERS_MAX: usize = 9;
 
 openraft::declare_raft_types!(
     pub Types:
-        D = Batch,
-        R = Batch,
+        D = EncodedBatch,
+        R = EncodedBatch,
         Node = EmptyNode,
         // Textbook Raft, with one leader a term: callers use the term to tell leaders apart.
         LeaderId = leader_id_std::LeaderId<u64, u64>,
@@ -32,9 +32,9 @@ pub type Snapshot = alias::SnapshotOf<Types, std::fs::File>;
 
 /// Encoded commands that share a log entry, or their encoded outcomes.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch(pub Vec<Bytes>);
+pub struct EncodedBatch(pub Vec<Bytes>);
 
-impl Batch {
+impl EncodedBatch {
     /// No less than its size on the wire.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|item| item.len() + 4).sum()
@@ -42,13 +42,13 @@ impl Batch {
 }
 
 // openraft logs entries. What is in ours is neither short nor public.
-impl fmt::Debug for Batch {
+impl fmt::Debug for EncodedBatch {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "batch of {}", self.0.len())
     }
 }
 
-impl fmt::Display for Batch {
+impl fmt::Display for EncodedBatch {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         fmt::Debug::fmt(self, f)
     }
@@ -62,8 +62,8 @@ pub fn entry_bytes(entry: &Entry) -> usize {
     }
 }
 
-pub fn position(id: LogId) -> Position {
-    Position { term: id.leader_id.term, index: id.index }
+pub fn position(id: LogId) -> LogPosition {
+    LogPosition { term: id.leader_id.term, index: id.index }
 }
 
 /// The first entry of every log. It is the same on every member, so each can be formatted on its own.

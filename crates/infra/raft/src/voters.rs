@@ -1,9 +1,9 @@
 //! Keeps Raft's membership in line with the configuration, and with who answers.
 //!
-//! The configuration [lists](Plan) the members. The log says which of them vote, and the leader changes that by joint
+//! The configuration [lists](MembershipPlan) the members. The log says which of them vote, and the leader changes that by joint
 //! consensus, for three reasons:
 //!
-//! - **Growth.** A new member is added as a learner, once every configuration lists it. The [gate](crate::gate)
+//! - **Growth.** A new member is added as a learner, once every configuration lists it. The [gate](crate::recovery)
 //!   relies on that order. New members get their votes together, when all of them have caught up.
 //! - **Retirement.** A member that is listed as leaving loses its vote, and stays a learner until it is no longer
 //!   listed. They go one at a time, so that those who stay can always elect a leader without the one that left.
@@ -19,9 +19,9 @@ use openraft::{EntryPayload, Instant as _, Precondition, ServerState};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Machine,
-    gate::{Report, Seat, Seats, Voters},
-    node::{Node, SILENCE_MAX},
+    StateMachine,
+    node::{LEADER_SILENCE_MAX, RaftNode},
+    recovery::{MemberId, MemberReport, MemberSet, Voters},
     types::Membership,
     wire::Request,
 };
@@ -33,31 +33,31 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// The members, as one member's configuration has them.
 #[derive(Clone, Copy, Debug)]
-pub struct Plan {
+pub struct MembershipPlan {
     /// Every member that it talks to, itself included.
-    pub listed: Seats,
+    pub listed: MemberSet,
     /// Those of them that are to give up their votes.
-    pub leaving: Seats,
+    pub leaving: MemberSet,
 }
 
-impl Plan {
-    fn staying(self) -> Seats {
+impl MembershipPlan {
+    fn staying(self) -> MemberSet {
         self.listed - self.leaving
     }
 }
 
-impl<M: Machine> Node<M> {
+impl<M: StateMachine> RaftNode<M> {
     /// While this member leads, takes the membership toward the plan, one entry at a time.
     pub async fn manage_voters(&self) {
         let mut leading_since = Instant::now();
         loop {
             sleep(CHECK_EVERY).await;
             let (state, current) = self.metrics(|metrics| (metrics.state, metrics.membership_config.clone()));
-            if state != ServerState::Leader || !self.gate.borrow().is_open() {
+            if state != ServerState::Leader || !self.recovery.borrow().is_active() {
                 leading_since = Instant::now();
                 continue;
             }
-            if !self.possible_voters().contains(self.seat) {
+            if !self.possible_voters().contains(self.member_id) {
                 tracing::info!("this member no longer votes, and so stops leading");
                 self.resign().await;
                 continue;
@@ -76,7 +76,7 @@ impl<M: Machine> Node<M> {
     }
 
     /// The members whose votes count, or would again if the last change were never committed.
-    pub fn possible_voters(&self) -> Seats {
+    pub fn possible_voters(&self) -> MemberSet {
         self.metrics(|metrics| {
             Voters::of(metrics.membership_config.membership()).any()
                 | Voters::of(metrics.committed_membership_config.membership()).any()
@@ -84,8 +84,12 @@ impl<M: Machine> Node<M> {
     }
 
     /// The voters of the next membership entry, and all its members, if one is due.
-    async fn next_membership(&self, current: &Membership, leading_since: Instant) -> Option<(Voters, Seats)> {
-        let (voters, nodes) = (Voters::of(current), current.nodes().map(|(&id, _)| id as Seat).collect());
+    async fn next_membership(
+        &self,
+        current: &Membership,
+        leading_since: Instant,
+    ) -> Option<(Voters, MemberSet)> {
+        let (voters, nodes) = (Voters::of(current), current.nodes().map(|(&id, _)| id as MemberId).collect());
         if voters.is_joint() {
             return Some((Voters::steady(voters.new), nodes));
         }
@@ -97,30 +101,31 @@ impl<M: Machine> Node<M> {
         Some((Voters { old: voters.new, new }, nodes))
     }
 
-    async fn next_voters(&self, voters: Seats, leading_since: Instant) -> Option<Seats> {
+    async fn next_voters(&self, voters: MemberSet, leading_since: Instant) -> Option<MemberSet> {
         let heard = self.metrics(|metrics| metrics.heartbeat.clone()).unwrap_or_default();
-        let silence = |seat: Seat| Some(heard.get(&(seat as u64))?.as_ref()?.into_inner().elapsed());
+        let silence =
+            |member_id: MemberId| Some(heard.get(&(member_id as u64))?.as_ref()?.into_inner().elapsed());
         let staying = self.plan.staying();
-        let silent: Seats = (staying - Seats::only(self.seat))
+        let silent: MemberSet = (staying - MemberSet::only(self.member_id))
             .iter()
-            .filter(|&seat| silence(seat).is_none_or(|silence| silence > SILENCE_MAX))
+            .filter(|&member_id| silence(member_id).is_none_or(|silence| silence > LEADER_SILENCE_MAX))
             .collect();
         let learners = staying - voters;
         if !learners.is_empty() {
-            let have_caught_up = (learners & silent).is_empty() && self.all(learners, |it| it.open).await;
+            let have_caught_up = (learners & silent).is_empty() && self.all(learners, |it| it.active).await;
             return have_caught_up.then_some(voters | learners);
         }
         if let Some(leaver) = (voters & self.plan.leaving).iter().next() {
-            return silent.is_empty().then_some(voters - Seats::only(leaver));
+            return silent.is_empty().then_some(voters - MemberSet::only(leaver));
         }
         // When several are silent, the network may be split, and the next majority may need any of them.
-        let seat = silent.iter().next().filter(|_| silent.len() == 1)?;
-        let is_gone = silence(seat).unwrap_or_else(|| leading_since.elapsed()) > DEMOTE_AFTER;
+        let member_id = silent.iter().next().filter(|_| silent.len() == 1)?;
+        let is_gone = silence(member_id).unwrap_or_else(|| leading_since.elapsed()) > DEMOTE_AFTER;
         (is_gone && voters.len() >= 5 && voters.len() % 2 == 1).then_some(voters - silent)
     }
 
     /// Whether each of these members answers, with a report of which `holds` is true.
-    async fn all(&self, members: Seats, holds: impl Fn(&Report) -> bool) -> bool {
+    async fn all(&self, members: MemberSet, holds: impl Fn(&MemberReport) -> bool) -> bool {
         let reports = self.ask_each(members, Request::Report).await;
         reports.len() == members.len() && reports.iter().all(holds)
     }
@@ -129,14 +134,15 @@ impl<M: Machine> Node<M> {
 impl Voters {
     pub(crate) fn of(membership: &Membership) -> Self {
         let configs = membership.get_joint_config();
-        let seats =
-            |config: Option<&BTreeSet<u64>>| config.into_iter().flatten().map(|&id| id as Seat).collect();
-        Self { old: seats(configs.first()), new: seats(configs.last()) }
+        let members =
+            |config: Option<&BTreeSet<u64>>| config.into_iter().flatten().map(|&id| id as MemberId).collect();
+        Self { old: members(configs.first()), new: members(configs.last()) }
     }
 
     /// Those of `nodes` that do not vote are learners.
-    pub(crate) fn membership(self, nodes: Seats) -> Membership {
-        let ids = |seats: Seats| seats.iter().map(|seat| seat as u64).collect::<BTreeSet<_>>();
+    pub(crate) fn membership(self, nodes: MemberSet) -> Membership {
+        let ids =
+            |members: MemberSet| members.iter().map(|member_id| member_id as u64).collect::<BTreeSet<_>>();
         let mut configs = vec![ids(self.old), ids(self.new)];
         configs.dedup();
         Membership::new_with_defaults(configs, ids(nodes))

@@ -8,8 +8,8 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    gate::{Position, Report, Ticket},
-    types::{Batch, LogId, Types, Vote},
+    recovery::{LogPosition, MemberReport, RecoveryToken},
+    types::{EncodedBatch, LogId, Types, Vote},
 };
 
 /// The most that one call may propose. A job of 400,000 tasks is described in a few megabytes.
@@ -26,22 +26,22 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     Vote {
         request: VoteRequest<Types>,
-        summons: Option<Ticket>,
+        recovery_vote: Option<RecoveryToken>,
     },
-    Snapshot(Chunk),
-    Propose(Batch),
+    Snapshot(SnapshotChunk),
+    Propose(EncodedBatch),
     /// Where must a read wait, to be linearizable?
     ReadIndex,
     /// Commit a barrier for me.
     Admit,
     Report,
     /// Report again, to confirm a roll.
-    Pledge,
+    Promise,
 }
 
 /// A stretch of a snapshot's file. They are sent in order, and an empty one ends the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
+pub struct SnapshotChunk {
     pub vote: Vote,
     pub transfer: u64,
     pub offset: u64,
@@ -58,9 +58,9 @@ pub enum Reply {
     Voted(VoteResponse<Types>),
     ChunkSaved,
     Installed(SnapshotResponse<Types>),
-    Outcomes(Batch),
-    Position(Position),
-    Report(Report),
+    Outcomes(EncodedBatch),
+    Position(LogPosition),
+    Report(MemberReport),
 }
 
 /// openraft's [`AppendResult`], which has no encoding of its own.

@@ -1,4 +1,4 @@
-//! Model-checks the real [`Gate`] around a sketch of Raft, with five members or three.
+//! Model-checks the real [`RecoveryState`] around a sketch of Raft, with five members or three.
 //!
 //! A vote or an acknowledgement is one step, and stays with whoever received it even when the giver's disk forgets
 //! it. An admission may arrive however late. The two passes of a roll are taken as the one instant that they
@@ -11,7 +11,10 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher},
 };
 
-use assay_raft::gate::{Ballot, Gate, Position, Report, Roll, Seat, Seats, Ticket, Trust, Voters, majority};
+use assay_raft::recovery::{
+    DiskTrust, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryState, RecoveryToken,
+    VoteHandling, Voters, majority,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use stateright::{Checker, Model, Property};
 
@@ -79,9 +82,9 @@ impl Log {
         self.len >= other.len && self.prefix(other.len) == *other
     }
 
-    fn last(&self) -> Option<Position> {
+    fn last(&self) -> Option<LogPosition> {
         let index = self.len.checked_sub(1)?;
-        Some(Position { term: self.last_entry().term.into(), index: index.into() })
+        Some(LogPosition { term: self.last_entry().term.into(), index: index.into() })
     }
 }
 
@@ -105,15 +108,15 @@ struct Member {
     name: Name,
     disk: Disk,
     backup: Disk,
-    gate: Gate,
+    recovery: RecoveryState,
     role: Role,
     nonce: u8,
     /// Its disk has lost something, and it has not been open since.
     forgetful: bool,
     /// The leader's log up to the barrier that this member asked for.
-    admission: Option<(Ticket, Log)>,
+    admission: Option<(RecoveryToken, Log)>,
     /// The term of a summons on its way here. It may arrive after its election is over.
-    summons: Option<(Ticket, u8)>,
+    recovery_vote: Option<(RecoveryToken, u8)>,
     /// What each campaign's owner remembers of this member: 1 for a vote, and once it has won, the length
     /// acknowledged. Kept here so that members can be sorted, but no crash of this member erases it.
     promised: [u8; CAMPAIGNS_MAX],
@@ -129,7 +132,7 @@ struct Budget {
     rollbacks: u8,
     admissions: u8,
     elections: u8,
-    rolls: u8,
+    recoveries: u8,
     voter_changes: u8,
     /// Beyond the one that every member has from the start.
     backups: u8,
@@ -154,49 +157,50 @@ enum Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Write(Seat),
+    Write(MemberId),
     Replicate {
-        leader: Seat,
-        to: Seat,
+        leader: MemberId,
+        to: MemberId,
     },
-    Stand(Seat),
-    Canvass {
-        candidate: Seat,
-        voter: Seat,
+    Stand(MemberId),
+    RequestVote {
+        candidate: MemberId,
+        voter: MemberId,
     },
-    Crash(Seat, Loss),
+    Crash(MemberId, Loss),
     AskAdmission {
-        leader: Seat,
-        by: Seat,
+        leader: MemberId,
+        by: MemberId,
     },
-    HearAdmission(Seat),
-    HearLateSummons(Seat),
-    CallRoll {
+    HearAdmission(MemberId),
+    HearLateRecoveryVote(MemberId),
+    Recover {
         absent: u8,
     },
     /// Begins to change whether `of` votes, or with `None`, ends the change.
     ChangeVoters {
-        leader: Seat,
-        of: Option<Seat>,
+        leader: MemberId,
+        of: Option<MemberId>,
     },
-    BackUp(Seat),
+    BackUp(MemberId),
 }
 
-/// Where a story starts. Seat 0 leads term 1, and every disk has just been backed up.
+/// Where a story starts. Member 0 leads term 1, and every disk has just been backed up.
 #[derive(Clone, Copy, Debug)]
 enum Start {
     AllVote,
-    /// The last seat has been demoted, and has not heard of it.
+    /// The last member id has been demoted, and has not heard of it.
     OneDemoted,
-    /// Only this many seats vote. The rest have just caught up as learners, and their backups are empty.
+    /// Only this many member ids vote. The rest have just caught up as learners, and their backups are empty.
     Founders(usize),
 }
 
-fn open_gate() -> Gate {
-    let (mut gate, start) = (Gate::boot(0, Trust::Unproven), Position { term: 0, index: 0 });
-    gate.admit(gate.ticket().unwrap(), start);
-    gate.on_applied(start);
-    gate
+fn active_state() -> RecoveryState {
+    let (mut recovery, start) =
+        (RecoveryState::boot(0, DiskTrust::Unproven), LogPosition { term: 0, index: 0 });
+    recovery.admit(recovery.token().unwrap(), start);
+    recovery.on_applied(start);
+    recovery
 }
 
 fn spend(left: &mut u8) -> Option<()> {
@@ -208,29 +212,29 @@ fn require(holds: bool) -> Option<()> {
 }
 
 impl<const MEMBERS: usize> State<MEMBERS> {
-    fn write(&mut self, seat: Seat) -> Option<()> {
-        self.write_with(seat, self.members[seat].disk.log.last_entry().left_out)
+    fn write(&mut self, id: MemberId) -> Option<()> {
+        self.write_with(id, self.members[id].disk.log.last_entry().left_out)
     }
 
-    fn write_with(&mut self, seat: Seat, left_out: [u8; 2]) -> Option<()> {
-        let leader = &mut self.members[seat];
+    fn write_with(&mut self, id: MemberId, left_out: [u8; 2]) -> Option<()> {
+        let leader = &mut self.members[id];
         let Role::Leader(campaign) = leader.role else { return None };
         leader.disk.log.push(Entry { term: leader.disk.term, campaign, left_out });
         leader.promised[usize::from(campaign)] = leader.disk.log.len;
-        if self.voters(seat).any() == Seats::only(seat) {
-            let Disk { term, log, .. } = self.members[seat].disk;
+        if self.voters(id).any() == MemberSet::only(id) {
+            let Disk { term, log, .. } = self.members[id].disk;
             self.commit(log, term);
-            self.members[seat].apply(log);
+            self.members[id].apply(log);
         }
         Some(())
     }
 
-    fn replicate(&mut self, from: Seat, to: Seat) -> Option<()> {
+    fn replicate(&mut self, from: MemberId, to: MemberId) -> Option<()> {
         let Member { role: Role::Leader(campaign), disk: Disk { term, log, .. }, .. } = self.members[from]
         else {
             return None;
         };
-        require([from, to].iter().all(|&seat| self.members[seat].gate.replicates(term.into())))?;
+        require([from, to].iter().all(|&id| self.members[id].recovery.may_replicate(term.into())))?;
         require(self.members[to].disk.term <= term)?;
         self.step_down(to);
         let follower = &mut self.members[to];
@@ -242,53 +246,53 @@ impl<const MEMBERS: usize> State<MEMBERS> {
 
         if let Some(held) = self.known_committed(from) {
             self.commit(held, term);
-            [from, to].into_iter().for_each(|seat| self.members[seat].apply(held));
+            [from, to].into_iter().for_each(|id| self.members[id].apply(held));
         }
         Some(())
     }
 
-    fn voters(&self, seat: Seat) -> Voters {
-        self.voters_in(self.members[seat].disk.log)
+    fn voters(&self, id: MemberId) -> Voters {
+        self.voters_in(self.members[id].disk.log)
     }
 
     fn voters_in(&self, log: Log) -> Voters {
         let votes =
-            |left_out: u8| move |&seat: &Seat| log.len > 0 && left_out >> self.members[seat].name & 1 == 0;
+            |left_out: u8| move |&id: &MemberId| log.len > 0 && left_out >> self.members[id].name & 1 == 0;
         let [old, new] =
             log.last_entry().left_out.map(|left_out| (0..MEMBERS).filter(votes(left_out)).collect());
         Voters { old, new }
     }
 
-    /// The most that a quorum has promised to the campaign of `seat`, by the voters in its own log.
-    fn promised_by_quorum(&self, seat: Seat, campaign: Campaign) -> u8 {
-        let by_majority = |set: Seats| {
+    /// The most that a quorum has promised to the campaign of `id`, by the voters in its own log.
+    fn promised_by_quorum(&self, id: MemberId, campaign: Campaign) -> u8 {
+        let by_majority = |set: MemberSet| {
             let mut promised = [0; MEMBERS];
-            set.iter().for_each(|seat| promised[seat] = self.members[seat].promised[usize::from(campaign)]);
+            set.iter().for_each(|id| promised[id] = self.members[id].promised[usize::from(campaign)]);
             promised.sort_unstable();
             promised[MEMBERS - majority(set.len())]
         };
-        let Voters { old, new } = self.voters(seat);
+        let Voters { old, new } = self.voters(id);
         by_majority(old).min(by_majority(new))
     }
 
     /// What a leader knows to be committed, once that includes an entry of its own.
-    fn known_committed(&self, seat: Seat) -> Option<Log> {
-        let Member { role: Role::Leader(campaign), disk, .. } = self.members[seat] else { return None };
-        let held = disk.log.prefix(self.promised_by_quorum(seat, campaign));
+    fn known_committed(&self, id: MemberId) -> Option<Log> {
+        let Member { role: Role::Leader(campaign), disk, .. } = self.members[id] else { return None };
+        let held = disk.log.prefix(self.promised_by_quorum(id, campaign));
         (held.last_entry().term == disk.term).then_some(held)
     }
 
     /// As in Raft, the last change must be committed first, and so must an entry of the leader's own term.
-    fn change_voters(&mut self, leader: Seat, of: Option<Seat>) -> Option<()> {
+    fn change_voters(&mut self, leader: MemberId, of: Option<MemberId>) -> Option<()> {
         let voters_in = |log: Log| log.last_entry().left_out;
         let (held, log) = (self.known_committed(leader)?, self.members[leader].disk.log);
         require((held.len..=log.len).all(|len| voters_in(log.prefix(len)) == voters_in(log)))?;
-        require(self.members[leader].gate.is_open())?;
+        require(self.members[leader].recovery.is_active())?;
         let [old, new] = voters_in(log);
         require((old == new) == of.is_some())?;
         let unused_name = self.members.iter().map(|member| member.name).max()?.max(NEW_MEMBERS) + 1;
-        let changed = of.map_or(0, |seat| {
-            let name = &mut self.members[seat].name;
+        let changed = of.map_or(0, |id| {
+            let name = &mut self.members[id].name;
             *name = if *name == 0 { unused_name } else { *name };
             1 << *name
         });
@@ -303,25 +307,27 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         }
     }
 
-    fn stand(&mut self, seat: Seat, term: u8) -> Option<()> {
-        require(self.members[seat].gate.campaigns(term.into()) && self.voters(seat).any().contains(seat))?;
-        self.step_down(seat);
-        let candidate = &mut self.members[seat];
+    fn stand(&mut self, id: MemberId, term: u8) -> Option<()> {
+        require(self.members[id].recovery.may_campaign(term.into()) && self.voters(id).any().contains(id))?;
+        self.step_down(id);
+        let candidate = &mut self.members[id];
         (candidate.role, candidate.disk.term) = (Role::Candidate(self.campaigns), term);
         candidate.promised[usize::from(self.campaigns)] = 1;
         self.campaigns += 1;
-        self.count_votes(seat, self.campaigns - 1)
+        self.count_votes(id, self.campaigns - 1)
     }
 
-    fn canvass(&mut self, seat: Seat, voter: Seat) -> Option<()> {
-        let Member { role: Role::Candidate(campaign), disk: Disk { term, log, .. }, ref gate, .. } =
-            self.members[seat]
+    fn request_vote(&mut self, id: MemberId, voter: MemberId) -> Option<()> {
+        let Member { role: Role::Candidate(campaign), disk: Disk { term, log, .. }, ref recovery, .. } =
+            self.members[id]
         else {
             return None;
         };
-        require(gate.campaigns(term.into()))?;
-        let summons = gate.summons_for(voter);
-        require(self.members[voter].gate.on_ballot(term.into(), summons) != Ballot::Ignore)?;
+        require(recovery.may_campaign(term.into()))?;
+        let recovery_vote = recovery.token_for(voter);
+        require(
+            self.members[voter].recovery.on_vote_request(term.into(), recovery_vote) != VoteHandling::Ignore,
+        )?;
         let theirs = self.members[voter].disk;
         if theirs.term >= term || theirs.log.last() > log.last() {
             return Some(());
@@ -329,29 +335,29 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         self.step_down(voter);
         self.members[voter].disk.term = term;
         self.members[voter].promised[usize::from(campaign)] = 1;
-        self.count_votes(seat, campaign)
+        self.count_votes(id, campaign)
     }
 
-    fn count_votes(&mut self, seat: Seat, campaign: Campaign) -> Option<()> {
-        if self.promised_by_quorum(seat, campaign) > 0 {
-            self.step_down(seat);
-            self.members[seat].role = Role::Leader(campaign);
-            self.write(seat)?;
+    fn count_votes(&mut self, id: MemberId, campaign: Campaign) -> Option<()> {
+        if self.promised_by_quorum(id, campaign) > 0 {
+            self.step_down(id);
+            self.members[id].role = Role::Leader(campaign);
+            self.write(id)?;
         }
         Some(())
     }
 
     /// What was promised to a campaign ends with it.
-    fn step_down(&mut self, seat: Seat) {
-        let role = std::mem::replace(&mut self.members[seat].role, Role::Follower);
+    fn step_down(&mut self, id: MemberId) {
+        let role = std::mem::replace(&mut self.members[id].role, Role::Follower);
         if let Role::Candidate(campaign) | Role::Leader(campaign) = role {
             self.members.iter_mut().for_each(|member| member.promised[usize::from(campaign)] = 0);
         }
     }
 
-    fn crash(&mut self, seat: Seat, loss: Loss, gated: bool) -> Option<()> {
-        self.step_down(seat);
-        let member = &mut self.members[seat];
+    fn crash(&mut self, id: MemberId, loss: Loss, has_recovery: bool) -> Option<()> {
+        self.step_down(id);
+        let member = &mut self.members[id];
         match loss {
             Loss::Nothing => {}
             Loss::Everything => member.disk = Disk::default(),
@@ -359,79 +365,79 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         }
         member.forgetful |= loss != Loss::Nothing;
         member.nonce += 1;
-        (member.admission, member.summons) = (None, None);
-        let trust = if member.disk.whole { Trust::Unproven } else { Trust::Wiped };
-        member.gate = if gated { Gate::boot(member.nonce.into(), trust) } else { open_gate() };
-        let forgetful: Seats = (0..MEMBERS).filter(|&seat| self.members[seat].forgetful).collect();
+        (member.admission, member.recovery_vote) = (None, None);
+        let trust = if member.disk.whole { DiskTrust::Unproven } else { DiskTrust::Wiped };
+        member.recovery =
+            if has_recovery { RecoveryState::boot(member.nonce.into(), trust) } else { active_state() };
+        let forgetful: MemberSet = (0..MEMBERS).filter(|&id| self.members[id].forgetful).collect();
         let Voters { old, new } = self.voters_in(self.committed);
-        let is_minority = |set: Seats| (set & forgetful).len() < majority(set.len());
+        let is_minority = |set: MemberSet| (set & forgetful).len() < majority(set.len());
         require([old, new, (0..MEMBERS).collect()].into_iter().all(is_minority))
     }
 
-    fn ask_admission(&mut self, leader: Seat, by: Seat) -> Option<()> {
-        let ticket = self.members[by].gate.ticket()?;
-        require(self.members[leader].gate.is_open())?;
+    fn ask_admission(&mut self, leader: MemberId, by: MemberId) -> Option<()> {
+        let token = self.members[by].recovery.token()?;
+        require(self.members[leader].recovery.is_active())?;
         self.write(leader)?;
-        self.members[by].admission = Some((ticket, self.members[leader].disk.log));
+        self.members[by].admission = Some((token, self.members[leader].disk.log));
         Some(())
     }
 
-    fn hear_admission(&mut self, seat: Seat) -> Option<()> {
-        let (ticket, log) = self.members[seat].admission.take()?;
+    fn hear_admission(&mut self, id: MemberId) -> Option<()> {
+        let (token, log) = self.members[id].admission.take()?;
         require(self.committed.extends(&log))?;
-        let member = &mut self.members[seat];
-        member.gate.admit(ticket, log.last()?);
+        let member = &mut self.members[id];
+        member.recovery.admit(token, log.last()?);
         // As from an old snapshot: whatever it has applied already must not open the gate.
         member.apply(member.disk.log.prefix(member.disk.log.len.min(1)));
         Some(())
     }
 
-    fn hear_late_summons(&mut self, seat: Seat) -> Option<()> {
-        let (ticket, term) = self.members[seat].summons?;
+    fn hear_late_recovery_vote(&mut self, id: MemberId) -> Option<()> {
+        let (token, term) = self.members[id].recovery_vote?;
         require(!self.members.iter().any(|member| {
             matches!(member.role, Role::Candidate(_))
                 && member.disk.term == term
-                && member.gate.summons_for(seat) == Some(ticket)
+                && member.recovery.token_for(id) == Some(token)
         }))?;
-        let member = &mut self.members[seat];
-        require(member.gate.on_ballot(term.into(), Some(ticket)) == Ballot::Summons)?;
+        let member = &mut self.members[id];
+        require(member.recovery.on_vote_request(term.into(), Some(token)) == VoteHandling::Recovery)?;
         member.disk.term = member.disk.term.max(term);
         Some(())
     }
 
-    fn call_roll(&mut self, absent: u8) -> Option<()> {
-        let is_absent = |seat: &Seat| absent >> seat & 1 == 1;
-        let present: Vec<_> = (0..MEMBERS).filter(|seat| !is_absent(seat)).collect();
-        for &seat in &present {
-            self.step_down(seat);
-            self.members[seat].close();
+    fn recover(&mut self, absent: u8) -> Option<()> {
+        let is_absent = |id: &MemberId| absent >> id & 1 == 1;
+        let present: Vec<_> = (0..MEMBERS).filter(|id| !is_absent(id)).collect();
+        for &id in &present {
+            self.step_down(id);
+            self.members[id].fence();
         }
-        let called = Roll::call(&self.reports(&present))?;
-        present.iter().for_each(|&seat| self.members[seat].gate.pledge());
-        let roll = called.confirm(&self.reports(&present))?;
-        let (convener, term) = (roll.convener, roll.term as u8);
-        for &(seat, ticket) in &roll.present {
-            self.members[seat].summons = Some((ticket, term));
+        let called = RecoveryQuorum::find(&self.reports(&present))?;
+        present.iter().for_each(|&id| self.members[id].recovery.promise());
+        let quorum = called.confirm(&self.reports(&present))?;
+        let (candidate, term) = (quorum.candidate, quorum.term as u8);
+        for &(id, token) in &quorum.present {
+            self.members[id].recovery_vote = Some((token, term));
         }
-        require(self.members[convener].gate.convene(roll))?;
-        self.stand(convener, term)
+        require(self.members[candidate].recovery.campaign(quorum))?;
+        self.stand(candidate, term)
     }
 
-    fn reports(&self, seats: &[Seat]) -> Vec<Report> {
-        let report = |&seat: &Seat| {
-            let Member { gate, disk, .. } = &self.members[seat];
-            gate.report(seat, (0..MEMBERS).collect(), disk.term.into(), disk.log.last(), self.voters(seat))
+    fn reports(&self, members: &[MemberId]) -> Vec<MemberReport> {
+        let report = |&id: &MemberId| {
+            let Member { recovery, disk, .. } = &self.members[id];
+            recovery.report(id, (0..MEMBERS).collect(), disk.term.into(), disk.log.last(), self.voters(id))
         };
-        seats.iter().map(report).collect()
+        members.iter().map(report).collect()
     }
 
-    /// Merges states that differ only in spent summonses or in the order of seats, unless a roll names them.
+    /// Merges states that differ only in spent summonses or in the order of member ids, unless a roll names them.
     fn normalize(&mut self) {
         for member in &mut self.members {
-            member.summons.take_if(|(ticket, _)| member.gate.ticket() != Some(*ticket));
+            member.recovery_vote.take_if(|(token, _)| member.recovery.token() != Some(*token));
         }
-        if self.members.iter().all(|member| (0..MEMBERS).all(|seat| member.gate.summons_for(seat).is_none()))
-        {
+        if self.members.iter().all(|member| (0..MEMBERS).all(|id| member.recovery.token_for(id).is_none())) {
             self.members
                 .sort_by_cached_key(|member| BuildHasherDefault::<DefaultHasher>::new().hash_one(member));
         }
@@ -439,7 +445,7 @@ impl<const MEMBERS: usize> State<MEMBERS> {
 
     fn has_recovered(&self) -> bool {
         self.left.crashes + self.left.rollbacks == 0
-            && self.members.iter().all(|member| member.gate.is_open())
+            && self.members.iter().all(|member| member.recovery.is_active())
     }
 
     fn is_safe(&self) -> bool {
@@ -451,21 +457,21 @@ impl<const MEMBERS: usize> State<MEMBERS> {
 
 impl Member {
     fn apply(&mut self, log: Log) {
-        if log.last().is_some_and(|last| self.gate.on_applied(last)) {
+        if log.last().is_some_and(|last| self.recovery.on_applied(last)) {
             (self.forgetful, self.disk.whole) = (false, true);
         }
     }
 
-    fn close(&mut self) {
-        if self.gate.ticket().is_none() {
+    fn fence(&mut self) {
+        if self.recovery.token().is_none() {
             self.nonce += 1;
-            self.gate.close(self.nonce.into());
+            self.recovery.fence(self.nonce.into());
         }
     }
 }
 
 struct Rejoin<const MEMBERS: usize> {
-    gated: bool,
+    has_recovery: bool,
     start: Start,
     budget: Budget,
 }
@@ -483,12 +489,12 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
             name: 0,
             disk,
             backup: disk,
-            gate: open_gate(),
+            recovery: active_state(),
             role: Role::Follower,
             nonce: 0,
             forgetful: false,
             admission: None,
-            summons: None,
+            recovery_vote: None,
             promised: std::array::from_fn(|campaign| u8::from(campaign == 0)),
         });
         members[0].role = Role::Leader(0);
@@ -516,36 +522,36 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
     }
 
     fn actions(&self, state: &Self::State, steps: &mut Vec<Step>) {
-        for (seat, member) in state.members.iter().enumerate() {
-            let others = (0..MEMBERS).filter(|&other| other != seat);
+        for (id, member) in state.members.iter().enumerate() {
+            let others = (0..MEMBERS).filter(|&other| other != id);
             match member.role {
                 Role::Follower => {}
                 Role::Candidate(_) => {
-                    steps.extend(others.map(|voter| Step::Canvass { candidate: seat, voter }))
+                    steps.extend(others.map(|voter| Step::RequestVote { candidate: id, voter }))
                 }
                 Role::Leader(_) => {
-                    steps.push(Step::Write(seat));
-                    steps.extend(others.clone().map(|to| Step::Replicate { leader: seat, to }));
+                    steps.push(Step::Write(id));
+                    steps.extend(others.clone().map(|to| Step::Replicate { leader: id, to }));
                     let changes = others.clone().map(Some).chain([None]);
-                    steps.extend(changes.map(|of| Step::ChangeVoters { leader: seat, of }));
-                    steps.extend(others.map(|by| Step::AskAdmission { leader: seat, by }));
+                    steps.extend(changes.map(|of| Step::ChangeVoters { leader: id, of }));
+                    steps.extend(others.map(|by| Step::AskAdmission { leader: id, by }));
                 }
             }
             steps.extend([
-                Step::Stand(seat),
-                Step::BackUp(seat),
-                Step::HearAdmission(seat),
-                Step::HearLateSummons(seat),
+                Step::Stand(id),
+                Step::BackUp(id),
+                Step::HearAdmission(id),
+                Step::HearLateRecoveryVote(id),
             ]);
             steps.extend(
-                [Loss::Nothing, Loss::Everything, Loss::SinceBackup].map(|loss| Step::Crash(seat, loss)),
+                [Loss::Nothing, Loss::Everything, Loss::SinceBackup].map(|loss| Step::Crash(id, loss)),
             );
         }
         // No fewer could elect a leader, even by the oldest log.
         let present_min = if let Start::Founders(founders) = self.start { majority(founders) } else { 2 };
         let absences =
             (0..1 << MEMBERS).filter(|absent: &u8| MEMBERS - absent.count_ones() as usize >= present_min);
-        steps.extend(absences.map(|absent| Step::CallRoll { absent }));
+        steps.extend(absences.map(|absent| Step::Recover { absent }));
     }
 
     fn next_state(&self, before: &Self::State, step: Step) -> Option<Self::State> {
@@ -554,33 +560,33 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
             Step::Write(_) => spend(&mut left.writes)?,
             Step::Stand(_) => spend(&mut left.elections)?,
             Step::Crash(_, Loss::SinceBackup) if left.rollbacks > 0 => {
-                left = Budget { rollbacks: left.rollbacks - 1, rolls: left.rolls, ..NOTHING };
+                left = Budget { rollbacks: left.rollbacks - 1, recoveries: left.recoveries, ..NOTHING };
             }
-            Step::CallRoll { .. } if left.rollbacks > 0 => return None,
+            Step::Recover { .. } if left.rollbacks > 0 => return None,
             Step::Crash(..) => spend(&mut left.crashes)?,
             Step::AskAdmission { .. } => spend(&mut left.admissions)?,
-            Step::CallRoll { .. } => spend(&mut left.rolls)?,
+            Step::Recover { .. } => spend(&mut left.recoveries)?,
             Step::ChangeVoters { .. } => spend(&mut left.voter_changes)?,
             Step::BackUp(_) => spend(&mut left.backups)?,
             Step::Replicate { .. }
-            | Step::Canvass { .. }
+            | Step::RequestVote { .. }
             | Step::HearAdmission(_)
-            | Step::HearLateSummons(_) => {}
+            | Step::HearLateRecoveryVote(_) => {}
         }
         let mut state = State { left, ..before.clone() };
         match step {
-            Step::Write(seat) => require(state.members[seat].gate.is_open()).and_then(|()| state.write(seat)),
+            Step::Write(id) => require(state.members[id].recovery.is_active()).and_then(|()| state.write(id)),
             Step::Replicate { leader, to } => state.replicate(leader, to),
-            Step::Stand(seat) => state.stand(seat, state.members[seat].disk.term + 1),
-            Step::Canvass { candidate, voter } => state.canvass(candidate, voter),
-            Step::Crash(seat, loss) => state.crash(seat, loss, self.gated),
+            Step::Stand(id) => state.stand(id, state.members[id].disk.term + 1),
+            Step::RequestVote { candidate, voter } => state.request_vote(candidate, voter),
+            Step::Crash(id, loss) => state.crash(id, loss, self.has_recovery),
             Step::AskAdmission { leader, by } => state.ask_admission(leader, by),
-            Step::HearAdmission(seat) => state.hear_admission(seat),
-            Step::HearLateSummons(seat) => state.hear_late_summons(seat),
-            Step::CallRoll { absent } => state.call_roll(absent),
+            Step::HearAdmission(id) => state.hear_admission(id),
+            Step::HearLateRecoveryVote(id) => state.hear_late_recovery_vote(id),
+            Step::Recover { absent } => state.recover(absent),
             Step::ChangeVoters { leader, of } => state.change_voters(leader, of),
-            Step::BackUp(seat) => {
-                state.members[seat].backup = state.members[seat].disk;
+            Step::BackUp(id) => {
+                state.members[id].backup = state.members[id].disk;
                 Some(())
             }
         }?;
@@ -606,7 +612,7 @@ const NOTHING: Budget = Budget {
     rollbacks: 0,
     admissions: 0,
     elections: 0,
-    rolls: 0,
+    recoveries: 0,
     voter_changes: 0,
     backups: 0,
 };
@@ -617,15 +623,16 @@ fn exhaust(budget: Budget) {
 }
 
 fn exhaust_from<const MEMBERS: usize>(start: Start, budget: Budget) {
-    let checker = Rejoin::<MEMBERS> { gated: true, start, budget }.checker().threads(2).spawn_dfs().join();
+    let checker =
+        Rejoin::<MEMBERS> { has_recovery: true, start, budget }.checker().threads(2).spawn_dfs().join();
     println!("{start:?}, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
-fn without_the_gate_one_lost_disk_loses_a_write() {
+fn without_recovery_one_lost_disk_loses_a_write() {
     let budget = Budget { writes: 1, crashes: 1, elections: 1, ..NOTHING };
-    Rejoin::<5> { gated: false, start: Start::AllVote, budget }
+    Rejoin::<5> { has_recovery: false, start: Start::AllVote, budget }
         .checker()
         .spawn_bfs()
         .join()
@@ -638,53 +645,53 @@ fn admissions_survive_crashes_during_a_rejoin() {
 }
 
 #[test]
-fn a_roll_survives_crashes_and_a_late_admission() {
-    exhaust(Budget { writes: 1, crashes: 2, admissions: 1, rolls: 1, ..NOTHING });
+fn a_recovery_quorum_survives_crashes_and_a_late_admission() {
+    exhaust(Budget { writes: 1, crashes: 2, admissions: 1, recoveries: 1, ..NOTHING });
 }
 
 /// A write on three disks, two of them rolled back, and a roll without the third.
 #[test]
-fn a_roll_survives_two_old_disks_whoever_is_absent() {
-    exhaust(Budget { writes: 1, crashes: 2, rolls: 1, ..NOTHING });
+fn a_recovery_quorum_survives_two_old_disks_whoever_is_absent() {
+    exhaust(Budget { writes: 1, crashes: 2, recoveries: 1, ..NOTHING });
 }
 
 #[test]
-fn a_roll_survives_a_candidate_that_it_missed() {
-    exhaust(Budget { writes: 1, crashes: 1, elections: 1, rolls: 1, ..NOTHING });
+fn a_recovery_quorum_survives_a_candidate_that_it_missed() {
+    exhaust(Budget { writes: 1, crashes: 1, elections: 1, recoveries: 1, ..NOTHING });
 }
 
 #[test]
-fn a_roll_survives_an_earlier_roll() {
-    exhaust(Budget { crashes: 1, rolls: 2, ..NOTHING });
+fn a_recovery_quorum_survives_an_earlier_quorum() {
+    exhaust(Budget { crashes: 1, recoveries: 2, ..NOTHING });
 }
 
 #[test]
-fn a_roll_is_not_misled_by_a_demotion_that_never_finished() {
-    exhaust(Budget { rollbacks: 2, elections: 1, rolls: 1, voter_changes: 1, ..NOTHING });
+fn a_recovery_quorum_is_not_misled_by_a_demotion_that_never_finished() {
+    exhaust(Budget { rollbacks: 2, elections: 1, recoveries: 1, voter_changes: 1, ..NOTHING });
 }
 
 #[test]
-fn a_roll_without_a_demoted_member_misses_nothing() {
-    exhaust(Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING });
+fn a_recovery_quorum_without_a_demoted_member_misses_nothing() {
+    exhaust(Budget { writes: 1, rollbacks: 2, recoveries: 1, voter_changes: 2, ..NOTHING });
 }
 
 #[test]
-fn a_roll_is_not_misled_by_backups_from_before_a_promotion() {
+fn a_recovery_quorum_is_not_misled_by_backups_from_before_a_promotion() {
     exhaust_from::<5>(
         Start::OneDemoted,
-        Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING },
+        Budget { writes: 1, rollbacks: 2, recoveries: 1, voter_changes: 2, ..NOTHING },
     );
 }
 
 #[test]
-fn a_backup_from_when_there_was_one_member_misleads_no_roll() {
-    let budget = Budget { writes: 1, crashes: 2, admissions: 1, rolls: 1, voter_changes: 2, ..NOTHING };
+fn a_backup_from_when_there_was_one_member_misleads_no_quorum() {
+    let budget = Budget { writes: 1, crashes: 2, admissions: 1, recoveries: 1, voter_changes: 2, ..NOTHING };
     exhaust_from::<3>(Start::Founders(1), budget);
 }
 
 #[test]
-fn backups_from_when_there_were_three_members_mislead_no_roll() {
-    let budget = Budget { writes: 1, rollbacks: 2, rolls: 1, voter_changes: 2, ..NOTHING };
+fn backups_from_when_there_were_three_members_mislead_no_quorum() {
+    let budget = Budget { writes: 1, rollbacks: 2, recoveries: 1, voter_changes: 2, ..NOTHING };
     exhaust_from::<5>(Start::Founders(3), budget);
 }
 
@@ -698,7 +705,7 @@ fn walk(model: &Rejoin<5>, rng: &mut StdRng) -> (State<5>, Vec<Step>) {
         // Mostly steps that make progress, or a walk would spend its budget at once.
         let is_rare = matches!(
             steps[choice],
-            Step::Crash(..) | Step::CallRoll { .. } | Step::Stand(_) | Step::BackUp(_)
+            Step::Crash(..) | Step::Recover { .. } | Step::Stand(_) | Step::BackUp(_)
         );
         if is_rare && !rng.random_bool(0.05) {
             continue;
@@ -721,13 +728,13 @@ fn longer_stories_are_safe_as_far_as_random_walks_can_tell() {
         crashes: 4,
         admissions: 4,
         elections: 2,
-        rolls: 3,
+        recoveries: 3,
         voter_changes: 4,
         backups: 3,
         ..NOTHING
     };
     for start in [Start::AllVote, Start::OneDemoted, Start::Founders(1), Start::Founders(3)] {
-        let (model, mut rng) = (Rejoin { gated: true, start, budget }, StdRng::seed_from_u64(0));
+        let (model, mut rng) = (Rejoin { has_recovery: true, start, budget }, StdRng::seed_from_u64(0));
         let (mut states, mut recoveries) = (0, 0);
         while states < 1_000_000 {
             let (end, path) = walk(&model, &mut rng);

@@ -19,7 +19,7 @@ const ASK_BYTES_MAX: usize = 256;
 /// A worker asks for its credit now and then, and hangs up. At 100 kB each, this is 400 MB.
 const CONNECTIONS_MAX: usize = 4096;
 /// Workers are hung up on after this, so that they cannot keep notaries out for long.
-const WORKER_VISIT_MAX: Duration = Duration::from_secs(2);
+const WORKER_CONNECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// About 2 MB. A full-sized result has 25 pages.
 const PAGE_OUTPUTS_MAX: usize = 16_384;
 
@@ -38,7 +38,7 @@ pub(crate) async fn serve(shared: Arc<Shared>, endpoint: Endpoint) {
             };
             let requests = serve_requests(connection, ASK_BYTES_MAX, answer);
             match asker {
-                Asker::Worker(_) => drop(tokio::time::timeout(WORKER_VISIT_MAX, requests).await),
+                Asker::Worker(_) => drop(tokio::time::timeout(WORKER_CONNECTION_TIME_MAX, requests).await),
                 Asker::Notary | Asker::Relay => requests.await,
             }
         }
@@ -68,7 +68,7 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
     shared.metrics.asks.inc();
     let replica = &shared.replica;
     Ok(match (asker, ask) {
-        (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.job_state(job)).await?),
+        (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.storage_state(job)).await?),
         (Asker::Notary, Ask::Persisted { job, skip }) => {
             replica.read(|ledger| persisted(ledger, job, skip)).await?
         }
@@ -100,7 +100,7 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             }
         }
         (Asker::Notary, Ask::Note(trouble)) => {
-            shared.troubles.note(trouble);
+            shared.notary_alerts.note(trouble);
             Reply::Noted
         }
         (Asker::Relay, Ask::Admits { node, invitation }) => {
@@ -120,7 +120,7 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
 }
 
 fn persisted(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
-    let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.job_state(id)) };
+    let Some(job) = ledger.running_job(id) else { return Reply::Job(ledger.storage_state(id)) };
     // A list that ends early is refused by the notary.
     let outputs = job.persisted_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
     let outputs = outputs.take_while(|output| job.is_finished(output.task)).collect();

@@ -21,7 +21,7 @@ const ROOT_TOKEN_CHARS_MIN: usize = 16;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// This node's key. It finds its name and its seat in the roster by it.
+    /// This node's key. It finds its name and its member id in the roster by it.
     pub key: SecretKey,
     /// Signs capabilities and receipts. All coordinators share it.
     pub grid_key: SecretKey,
@@ -35,8 +35,8 @@ pub struct Config {
     pub raft_peers: Vec<SocketAddr>,
     /// Each coordinator's number in the ledger's log, in the roster's order. Until a grid gains or loses a coordinator
     /// this is empty, and they are numbered from 0.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub seats: Vec<usize>,
+    #[serde(default, alias = "seats", skip_serializing_if = "Vec::is_empty")]
+    pub member_ids: Vec<usize>,
     /// TCP, for clients.
     pub http: SocketAddr,
     pub tls: Option<Tls>,
@@ -66,7 +66,7 @@ impl Config {
             dir,
             bind,
             raft_peers,
-            seats: Vec::new(),
+            member_ids: Vec::new(),
             http: bind,
             tls: None,
             website: None,
@@ -112,16 +112,16 @@ impl Config {
             roster.coordinators.len()
         );
         ensure!(
-            self.seats.is_empty() || self.seats.len() == self.raft_peers.len(),
-            "seats must have one number for each coordinator, or be left out"
+            self.member_ids.is_empty() || self.member_ids.len() == self.raft_peers.len(),
+            "member_ids must have one number for each coordinator, or be left out"
         );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
         self.website.iter().try_for_each(WebsiteConfig::check)
     }
 
     /// This node's number in the ledger's log.
-    pub fn seat(&self) -> usize {
-        self.seat_at(self.place())
+    pub fn member_id(&self) -> usize {
+        self.member_id_at(self.place())
     }
 
     pub fn member(&self) -> &Member {
@@ -134,15 +134,15 @@ impl Config {
         place.expect("a checked configuration lists its own node")
     }
 
-    fn seat_at(&self, place: usize) -> usize {
-        self.seats.get(place).copied().unwrap_or(place)
+    fn member_id_at(&self, place: usize) -> usize {
+        self.member_ids.get(place).copied().unwrap_or(place)
     }
 
     /// The coordinators in the roster's order, as they reach each other.
-    pub(crate) fn raft_members(&self) -> impl Iterator<Item = assay_raft::Member> {
+    pub(crate) fn raft_members(&self) -> impl Iterator<Item = assay_raft::RaftMember> {
         self.roster.coordinators.iter().zip(&self.raft_peers).enumerate().map(
-            |(place, (member, &address))| assay_raft::Member {
-                seat: self.seat_at(place),
+            |(place, (member, &address))| assay_raft::RaftMember {
+                member_id: self.member_id_at(place),
                 peer: Peer { id: member.peer.id, addresses: vec![address] },
                 is_leaving: self.roster.is_draining(member.peer.id),
             },
@@ -155,7 +155,7 @@ impl Config {
 
     /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.
     #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
-    pub fn settle_assurance(&self, pipeline: &mut Pipeline) -> AuditPolicy {
+    pub fn apply_assurance(&self, pipeline: &mut Pipeline) -> AuditPolicy {
         #[cfg(feature = "lab")]
         return self.lab.apply(pipeline);
         #[cfg(not(feature = "lab"))]

@@ -5,17 +5,17 @@
 //!
 //! - `admission`: who may have a session.
 //! - `session`: one runner's stream, from `Join` to silence.
-//! - `vetting`: what a runner may say.
+//! - `validation`: what a runner may say.
 //! - `allowance`: how much it may say.
-//! - `strain`: a longer heartbeat, while handshakes are being turned away.
+//! - `overload`: a longer heartbeat, while handshakes are being turned away.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
 mod allowance;
+mod overload;
 mod session;
-mod strain;
 mod uplink;
-mod vetting;
+mod validation;
 
 use std::{
     collections::HashMap,
@@ -33,12 +33,12 @@ use tokio::sync::{Semaphore, mpsc, watch};
 pub(crate) use self::admission::would_admit;
 use self::{
     allowance::Allowances,
-    session::{Ending, Session},
-    strain::Strain,
+    overload::OverloadBackoff,
+    session::{CloseReason, Session},
 };
 use crate::{
     heartbeat::{HEARTBEAT_MAX, heartbeat_for},
-    leader::Lobby,
+    leader::LeaderInbox,
     link::{SessionId, Up},
     shared::Shared,
 };
@@ -56,7 +56,7 @@ pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
     allowances: Allowances,
-    strain: Strain,
+    overload: OverloadBackoff,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: Limiter,
     long_frames: Semaphore,
@@ -77,7 +77,7 @@ impl Gateway {
             shared,
             sessions: Mutex::default(),
             allowances: Allowances::default(),
-            strain: Strain::default(),
+            overload: OverloadBackoff::default(),
             uplink: watch::Sender::new(None),
             inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
             long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
@@ -95,8 +95,8 @@ impl Gateway {
     }
 
     /// The side that faces the leader.
-    pub async fn follow(self: Arc<Self>, raft_endpoint: Endpoint, lobby: Lobby) {
-        uplink::maintain(&self, &raft_endpoint, &lobby).await;
+    pub async fn follow(self: Arc<Self>, raft_endpoint: Endpoint, inbox: LeaderInbox) {
+        uplink::maintain(&self, &raft_endpoint, &inbox).await;
     }
 
     /// The admitted workers that have a session here, and have not fallen silent.
@@ -107,9 +107,9 @@ impl Gateway {
             Some(OnlineWorker {
                 id: session.runner,
                 account: members.account(members.admit(session.runner).ok()?).name.clone(),
-                release: session.handshake.build.release.clone(),
-                platform: session.handshake.build.platform.clone(),
-                protocol: session.handshake.protocol,
+                release: session.terms.build.release.clone(),
+                platform: session.terms.build.platform.clone(),
+                protocol: session.terms.protocol,
                 cores: session.cores()?,
                 coordinator: coordinator.clone(),
                 connected_at: session.connected_at,
@@ -129,7 +129,7 @@ impl Gateway {
         let id = SessionId(sessions.opened);
         let earlier = sessions.by_runner.insert(session.runner, id);
         if let Some(earlier) = earlier.and_then(|earlier| sessions.by_id.remove(&earlier)) {
-            earlier.end(Ending::Displaced);
+            earlier.end(CloseReason::Displaced);
         }
         sessions.by_id.insert(id, session);
         self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
@@ -147,8 +147,9 @@ impl Gateway {
     /// The heartbeat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
     fn heartbeat(&self) -> Duration {
         let gateways = self.shared.config.roster.coordinators.len() as u64;
-        HEARTBEAT_MAX
-            .min(heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.strain.stretch())
+        HEARTBEAT_MAX.min(
+            heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.overload.multiplier(),
+        )
     }
 
     async fn watch_ignored_dials(&self, public: &Endpoint) {
@@ -157,7 +158,7 @@ impl Gateway {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let put_off = public.dials_ignored() - counted.get();
             counted.inc_by(put_off);
-            self.strain.note_second(put_off > 0);
+            self.overload.note_second(put_off > 0);
         }
     }
 
@@ -171,7 +172,7 @@ impl Gateway {
             for session in sessions.iter().filter(|session| !session.is_notary) {
                 // A worker that has only just enrolled may be unknown to our copy.
                 if members.admit(session.runner).is_err_and(|why| why != Refusal::UnknownWorker) {
-                    session.end(Ending::Doubted);
+                    session.end(CloseReason::MembershipInDoubt);
                 }
                 tokio::task::consume_budget().await;
             }

@@ -55,7 +55,7 @@ const SUBMISSION_BYTES_MAX: usize = 128 << 20;
 const CAPABILITY_LIFETIME_S: u64 = 15 * 60;
 
 type Api = State<Arc<Shared>>;
-type Reply<T> = Result<Json<T>, Problem>;
+type JsonReply<T> = Result<Json<T>, Problem>;
 
 #[derive(OpenApi)]
 #[openapi(

@@ -38,59 +38,60 @@ const RETENTION_POLL: Duration = Duration::from_secs(1);
 
 /// Where gateways' links wait for the leader's loop. While this node does not lead, they are dropped.
 #[derive(Clone, Default)]
-pub(crate) struct Lobby(Arc<Mutex<Option<mpsc::Sender<Arrival>>>>);
+pub(crate) struct LeaderInbox(Arc<Mutex<Option<mpsc::Sender<NewLink>>>>);
 
-struct Arrival {
-    seat: usize,
+struct NewLink {
+    member_id: usize,
     link: LeaderEnd,
 }
 
-impl Lobby {
-    pub fn enter(&self, seat: usize, link: LeaderEnd) {
-        if let Some(door) = &*self.0.lock().unwrap() {
-            let _ = door.try_send(Arrival { seat, link });
+impl LeaderInbox {
+    pub fn offer(&self, member_id: usize, link: LeaderEnd) {
+        if let Some(sender) = &*self.0.lock().unwrap() {
+            let _ = sender.try_send(NewLink { member_id, link });
         }
     }
 
-    fn open(&self) -> mpsc::Receiver<Arrival> {
-        let (door, arrivals) = mpsc::channel(LINKS_MAX);
-        *self.0.lock().unwrap() = Some(door);
-        arrivals
+    fn open(&self) -> mpsc::Receiver<NewLink> {
+        let (sender, new_links) = mpsc::channel(LINKS_MAX);
+        *self.0.lock().unwrap() = Some(sender);
+        new_links
     }
 }
 
-pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, lobby: Lobby) {
+pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, inbox: LeaderInbox) {
     let roster = shared.config.roster.clone();
     let links = endpoint.listen_to(link::ALPN, LINKS_MAX, move |node| roster.is_coordinator(node));
     tokio::select! {
-        () = links.serve(|connection| accept_link(shared.clone(), lobby.clone(), connection)) => {}
-        () = lead_when_elected(&shared, &lobby) => {}
+        () = links.serve(|connection| accept_link(shared.clone(), inbox.clone(), connection)) => {}
+        () = lead_when_elected(&shared, &inbox) => {}
     }
 }
 
-async fn accept_link(shared: Arc<Shared>, lobby: Lobby, connection: Connection) {
-    let seat = shared.config.raft_members().find(|it| it.peer.id == connection.remote()).map(|it| it.seat);
-    let (Some(seat), Ok(streams)) = (seat, connection.accept().await) else { return };
+async fn accept_link(shared: Arc<Shared>, inbox: LeaderInbox, connection: Connection) {
+    let member_id =
+        shared.config.raft_members().find(|it| it.peer.id == connection.remote()).map(|it| it.member_id);
+    let (Some(member_id), Ok(streams)) = (member_id, connection.accept().await) else { return };
     let (gateways, ours) = link::pair();
-    lobby.enter(seat, ours);
-    let ended = gateways.carry(streams, &shared.pulse).await;
-    tracing::debug!(seat, ?ended, "a gateway's link has ended");
+    inbox.offer(member_id, ours);
+    let ended = gateways.carry(streams, &shared.clock).await;
+    tracing::debug!(member_id, ?ended, "a gateway's link has ended");
 }
 
-async fn lead_when_elected(shared: &Arc<Shared>, lobby: &Lobby) {
+async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
     let mut leaders = shared.replica.leader();
-    let seat = shared.config.seat();
+    let member_id = shared.config.member_id();
     while let Ok(Some(elected)) =
-        leaders.wait_for(|now| now.is_some_and(|now| now.seat == seat)).await.map(|now| *now)
+        leaders.wait_for(|now| now.is_some_and(|now| now.member_id == member_id)).await.map(|now| *now)
     {
         tracing::info!(term = elected.term, "leading");
         let deposed = || async { _ = shared.replica.leader().wait_for(|now| *now != Some(elected)).await };
         tokio::select! {
             () = deposed() => {}
-            lapsed = term::run(shared.clone(), elected.term, lobby.open()) => {
+            lagged = term::run(shared.clone(), elected.term, inbox.open()) => {
                 // A second scheduler in one term would reuse the first one's names for attempts.
                 if timeout(DEPOSAL_WAIT, deposed()).await.is_err() {
-                    return tracing::error!(%lapsed, "the scheduler cannot keep up, so another node should lead");
+                    return tracing::error!(%lagged, "the scheduler cannot keep up, so another node should lead");
                 }
             }
             () = abandon_old_uploads(shared) => {}

@@ -13,6 +13,7 @@
 
 mod ask;
 pub mod cli;
+mod clock;
 mod config;
 mod folder_format;
 mod gateway;
@@ -21,16 +22,15 @@ mod http;
 mod leader;
 mod link;
 mod metrics;
+mod notary_alerts;
 mod old_members;
 mod public_cache;
 mod public_endpoint;
-mod pulse;
 mod scrape;
 mod shared;
 #[cfg(test)]
 mod tests;
 mod threads;
-mod troubles;
 #[cfg(feature = "lab")]
 mod weakening;
 mod website;
@@ -42,22 +42,23 @@ use assay_api::server::Server;
 use assay_net::Endpoint;
 use assay_program::Catalog;
 use assay_protocol::Build;
+pub use assay_raft::MEMBER_IDS_MAX;
 use assay_raft::Replica;
-pub use assay_raft::SEATS_MAX;
 use tokio::{sync::watch, task::JoinSet};
 
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{config::Config, website::WebsiteConfig};
 use crate::{
-    gateway::Gateway, leader::Lobby, public_endpoint::PublicEndpoint, shared::Shared, threads::Threads,
+    gateway::Gateway, leader::LeaderInbox, public_endpoint::PublicEndpoint, shared::Shared,
+    threads::DedicatedRuntime,
 };
 
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
     ensure!(
-        config.seats.is_empty(),
+        config.member_ids.is_empty(),
         "this grid is not new: it has gained or lost hosts. Start this one with an empty folder, and it catches up"
     );
     folder_format::check(&config.dir)?;
@@ -70,7 +71,7 @@ pub struct Coordinator {
     raft_endpoint: Endpoint,
     parts: JoinSet<()>,
     public: PublicEndpoint,
-    _website: Option<Threads>,
+    _website: Option<DedicatedRuntime>,
 }
 
 impl Coordinator {
@@ -87,7 +88,7 @@ impl Coordinator {
         let members = config.raft_members().collect();
         let replica =
             Replica::start(assay_raft::Config { dir: config.dir.clone(), members }, &raft_endpoint).await?;
-        let (view, metrics, pulse) = (watch::Sender::default(), Default::default(), Default::default());
+        let (view, metrics, clock) = (watch::Sender::default(), Default::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {
             config,
@@ -96,14 +97,14 @@ impl Coordinator {
             replica,
             view,
             metrics,
-            pulse,
-            troubles: Default::default(),
+            clock,
+            notary_alerts: Default::default(),
             public_cache: Default::default(),
             rate_limits: Default::default(),
             timelines: Default::default(),
         });
 
-        let (mut parts, lobby) = (JoinSet::new(), Lobby::default());
+        let (mut parts, inbox) = (JoinSet::new(), LeaderInbox::default());
         let gateway = Gateway::new(shared.clone());
         parts.spawn_on(keep_time(shared.clone()), public.threads());
         parts.spawn_on(gateway.clone().serve(public.endpoint.clone()), public.threads());
@@ -112,9 +113,9 @@ impl Coordinator {
         parts.spawn(old_members::refuse(shared.clone(), raft_endpoint.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(record_timelines(shared.clone()));
-        parts.spawn(leader::run(shared.clone(), raft_endpoint.clone(), lobby.clone()));
+        parts.spawn(leader::run(shared.clone(), raft_endpoint.clone(), inbox.clone()));
         let api = http::router(shared.clone(), gateway.clone());
-        parts.spawn(gateway.follow(raft_endpoint.clone(), lobby));
+        parts.spawn(gateway.follow(raft_endpoint.clone(), inbox));
         let _website = website::start(&shared, api.clone(), &mut parts).await?;
         parts.spawn(server.serve(api));
         Ok(Self { shared, raft_endpoint, parts, public, _website })
@@ -140,7 +141,7 @@ impl Coordinator {
 }
 
 async fn keep_time(shared: Arc<Shared>) {
-    shared.pulse.run().await;
+    shared.clock.run().await;
 }
 
 /// Notes each running job's throughput once a second, for the dashboard's charts.

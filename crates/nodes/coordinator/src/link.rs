@@ -16,7 +16,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{pulse::Pulse, shared::View};
+use crate::{clock::PauseAwareClock, shared::View};
 
 /// It carries the version, so a gateway never talks to a leader that it would misunderstand.
 pub(crate) const ALPN: &[u8] = b"assay/link/3";
@@ -64,25 +64,29 @@ pub(crate) enum Down {
     Prefetch(SessionId, Box<Prefetch>),
 }
 
-pub(crate) struct End<Out, In> {
+pub(crate) struct LinkEnd<Out, In> {
     pub send: mpsc::Sender<Out>,
     pub receive: mpsc::Receiver<In>,
 }
 
-pub(crate) type GatewayEnd = End<Up, Down>;
-pub(crate) type LeaderEnd = End<Down, Up>;
+pub(crate) type GatewayEnd = LinkEnd<Up, Down>;
+pub(crate) type LeaderEnd = LinkEnd<Down, Up>;
 
 pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
     let (up, down) = (mpsc::channel(UP_QUEUE_MAX), mpsc::channel(DOWN_QUEUE_MAX));
-    (End { send: up.0, receive: down.1 }, End { send: down.0, receive: up.1 })
+    (LinkEnd { send: up.0, receive: down.1 }, LinkEnd { send: down.0, receive: up.1 })
 }
 
-impl<Out: DeserializeOwned, In: Serialize> End<Out, In> {
+impl<Out: DeserializeOwned, In: Serialize> LinkEnd<Out, In> {
     /// Stands in for the party at the far end of a stream, until the link breaks.
-    pub async fn carry(self, (to, from): (SendStream, RecvStream), pulse: &Pulse) -> Result<(), Error> {
+    pub async fn carry(
+        self,
+        (to, from): (SendStream, RecvStream),
+        clock: &PauseAwareClock,
+    ) -> Result<(), Error> {
         tokio::select! {
             ended = write(self.receive, to) => ended,
-            ended = read(from, self.send, pulse) => ended,
+            ended = read(from, self.send, clock) => ended,
         }
     }
 }
@@ -109,12 +113,12 @@ async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -
 async fn read<T: DeserializeOwned>(
     from: RecvStream,
     queue: mpsc::Sender<T>,
-    pulse: &Pulse,
+    clock: &PauseAwareClock,
 ) -> Result<(), Error> {
     let mut from = BufReader::with_capacity(BATCH_BYTES, from);
     loop {
         // Only the wait for a frame's first byte is short: a long frame takes its time.
-        let heard = pulse.within(|| SILENCE_MAX, from.fill_buf()).await;
+        let heard = clock.within(|| SILENCE_MAX, from.fill_buf()).await;
         heard.ok_or(Error::Timeout(SILENCE_MAX))??;
         if let Some(message) = read_frame(&mut from, FRAME_BYTES_MAX).await?
             && queue.send(message).await.is_err()

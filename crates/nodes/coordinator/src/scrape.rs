@@ -67,7 +67,7 @@ type Figure = (&'static str, &'static str, u64);
 
 fn node_figures(shared: &Shared) -> [Figure; 7] {
     let (view, leader) = (shared.view(), *shared.replica.leader().borrow());
-    let leads = leader.is_some_and(|leader| leader.seat == shared.config.seat());
+    let leads = leader.is_some_and(|leader| leader.member_id == shared.config.member_id());
     [
         ("ready", "Whether this coordinator has caught up", shared.replica.health().is_ready().into()),
         ("leader", "Whether this coordinator leads", leads.into()),

@@ -14,13 +14,14 @@ use assay_dataflow::JobId;
 use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
 use assay_program::Catalog;
 use assay_protocol::Build;
-use assay_raft::{Machine, Replica};
+use assay_raft::{Replica, StateMachine};
 use assay_scheduler::JobActivity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Config, http::RateLimits, metrics::Metrics, public_cache::PublicCache, pulse::Pulse, troubles::Troubles,
+    Config, clock::PauseAwareClock, http::RateLimits, metrics::Metrics, notary_alerts::NotaryAlerts,
+    public_cache::PublicCache,
 };
 
 /// By this time after a change, nobody still looks at the ledger from before it.
@@ -35,8 +36,8 @@ pub(crate) struct Shared {
     /// The leader's latest word, or the default while this node has no link to one.
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
-    pub pulse: Pulse,
-    pub troubles: Troubles,
+    pub clock: PauseAwareClock,
+    pub notary_alerts: NotaryAlerts,
     pub public_cache: PublicCache,
     pub rate_limits: RateLimits,
     /// The history of each job's throughput, for the dashboard.
@@ -56,7 +57,7 @@ pub(crate) struct View {
     /// The attempts under way for each running job.
     pub running: BTreeMap<JobId, u64>,
     pub jobs: BTreeMap<JobId, JobActivity>,
-    /// The seats of the coordinators that have a link to the leader.
+    /// The member ids of the coordinators that have a link to the leader.
     pub gateways: Vec<usize>,
     /// The notaries that are online, by their place in the roster.
     pub notaries: Vec<usize>,
@@ -68,7 +69,7 @@ pub(crate) struct View {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Replicated(Ledger);
 
-impl Machine for Replicated {
+impl StateMachine for Replicated {
     type Command = Command;
     type Outcome = Outcome;
     type Change = Change;

@@ -6,10 +6,10 @@ use assay_commitment::Hash;
 use assay_ledger::{Admin, Command};
 use assay_net::{Asker, half_open_flood};
 use assay_protocol::{
-    Ask, Build, FetchCapability, Incompatible, Inventory, JobState, Join, PROTOCOLS, Reply, ToCoordinator,
-    ToRunner, Versions, alpn,
+    Ask, Build, FetchCapability, Incompatible, Inventory, Join, PROTOCOLS, Reply, StorageState,
+    ToCoordinator, ToRunner, Versions, alpn,
 };
-use harness::{Grid, JOB, PATIENCE, answer, build, fresh_key, until};
+use harness::{Grid, JOB, TEST_TIMEOUT, answer, build, fresh_key, until};
 
 use crate::{heartbeat::heartbeat_for, shared::unix_time};
 
@@ -20,8 +20,8 @@ async fn refusal(grid: &Grid, invitation: Option<Hash>) -> String {
     }
 }
 
-fn committed(grid: &Grid, seat: usize) -> u64 {
-    grid.node(seat).replica.peek(|ledger| ledger.job(JOB).map_or(0, |job| job.progress.committed))
+fn committed(grid: &Grid, member_id: usize) -> u64 {
+    grid.node(member_id).replica.peek(|ledger| ledger.job(JOB).map_or(0, |job| job.progress.committed))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,19 +109,19 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
     let (leader, follower) = (grid.leader(), grid.follower());
     let _swamped = grid.swamp_all_but(leader).await;
     grid.crash(leader);
-    until(|| grid.node(follower).replica.leader().borrow().is_some_and(|now| now.seat != leader)).await;
+    until(|| grid.node(follower).replica.leader().borrow().is_some_and(|now| now.member_id != leader)).await;
     until(|| grid.node(follower).view().gateways.len() == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_of_handshakes_stretches_the_heartbeat_and_keeps_no_other_address_out() {
     let grid = Grid::start().await;
-    let (seat, invitation) = (grid.follower(), Some(grid.invite(None).await));
-    tokio::spawn(half_open_flood(grid.roster.coordinators[seat].peer.clone(), alpn::SESSION, 300));
-    until(|| grid.node(seat).metrics.dials_put_off.get() > 0).await;
+    let (member_id, invitation) = (grid.follower(), Some(grid.invite(None).await));
+    tokio::spawn(half_open_flood(grid.roster.coordinators[member_id].peer.clone(), alpn::SESSION, 300));
+    until(|| grid.node(member_id).metrics.dials_put_off.get() > 0).await;
     let welcomed_with_a_long_heartbeat = async {
         loop {
-            let mut worker = grid.dial(seat, fresh_key(), Join { build: build(), invitation }).await;
+            let mut worker = grid.dial(member_id, fresh_key(), Join { build: build(), invitation }).await;
             let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
             if welcome.heartbeat > heartbeat_for(1) {
                 return;
@@ -129,7 +129,7 @@ async fn a_flood_of_handshakes_stretches_the_heartbeat_and_keeps_no_other_addres
             tokio::time::sleep(welcome.heartbeat).await;
         }
     };
-    tokio::time::timeout(PATIENCE, welcomed_with_a_long_heartbeat).await.unwrap();
+    tokio::time::timeout(TEST_TIMEOUT, welcomed_with_a_long_heartbeat).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -179,7 +179,7 @@ async fn only_a_notary_may_ask_about_a_job() {
     let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
     let [notary, worker] = [notary, worker]
         .map(|runner| Asker::new(runner.endpoint, [grid.roster.coordinators[0].peer.clone()]));
-    assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(JobState::Unknown));
+    assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(StorageState::Unknown));
     assert!(matches!(worker.ask(&Ask::Credit).await, Ok(Reply::Credit(_))));
     assert!(worker.ask(&Ask::Job(JOB)).await.is_err());
 }

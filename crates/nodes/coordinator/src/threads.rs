@@ -5,9 +5,9 @@ use std::io;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A runtime that may be dropped from within another.
-pub(crate) struct Threads(Option<Runtime>);
+pub(crate) struct DedicatedRuntime(Option<Runtime>);
 
-impl Threads {
+impl DedicatedRuntime {
     pub fn start(builder: &mut Builder) -> io::Result<Self> {
         builder.enable_all().build().map(Some).map(Self)
     }
@@ -17,7 +17,7 @@ impl Threads {
     }
 }
 
-impl Drop for Threads {
+impl Drop for DedicatedRuntime {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{runtime::Builder, task::JoinSet};
 
 use self::certificate::LedgerCertificate;
-use crate::{http, shared::Shared, threads::Threads};
+use crate::{http, shared::Shared, threads::DedicatedRuntime};
 
 const HTTPS_PORT: u16 = 443;
 const HTTP_PORT: u16 = 80;
@@ -86,9 +86,10 @@ pub(crate) async fn start(
     shared: &Arc<Shared>,
     api: Router,
     parts: &mut JoinSet<()>,
-) -> anyhow::Result<Option<Threads>> {
+) -> anyhow::Result<Option<DedicatedRuntime>> {
     let Some(config) = &shared.config.website else { return Ok(None) };
-    let threads = Threads::start(Builder::new_multi_thread().worker_threads(1).thread_name("website"))?;
+    let threads =
+        DedicatedRuntime::start(Builder::new_multi_thread().worker_threads(1).thread_name("website"))?;
     // A socket is served by the runtime that bound it.
     let bind =
         |port| threads.handle().spawn(Server::bind(SocketAddr::new(shared.config.http.ip(), port), None));

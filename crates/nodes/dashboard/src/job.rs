@@ -6,7 +6,7 @@ use assay_api::StageProof;
 use assay_commitment::Hash;
 use assay_dataflow::{Edge, JobId, Stage};
 use assay_ledger::{
-    Ending, Job, Ledger, OutputStatus, Phase, Progress, SealState, StageCounts, Taint, Task, UnixTime,
+    Ending, Job, JobProgress, Ledger, OutputStatus, Phase, SealState, StageCounts, Taint, Task, UnixTime,
 };
 use assay_scheduler::{JobActivity, TASK_RANGES, task_range};
 use serde::Serialize;
@@ -30,7 +30,7 @@ pub struct JobView {
     deleted: bool,
     input_files: u64,
     input_bytes: u64,
-    progress: Progress,
+    progress: JobProgress,
     work_done_percent: Option<u8>,
     eta_s: Option<u64>,
     timeline: Timeline,

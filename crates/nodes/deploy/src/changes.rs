@@ -29,7 +29,7 @@ pub enum Secret {
 }
 
 impl Grid {
-    /// Adds nodes. The coordinators get seats that no other has had.
+    /// Adds nodes. The coordinators get member ids that no other has had.
     pub fn add(&mut self, coordinators: Vec<Node>, notaries: Vec<Node>) -> Result<()> {
         let count = self.coordinators.len() + coordinators.len();
         ensure!(
@@ -41,25 +41,25 @@ impl Grid {
             "a grid has at most {COORDINATORS_MAX} coordinators: add notaries alone"
         );
         for coordinator in coordinators {
-            let seat = self.fix_seats();
+            let member_id = self.fix_member_ids();
             ensure!(
-                seat < assay_coordinator::SEATS_MAX,
-                "this grid has used all its {seat} seats: use `assay replace-host`"
+                member_id < assay_coordinator::MEMBER_IDS_MAX,
+                "this grid has used all its {member_id} member ids: use `assay replace-host`"
             );
-            self.coordinators.push(Node { seat: Some(seat), ..coordinator });
-            self.seats_used = Some(seat + 1);
+            self.coordinators.push(Node { member_id: Some(member_id), ..coordinator });
+            self.member_ids_used = Some(member_id + 1);
         }
         self.notaries.extend(notaries);
         self.changes.revision += 1;
         Ok(())
     }
 
-    /// Writes down each founder's seat, which was its place in the list. Returns the first seat that is unused.
-    fn fix_seats(&mut self) -> usize {
+    /// Writes down each founder's member id, which was its place in the list. Returns the first member id that is unused.
+    fn fix_member_ids(&mut self) -> usize {
         for (place, node) in self.coordinators.iter_mut().enumerate() {
-            node.seat.get_or_insert(place);
+            node.member_id.get_or_insert(place);
         }
-        *self.seats_used.get_or_insert(self.coordinators.len())
+        *self.member_ids_used.get_or_insert(self.coordinators.len())
     }
 
     /// Has these coordinators give up their votes, and these notaries their shares of the store.
@@ -72,7 +72,7 @@ impl Grid {
                 "that would leave {staying} {role}, and at least {STAYING_MIN} must stay: add hosts first"
             );
         }
-        self.fix_seats();
+        self.fix_member_ids();
         self.changes.draining.retain(|node| !nodes.contains(node));
         self.changes.draining.extend(nodes);
         self.changes.revision += 1;

@@ -29,8 +29,8 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
          `assay rotate tally-secret`"
     );
     ensure!(
-        (&after.changes, after.seats_used, &after.former_coordinators)
-            == (&before.changes, before.seats_used, &before.former_coordinators),
+        (&after.changes, after.member_ids_used, &after.former_coordinators)
+            == (&before.changes, before.member_ids_used, &before.former_coordinators),
         "[changes], seats_used or former_coordinators has been edited. They are the record of the operator's commands"
     );
     ensure!(
@@ -53,7 +53,7 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     let pairs = || before.coordinators.iter().zip(&after.coordinators);
     for (old, new) in pairs() {
         ensure!(
-            (new.key.id(), new.seat) == (old.key.id(), old.seat),
+            (new.key.id(), new.member_id) == (old.key.id(), old.member_id),
             "the key of {} has changed, or its place in the list. Invitations name the keys, and the ledger the \
              places. Use `assay replace-host`, one host at a time",
             old.name

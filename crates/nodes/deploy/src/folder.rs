@@ -89,8 +89,10 @@ impl Folder {
         grid.former_coordinators.extend(replaced.map(|node| node.key.id()));
         for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
             for place in nodes.iter_mut().filter(is_old) {
-                let successor =
-                    Node { seat: place.seat, ..node(role, place.name.clone(), new, place.address.port()) };
+                let successor = Node {
+                    member_id: place.member_id,
+                    ..node(role, place.name.clone(), new, place.address.port())
+                };
                 grid.changes
                     .draining
                     .iter_mut()

@@ -23,7 +23,8 @@ pub struct Grid {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_tally_secrets: Vec<Hash>,
     /// How many coordinators it has had in all, once it has gained or lost any.
-    pub seats_used: Option<usize>,
+    #[serde(alias = "seats_used")]
+    pub member_ids_used: Option<usize>,
     /// The keys of coordinators that were replaced or retired. Old invitations still name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_coordinators: Vec<NodeId>,
@@ -54,7 +55,8 @@ pub struct Node {
     pub dir: PathBuf,
     pub tls: Option<Tls>,
     /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
-    pub seat: Option<usize>,
+    #[serde(alias = "seat")]
+    pub member_id: Option<usize>,
 }
 
 impl Grid {
@@ -67,7 +69,7 @@ impl Grid {
             tally_secret,
             next_grid_key: None,
             new_tally_secrets: Vec::new(),
-            seats_used: None,
+            member_ids_used: None,
             former_coordinators: Vec::new(),
             coordinators,
             notaries,
@@ -106,7 +108,7 @@ impl Grid {
         );
         config.website = self.website.clone();
         config.tls = node.tls.clone();
-        config.seats = self.coordinators.iter().filter_map(|node| node.seat).collect();
+        config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
         config
     }
 
@@ -141,7 +143,15 @@ impl Node {
     /// A node with a fresh key and no TLS, known by its IP address.
     pub fn new(name: String, address: SocketAddr, dir: PathBuf) -> Self {
         let host = if address.is_ipv6() { format!("[{}]", address.ip()) } else { address.ip().to_string() };
-        Self { name, key: SecretKey::from_bytes(rand::random()), host, address, dir, tls: None, seat: None }
+        Self {
+            name,
+            key: SecretKey::from_bytes(rand::random()),
+            host,
+            address,
+            dir,
+            tls: None,
+            member_id: None,
+        }
     }
 
     pub fn url(&self) -> String {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline};
 use assay_program::Program;
-use assay_protocol::{Ask, JobState, Reply};
+use assay_protocol::{Ask, Reply, StorageState};
 use assay_store::{Kind, LedgerQueries, Needed};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::{error::Elapsed, timeout};
@@ -24,7 +24,7 @@ pub(crate) struct OpenUpload {
 }
 
 impl Notary {
-    async fn job_state(&self, job: JobId) -> Result<JobState, Error> {
+    async fn storage_state(&self, job: JobId) -> Result<StorageState, Error> {
         match self.asker.ask(&Ask::Job(job)).await? {
             Reply::Job(state) => Ok(state),
             _ => Err(off_topic()),
@@ -33,8 +33,8 @@ impl Notary {
 
     /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.
     pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
-        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
-            JobState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
+        match timeout(CLIENT_HELD_MAX, self.storage_state(job)).await.map_err(late)?? {
+            StorageState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }
     }
@@ -53,7 +53,7 @@ impl Notary {
 
     pub async fn job(&self, id: JobId) -> Result<Arc<Job>, Error> {
         let load = async {
-            let JobState::Running { pipeline, draft, parts } = self.job_state(id).await? else {
+            let StorageState::Running { pipeline, draft, parts } = self.storage_state(id).await? else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
             Ok(Arc::new(Job::new(id, pipeline, parts).drafted_as(draft)))
@@ -63,9 +63,9 @@ impl Notary {
 
     pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
         let load = async {
-            let listing = match self.job_state(job).await? {
-                JobState::Finalized { listing } => listing,
-                JobState::Discarded => return Err(deleted(job)),
+            let listing = match self.storage_state(job).await? {
+                StorageState::Finalized { listing } => listing,
+                StorageState::Discarded => return Err(deleted(job)),
                 _ => return Err(Error::Phase { job, expected: "finalized" }),
             };
             let bytes = match self.store.load(Kind::Result.key(job, listing.hash)).await {
@@ -88,8 +88,8 @@ impl Notary {
     /// A pass to download outlives a deletion, and so may our caches. So the ledger is asked before a file of a result is
     /// called lost.
     pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
-        match timeout(CLIENT_HELD_MAX, self.job_state(job)).await.map_err(late)?? {
-            JobState::Discarded => Err(deleted(job)),
+        match timeout(CLIENT_HELD_MAX, self.storage_state(job)).await.map_err(late)?? {
+            StorageState::Discarded => Err(deleted(job)),
             _ => Ok(()),
         }
     }
@@ -121,12 +121,12 @@ impl Notary {
 impl LedgerQueries for Notary {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
-            let needed = match self.job_state(job).await.map_err(unanswered)? {
-                JobState::Unknown | JobState::Uploading { .. } | JobState::Running { .. } => {
+            let needed = match self.storage_state(job).await.map_err(unanswered)? {
+                StorageState::Unknown | StorageState::Uploading { .. } | StorageState::Running { .. } => {
                     return Ok(Needed::Everything);
                 }
-                JobState::Finalized { listing } => Needed::Result { listing },
-                JobState::Discarded => Needed::Nothing,
+                StorageState::Finalized { listing } => Needed::Result { listing },
+                StorageState::Discarded => Needed::Nothing,
             };
             self.caches.evict(job);
             Ok(needed)
@@ -146,8 +146,8 @@ impl LedgerQueries for Notary {
 
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
-            Ok(match self.job_state(job).await.map_err(unanswered)? {
-                JobState::Running { pipeline, parts, .. } => {
+            Ok(match self.storage_state(job).await.map_err(unanswered)? {
+                StorageState::Running { pipeline, parts, .. } => {
                     [&parts[..], &pipeline.program.attachments].concat()
                 }
                 _ => Vec::new(),

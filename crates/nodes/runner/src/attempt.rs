@@ -7,8 +7,8 @@ use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
 use assay_program::{Program, Room, Scratch};
 use assay_protocol::{
-    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, Source, Table,
-    TableAck,
+    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, Source,
+    TableAck, TableLocation,
 };
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -238,14 +238,14 @@ impl Attempt {
     /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.
     pub async fn answer(&self, manifest: Hash, outcome: &KernelOutcome) -> io::Result<Answer> {
         let KernelOutcome::Output(output) = outcome else {
-            return Ok(self.sign(manifest, Root::REJECTED, Table::Omitted));
+            return Ok(self.sign(manifest, Root::REJECTED, TableLocation::Omitted));
         };
         let table = if output.table().0.len() <= INLINE_PIECES_MAX as usize {
-            Table::Inline(PieceTable::clone(output.table()))
+            TableLocation::Inline(PieceTable::clone(output.table()))
         } else if matches!(self.assignment.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
-            Table::Stored(Box::new(self.store_table(output.table()).await?))
+            TableLocation::Stored(Box::new(self.store_table(output.table()).await?))
         } else {
-            Table::Omitted
+            TableLocation::Omitted
         };
         Ok(self.sign(manifest, output.root(), table))
     }
@@ -254,7 +254,7 @@ impl Attempt {
         Box::pin(self.fetcher().client.store_table(table, self.assignment.replaces)).await
     }
 
-    fn sign(&self, manifest: Hash, root: Root, table: Table) -> Answer {
+    fn sign(&self, manifest: Hash, root: Root, table: TableLocation) -> Answer {
         let Assignment { job, task, attempt, ref pipeline, .. } = *self.assignment;
         let commitment =
             Commitment { job, task, attempt, program: pipeline.program.digest(), manifest, root };
@@ -272,7 +272,7 @@ impl Attempt {
 #[cfg(feature = "lab")]
 impl Attempt {
     /// Signs anything at all.
-    pub fn claim(&self, manifest: Hash, root: Root, table: Table) -> Answer {
+    pub fn claim(&self, manifest: Hash, root: Root, table: TableLocation) -> Answer {
         self.sign(manifest, root, table)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, ProofMethod, TaskId};
-use assay_ledger::{Ending, Job, Phase, Progress, Taint};
+use assay_ledger::{Ending, Job, JobProgress, Phase, Taint};
 use assay_protocol::{Assignment, AttemptKind};
 
 use crate::{NodeIndex, Sim, node::index_of};
@@ -118,7 +118,7 @@ impl Sim {
 }
 
 fn status(job: &Job) -> ObservedStatus {
-    let Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = job.progress;
+    let JobProgress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = job.progress;
     let figures =
         [tasks, committed, runs, audits, recomputed, regenerated, notary_runs, job.taints.len() as u64];
     ObservedStatus { phase: job.phase, figures, ending: job.ending.clone() }

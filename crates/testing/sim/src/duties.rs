@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::{Hash, PieceRef, Root};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX, Report,
-    Table, TableAck, manifest, spot_check_pieces,
+    TableAck, TableLocation, manifest, spot_check_pieces,
 };
 use rand::seq::index;
 
@@ -108,11 +108,11 @@ impl Sim {
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
         let table = match inline {
-            Some(table) => Table::Inline(table),
+            Some(table) => TableLocation::Inline(table),
             None if root == Root::REJECTED
                 || !matches!(kind, AttemptKind::Produce | AttemptKind::Adjudicate) =>
             {
-                Table::Omitted
+                TableLocation::Omitted
             }
             None => {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
@@ -123,7 +123,7 @@ impl Sim {
                 } else {
                     bytes * data.padding(root)
                 };
-                Table::Stored(node.sign(TableAck { job, root, pieces, bytes, changed }).into())
+                TableLocation::Stored(node.sign(TableAck { job, root, pieces, bytes, changed }).into())
             }
         };
         let commitment =

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use assay_dataflow::JobId;
-use assay_ledger::Progress;
+use assay_ledger::JobProgress;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
@@ -42,7 +42,7 @@ pub struct RunReport {
     /// How long the small job took, if there was one and it ended first.
     pub small_job_seconds: Option<f64>,
     pub eta_errors: EtaErrors,
-    pub progress: Progress,
+    pub progress: JobProgress,
     /// How many attempts were given to hostile workers.
     pub hostile_attempts: u64,
     pub lies: u64,

@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, ProofMethod, TaskId};
-use assay_protocol::{Answer, AttemptId, AttemptKind, FetchCapability, Holding, Inventory, Report, Table};
+use assay_protocol::{
+    Answer, AttemptId, AttemptKind, FetchCapability, Holding, Inventory, Report, TableLocation,
+};
 use assay_sim::{Behaviour, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -69,7 +71,7 @@ fn a_withholder_cannot_become_a_holder_again_with_a_spent_capability() {
     let running = grid.inventory(attacker).running;
     grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 5);
     let signers = grid.job(job).task(running[0].body.task).signers.clone();
-    let answer = Answer { commitment: signers[0].commitment.clone(), table: Table::Omitted };
+    let answer = Answer { commitment: signers[0].commitment.clone(), table: TableLocation::Omitted };
     withstand(&mut grid, job, HOUR, |grid| {
         grid.rejoin(attacker);
         grid.send_inventory(attacker, Inventory { running: running.clone(), ..grid.inventory(attacker) });
@@ -461,7 +463,7 @@ fn hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure() {
             if attackers.contains(&who) {
                 (commitment.signer, commitment.body.attempt, answers) =
                     (grid.id_of(who), attempt, answers + 1);
-                let answer = Answer { commitment: commitment.clone(), table: Table::Omitted };
+                let answer = Answer { commitment: commitment.clone(), table: TableLocation::Omitted };
                 grid.send_report(who, Report::Answer(answer.into()));
             }
         }
@@ -653,7 +655,7 @@ mod two_accounts {
                         let commitment = Signed { body, signer, signature: [junk; 2] };
                         grid.send_report(
                             who,
-                            Report::Answer(Answer { commitment, table: Table::Omitted }.into()),
+                            Report::Answer(Answer { commitment, table: TableLocation::Omitted }.into()),
                         );
                     }
                 }
@@ -879,7 +881,7 @@ mod two_accounts {
                 let commitment = Signed { body, signer, signature: [junk; 2] };
                 grid.send_report(
                     who,
-                    Report::Answer(Answer { commitment, table: Table::Inline(table) }.into()),
+                    Report::Answer(Answer { commitment, table: TableLocation::Inline(table) }.into()),
                 );
             }
             6 => grid.send_report(who, Report::Cores(1024)),

@@ -4,11 +4,11 @@
 use assay_dataflow::TaskId;
 use assay_protocol::{Answer, AttemptKind, Commitment};
 
-use super::{Work, replace::Unfit};
+use super::{Work, replace::ReplacementError};
 use crate::{AccountId, Outcome, Signer, Task};
 
 /// Hedges and restorations add signers who prove nothing. A few are evidence enough.
-const BYSTANDERS_MAX: usize = 8;
+const UNDRAWN_SIGNERS_MAX: usize = 8;
 
 impl Work<'_> {
     pub fn answer(&mut self, account: AccountId, answer: Answer, kind: AttemptKind) -> Outcome {
@@ -23,15 +23,15 @@ impl Work<'_> {
         let is_auditor = task.auditors.contains(&account);
         let signer = Signer { account, vouches: is_auditor, commitment: answer.commitment.clone() };
         match task.root() {
-            Some(current) if current == root => self.update(id, |task| task.hear(signer, true)),
-            Some(_) => self.update(id, |task| task.hear(signer, false)),
+            Some(current) if current == root => self.update(id, |task| task.record_answer(signer, true)),
+            Some(_) => self.update(id, |task| task.record_answer(signer, false)),
             None => match self.replacement(id, &answer) {
                 Ok(replacement) => {
                     self.install(id, replacement);
                     self.update(id, |task| task.signers = vec![Signer { vouches: true, ..signer }]);
                 }
-                Err(Unfit::Malformed) => self.update(id, |task| task.hear(signer, false)),
-                Err(Unfit::Outdated) => return Outcome::Stale,
+                Err(ReplacementError::Malformed) => self.update(id, |task| task.record_answer(signer, false)),
+                Err(ReplacementError::Outdated) => return Outcome::Stale,
             },
         }
         let progress = &mut self.job.progress;
@@ -50,11 +50,11 @@ impl Work<'_> {
 
 impl Task {
     /// Records a further answer, which also closes its account's audit.
-    fn hear(&mut self, signer: Signer, agrees: bool) {
+    fn record_answer(&mut self, signer: Signer, agrees: bool) {
         self.auditors.retain(|&auditor| auditor != signer.account);
         self.disputed |= !agrees;
         let side = if agrees { &mut self.signers } else { &mut self.dissenters };
-        if signer.vouches || side.iter().filter(|signer| !signer.vouches).count() < BYSTANDERS_MAX {
+        if signer.vouches || side.iter().filter(|signer| !signer.vouches).count() < UNDRAWN_SIGNERS_MAX {
             side.push(signer);
         }
     }

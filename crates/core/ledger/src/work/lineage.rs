@@ -18,7 +18,12 @@ impl Job {
 }
 
 impl Work<'_> {
-    pub(super) fn unsettle_readers(&mut self, producer: TaskId, changed_pieces: &[u32], taint: Option<u32>) {
+    pub(super) fn invalidate_readers(
+        &mut self,
+        producer: TaskId,
+        changed_pieces: &[u32],
+        taint: Option<u32>,
+    ) {
         let consumers = self.job.pipeline.consumers(producer);
         for reader in changed_pieces.iter().filter_map(|&piece| consumers.clone().nth(piece as usize)) {
             let task = self.job.task(reader);
@@ -27,10 +32,10 @@ impl Work<'_> {
                 task.seal == SealState::Holds && !self.job.pipeline.descends_from_audits(reader.stage);
             let is_tainted = task.status == OutputStatus::Current && !is_spared;
             if task.output.is_some() || task.disputed {
-                self.update(reader, |task| task.forget_testimony());
+                self.update(reader, |task| task.clear_answers());
             }
             if is_tainted {
-                self.discredit(reader, OutputStatus::Stale, taint);
+                self.invalidate(reader, OutputStatus::Stale, taint);
             }
         }
     }
@@ -52,7 +57,7 @@ impl Work<'_> {
             if had_signed {
                 let (taint, task) = (self.taint_for(worker, conviction), self.job.task(id));
                 if task.signers.is_empty() && !task.adjudicated && !self.job.is_sealed(id) {
-                    self.discredit(id, OutputStatus::Void, Some(taint));
+                    self.invalidate(id, OutputStatus::Void, Some(taint));
                 } else {
                     self.job.taints[taint as usize].spared += 1;
                 }
@@ -60,7 +65,7 @@ impl Work<'_> {
         }
     }
 
-    fn discredit(&mut self, id: TaskId, status: OutputStatus, taint: Option<u32>) {
+    fn invalidate(&mut self, id: TaskId, status: OutputStatus, taint: Option<u32>) {
         self.update(id, |task| {
             (task.status, task.seal) = (status, SealState::Unchecked);
             task.auditors.clear();

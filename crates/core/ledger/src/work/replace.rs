@@ -5,7 +5,7 @@
 
 use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
-use assay_protocol::{Answer, INLINE_PIECES_MAX, Table};
+use assay_protocol::{Answer, INLINE_PIECES_MAX, TableLocation};
 
 use super::Work;
 use crate::{Output, OutputStatus, Phase, SealState, Task};
@@ -16,7 +16,7 @@ pub(super) struct Replacement {
     pub changed_pieces: Vec<u32>,
 }
 
-pub(super) enum Unfit {
+pub(super) enum ReplacementError {
     /// The root's table was not shown, or was compared with an output that has since been replaced.
     Outdated,
     /// No honest run gives such a table.
@@ -24,14 +24,14 @@ pub(super) enum Unfit {
 }
 
 impl Work<'_> {
-    pub(super) fn replacement(&self, id: TaskId, answer: &Answer) -> Result<Replacement, Unfit> {
+    pub(super) fn replacement(&self, id: TaskId, answer: &Answer) -> Result<Replacement, ReplacementError> {
         let (root, pieces) = (answer.commitment.body.root, self.job.pipeline.pieces(id));
         let earlier = self.job.task(id).output.as_ref().filter(|earlier| earlier.root != Root::REJECTED);
         let (output, changed_pieces) = match (&answer.table, earlier) {
             (_, Some(earlier)) if earlier.root == root => (earlier.clone(), Vec::new()),
             _ if root == Root::REJECTED => (Output { root, table: None, bytes: 0 }, (0..pieces).collect()),
-            (Table::Omitted, _) => return Err(Unfit::Outdated),
-            (Table::Inline(table), _) => {
+            (TableLocation::Omitted, _) => return Err(ReplacementError::Outdated),
+            (TableLocation::Inline(table), _) => {
                 let is_inline = table.0.len() <= INLINE_PIECES_MAX as usize;
                 check_table(is_inline && table.root() == root, table.0.len() == pieces as usize)?;
                 let changed =
@@ -41,7 +41,7 @@ impl Work<'_> {
                     changed.unwrap_or_default(),
                 )
             }
-            (Table::Stored(ack), _) => {
+            (TableLocation::Stored(ack), _) => {
                 let ack = &ack.body;
                 let is_long = ack.pieces > INLINE_PIECES_MAX;
                 check_table(is_long && (ack.job, ack.root) == (self.job.id, root), ack.pieces == pieces)?;
@@ -50,13 +50,13 @@ impl Work<'_> {
                     (Some(earlier), Some((compared, changed))) if *compared == earlier.root => {
                         changed.clone()
                     }
-                    (Some(_), _) => return Err(Unfit::Outdated),
+                    (Some(_), _) => return Err(ReplacementError::Outdated),
                 };
                 (Output { root, table: None, bytes: ack.bytes }, changed)
             }
         };
         if output.bytes > self.job.pipeline.stage(id.stage).output_bytes_max {
-            return Err(Unfit::Malformed);
+            return Err(ReplacementError::Malformed);
         }
         Ok(Replacement { output, changed_pieces })
     }
@@ -84,7 +84,7 @@ impl Work<'_> {
                 ..Task::default()
             };
         });
-        self.unsettle_readers(id, &changed_pieces, taint);
+        self.invalidate_readers(id, &changed_pieces, taint);
     }
 
     fn count_commitment(&mut self, id: TaskId, is_redone: bool) {
@@ -102,10 +102,10 @@ impl Work<'_> {
 
 /// Only the root's own table can show that the root is false. With any other, a worker that signed the true root
 /// could have a notary run each of its tasks, and never be convicted.
-fn check_table(is_the_roots: bool, has_right_length: bool) -> Result<(), Unfit> {
+fn check_table(is_the_roots: bool, has_right_length: bool) -> Result<(), ReplacementError> {
     match (is_the_roots, has_right_length) {
-        (false, _) => Err(Unfit::Outdated),
-        (true, false) => Err(Unfit::Malformed),
+        (false, _) => Err(ReplacementError::Outdated),
+        (true, false) => Err(ReplacementError::Malformed),
         (true, true) => Ok(()),
     }
 }

@@ -4,7 +4,7 @@ use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_protocol::Answer;
 
-use super::{Work, replace::Unfit};
+use super::{Work, replace::ReplacementError};
 use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, UnixTime};
 
 pub(crate) struct Verdict {
@@ -29,7 +29,7 @@ impl Work<'_> {
         }
         let replacement = match self.replacement(id, &verdict.answer) {
             Ok(replacement) => replacement,
-            Err(Unfit::Outdated | Unfit::Malformed) => return Outcome::Stale,
+            Err(ReplacementError::Outdated | ReplacementError::Malformed) => return Outcome::Stale,
         };
         let (task, caught_by) = (self.job.task(id), self.caught_by(id));
         let is_upheld = task.root() == Some(truth.body.root);
@@ -38,13 +38,13 @@ impl Work<'_> {
         let differs = replacement.changed_pieces.iter().any(|&piece| !pipeline.is_witness(id, piece));
         let displaces_sealed = pipeline.has_user_seals() && task.seal == SealState::Holds && differs;
         let failed_its_own = pipeline.has_user_seals() && task.spot_check == SpotCheck::Failed && is_upheld;
-        let testimony = task.signers.iter().chain(&task.dissenters).cloned();
+        let answers = task.signers.iter().chain(&task.dissenters).cloned();
         let (honest, liars): (Vec<_>, Vec<_>) =
-            testimony.partition(|signer| signer.commitment.body.root == truth.body.root);
+            answers.partition(|signer| signer.commitment.body.root == truth.body.root);
 
         for Signer { account, commitment: lie, .. } in liars {
             if convictions.iter().all(|earlier| earlier.worker() != lie.signer) {
-                self.charge(id, lie.signer, first + convictions.len(), lie.body.root);
+                self.record_conviction(id, lie.signer, first + convictions.len(), lie.body.root);
                 convictions.push(Conviction {
                     account,
                     lie,
@@ -61,7 +61,7 @@ impl Work<'_> {
         // A rejection of unproven inputs may be the producers' fault. It is judged again once they are proven.
         let adjudicated = truth.body.root != Root::REJECTED;
         self.update(id, |task| {
-            task.forget_testimony();
+            task.clear_answers();
             (task.signers, task.adjudicated) = (honest, adjudicated);
             task.has_displaced_sealed |= displaces_sealed;
             if failed_its_own {
@@ -75,7 +75,7 @@ impl Work<'_> {
         if !adjudicated || self.job.task(id).seal == SealState::Broken {
             self.look_upstream(id, &verdict);
         } else if failed_its_own {
-            self.doubt_the_seal(id, verdict.at);
+            self.handle_unexplained_seal_failure(id, verdict.at);
         }
         Outcome::Done
     }
@@ -93,7 +93,13 @@ impl Work<'_> {
     }
 
     /// Books a conviction against this job. If the lie was the task's output, its replacement is the first taint.
-    fn charge(&mut self, id: TaskId, worker: assay_commitment::NodeId, conviction: usize, lie: Root) {
+    fn record_conviction(
+        &mut self,
+        id: TaskId,
+        worker: assay_commitment::NodeId,
+        conviction: usize,
+        lie: Root,
+    ) {
         let taint = self.taint_for(worker, conviction);
         if self.job.task(id).root() == Some(lie) && self.job.task(id).taint.is_none() {
             self.blame_on(id, taint);
@@ -122,12 +128,12 @@ impl Work<'_> {
             let why = verdict.rejection.as_deref().unwrap_or("it rejected its input");
             self.fail(format!("{} fails on a notary too: {why}", self.job.describe(id)), verdict.at);
         } else {
-            self.doubt_the_seal(id, verdict.at);
+            self.handle_unexplained_seal_failure(id, verdict.at);
         }
     }
 
     /// The seal refuses a notary's own output, and no worker is to blame. Once, that may be a notary's slip.
-    fn doubt_the_seal(&mut self, id: TaskId, at: UnixTime) {
+    fn handle_unexplained_seal_failure(&mut self, id: TaskId, at: UnixTime) {
         let place = self.job.describe(id);
         if self.job.tally_round == 0 {
             self.tally_afresh();

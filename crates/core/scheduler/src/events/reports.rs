@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use assay_commitment::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
-use assay_protocol::{Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, Table};
+use assay_protocol::{
+    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, TableLocation,
+};
 
 use super::outcomes;
 use crate::{
@@ -79,9 +81,9 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
         return attempts::fail(state, ledger, id);
     }
     let bytes = match &answer.table {
-        Table::Inline(table) => Some(table.bytes()),
-        Table::Stored(ack) => Some(ack.body.bytes),
-        Table::Omitted => None,
+        TableLocation::Inline(table) => Some(table.bytes()),
+        TableLocation::Stored(ack) => Some(ack.body.bytes),
+        TableLocation::Omitted => None,
     };
     add_holder(state, ledger, id, said.root, bytes);
     state.task_mut(job, task).last_worker = Some(runner);

@@ -14,15 +14,15 @@ use super::{
     snapshots::{Snapshots, read_machine},
 };
 use crate::{
-    Machine,
+    StateMachine,
     feed::Published,
-    types::{Batch, Entry, LogId, Snapshot, SnapshotMeta, Types, encode, position},
+    types::{EncodedBatch, Entry, LogId, Snapshot, SnapshotMeta, Types, encode, position},
 };
 
 /// A long run of entries, as after a boot, is applied this many commands at a time: some tens of milliseconds.
 const COMMANDS_AT_ONCE: usize = 8192;
 
-pub struct Applier<M: Machine> {
+pub struct Applier<M: StateMachine> {
     machine: M,
     meta: SnapshotMeta,
     snapshots: Arc<Snapshots>,
@@ -30,19 +30,19 @@ pub struct Applier<M: Machine> {
 }
 
 /// What has been applied, but not yet shown to anybody.
-struct Unpublished<M: Machine> {
+struct Unpublished<M: StateMachine> {
     commands: usize,
     changes: Vec<M::Change>,
-    answers: Vec<(ApplyResponder<Types>, Batch)>,
+    answers: Vec<(ApplyResponder<Types>, EncodedBatch)>,
 }
 
-impl<M: Machine> Unpublished<M> {
+impl<M: StateMachine> Unpublished<M> {
     fn new() -> Self {
         Self { commands: 0, changes: Vec::new(), answers: Vec::new() }
     }
 }
 
-impl<M: Machine> Applier<M> {
+impl<M: StateMachine> Applier<M> {
     pub(super) fn load(snapshots: Arc<Snapshots>, published: Arc<Published<M>>) -> io::Result<Self> {
         let mut applier = Self { machine: M::default(), meta: SnapshotMeta::default(), snapshots, published };
         if let Some(Snapshot { meta, snapshot }) = applier.snapshots.current()? {
@@ -66,13 +66,13 @@ impl<M: Machine> Applier<M> {
         responder: Option<ApplyResponder<Types>>,
         unpublished: &mut Unpublished<M>,
     ) -> io::Result<()> {
-        let mut outcomes = Batch::default();
+        let mut outcomes = EncodedBatch::default();
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(members) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
             }
-            EntryPayload::Normal(Batch(commands)) => {
+            EntryPayload::Normal(EncodedBatch(commands)) => {
                 unpublished.commands += commands.len();
                 for command in commands {
                     // Skipping it would make this member's machine differ from the others'.
@@ -95,7 +95,7 @@ impl<M: Machine> Applier<M> {
     }
 }
 
-impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
+impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     type SnapshotData = File;
     type SnapshotBuilder = Frozen<M>;
 
@@ -150,7 +150,7 @@ pub struct Frozen<M> {
     snapshots: Arc<Snapshots>,
 }
 
-impl<M: Machine> RaftSnapshotBuilder<Types> for Frozen<M> {
+impl<M: StateMachine> RaftSnapshotBuilder<Types> for Frozen<M> {
     type SnapshotData = File;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {

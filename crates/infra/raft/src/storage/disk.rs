@@ -21,7 +21,7 @@ const CACHE_BYTES: usize = 16 << 20;
 pub struct Disk(Database);
 
 #[derive(Default)]
-pub struct Contents {
+pub struct LogContents {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
@@ -45,7 +45,7 @@ fn size<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
     entries.into_iter().map(|entry| entry_bytes(entry) as u64).sum()
 }
 
-impl Contents {
+impl LogContents {
     fn insert(&mut self, entry: Entry) {
         self.bytes += size([&entry]);
         self.bytes -= size(&self.entries.insert(entry.log_id.index, entry));
@@ -92,7 +92,7 @@ impl Disk {
         Ok(disk)
     }
 
-    pub fn load(&self) -> io::Result<Contents> {
+    pub fn load(&self) -> io::Result<LogContents> {
         self.try_load().map_err(io::Error::other)
     }
 
@@ -106,14 +106,14 @@ impl Disk {
         self.0.compact(CompactionMode::Balanced).map(drop).map_err(io::Error::other)
     }
 
-    fn try_load(&self) -> Result<Contents, redb::Error> {
+    fn try_load(&self) -> Result<LogContents, redb::Error> {
         let transaction = self.0.begin_read()?;
         let facts = transaction.open_table(FACTS)?;
-        let mut contents = Contents {
+        let mut contents = LogContents {
             vote: facts.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
             purged: facts.get(PURGED)?.map(|purged| decode(purged.value())).transpose()?,
             whole: facts.get(WHOLE)?.is_some(),
-            ..Contents::default()
+            ..LogContents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
             contents.insert(decode(row?.1.value())?);

@@ -23,7 +23,7 @@ use tokio::{
 
 use super::{
     blocking,
-    disk::{Contents, Disk, Write},
+    disk::{Disk, LogContents, Write},
 };
 use crate::{
     types::{Entry, LogId, Types, Vote, entry_bytes},
@@ -38,22 +38,22 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Log {
-    contents: Arc<Mutex<Contents>>,
-    jobs: mpsc::UnboundedSender<Job>,
+    contents: Arc<Mutex<LogContents>>,
+    jobs: mpsc::UnboundedSender<DiskCommand>,
     /// When the write that is under way began.
     writing_since: watch::Receiver<Option<Instant>>,
 }
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
-enum Job {
+enum DiskCommand {
     Write(Write, Option<Synced>),
     Shrink,
     Close,
 }
 
 impl Log {
-    pub(super) fn start(disk: Disk, contents: Contents) -> Self {
+    pub(super) fn start(disk: Disk, contents: LogContents) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (writing, writing_since) = watch::channel(None);
         tokio::spawn(write_behind(disk, queue, writing));
@@ -76,13 +76,13 @@ impl Log {
 
     /// Returns once the file is closed.
     pub async fn close(&self) {
-        let _ = self.jobs.send(Job::Close);
+        let _ = self.jobs.send(DiskCommand::Close);
         self.jobs.closed().await;
     }
 
     fn write(&self, write: Write, synced: Option<Synced>) -> io::Result<()> {
         self.contents.lock().unwrap().apply(&write);
-        self.jobs.send(Job::Write(write, synced)).map_err(|_| closed())
+        self.jobs.send(DiskCommand::Write(write, synced)).map_err(|_| closed())
     }
 }
 
@@ -96,7 +96,7 @@ fn closed() -> io::Error {
 
 async fn write_behind(
     mut disk: Disk,
-    mut queue: mpsc::UnboundedReceiver<Job>,
+    mut queue: mpsc::UnboundedReceiver<DiskCommand>,
     writing_since: watch::Sender<Option<Instant>>,
 ) {
     // After one failure nothing more is written, or the log on disk could have a hole.
@@ -106,12 +106,12 @@ async fn write_behind(
         let (mut writes, mut waiting, mut shrink) = (Vec::new(), Vec::new(), false);
         for job in jobs.drain(..) {
             match job {
-                Job::Write(write, synced) => {
+                DiskCommand::Write(write, synced) => {
                     writes.push(write);
                     waiting.extend(synced);
                 }
-                Job::Shrink => shrink = true,
-                Job::Close => close = true,
+                DiskCommand::Shrink => shrink = true,
+                DiskCommand::Close => close = true,
             }
         }
         writing_since.send_replace(Some(Instant::now()));
@@ -190,7 +190,7 @@ impl RaftLogStorage<Types> for Log {
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         self.write(Write::Purge(last), None)?;
         if self.bytes() < SHRINK_BELOW_BYTES {
-            self.jobs.send(Job::Shrink).map_err(|_| closed())?;
+            self.jobs.send(DiskCommand::Shrink).map_err(|_| closed())?;
         }
         Ok(())
     }

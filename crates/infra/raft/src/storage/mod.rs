@@ -19,9 +19,9 @@ pub use self::{
     snapshots::{Snapshots, verify},
 };
 use crate::{
-    Machine, StartError,
+    StartError, StateMachine,
     feed::Published,
-    gate::Trust,
+    recovery::DiskTrust,
     types::{MEMBERS_MAX, Vote, genesis},
 };
 
@@ -47,15 +47,15 @@ pub fn holds_data(dir: &Path) -> bool {
     dir.join(LOG_NAME).exists() || snapshots::exists(dir)
 }
 
-pub struct Storage<M: Machine> {
+pub struct Storage<M: StateMachine> {
     pub log: Log,
     pub applier: Applier<M>,
     pub snapshots: Arc<Snapshots>,
     pub published: Arc<Published<M>>,
-    pub trust: Trust,
+    pub trust: DiskTrust,
 }
 
-impl<M: Machine> Storage<M> {
+impl<M: StateMachine> Storage<M> {
     pub async fn open(dir: &Path, members: usize) -> Result<Self, StartError> {
         let dir = dir.to_owned();
         blocking(move || match Self::load(&dir, members) {
@@ -79,7 +79,7 @@ impl<M: Machine> Storage<M> {
         if contents.purged > applier.meta().last_log_id {
             return Err(failed(damage("its snapshot is older than its log")));
         }
-        let trust = if contents.whole { Trust::Unproven } else { Trust::Wiped };
+        let trust = if contents.whole { DiskTrust::Unproven } else { DiskTrust::Wiped };
         Ok(Self { log: Log::start(disk, contents), applier, snapshots, published, trust })
     }
 }

@@ -69,8 +69,12 @@ impl Snapshots {
             return Ok(());
         }
         let path = self.dir.join(DRAFT_NAME);
-        let mut draft =
-            Draft { file: File::create(&path)?, hasher: blake3::Hasher::new(), unsynced: 0, error: None };
+        let mut draft = SnapshotWriter {
+            file: File::create(&path)?,
+            hasher: blake3::Hasher::new(),
+            unsynced: 0,
+            error: None,
+        };
         let encoded = postcard::to_io(&(meta, machine), BufWriter::with_capacity(BUFFER_BYTES, &mut draft));
         let flushed = encoded.map_err(io::Error::other).and_then(|mut buffer| buffer.flush());
         draft.error.take().map_or(flushed, Err)?;
@@ -87,7 +91,7 @@ impl Snapshots {
     }
 }
 
-struct Draft {
+struct SnapshotWriter {
     file: File,
     hasher: blake3::Hasher,
     unsynced: usize,
@@ -95,7 +99,7 @@ struct Draft {
     error: Option<io::Error>,
 }
 
-impl Draft {
+impl SnapshotWriter {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all(bytes)?;
         self.hasher.update(bytes);
@@ -108,7 +112,7 @@ impl Draft {
     }
 }
 
-impl Write for Draft {
+impl Write for SnapshotWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.append(bytes).map(|()| bytes.len()).map_err(|error| self.error.insert(error).kind().into())
     }

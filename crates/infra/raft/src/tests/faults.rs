@@ -1,4 +1,4 @@
-//! Random faults under load, and then every answer that a client got is checked against the final diary.
+//! Random faults under load, and then every answer that a client got is checked against the final list.
 //!
 //! A seed fixes the faults. Election timers and the disks' threads still vary from run to run.
 
@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::harness::{Cluster, values};
 use crate::{
     Health, ProposeError,
-    gate::{Seat, majority},
+    recovery::{MemberId, majority},
     voters::DEMOTE_AFTER,
 };
 
@@ -34,9 +34,9 @@ struct History {
     refused: BTreeSet<u64>,
     /// The length and last value that each read saw.
     reads: Vec<(usize, Option<u64>)>,
-    /// No later call may see a shorter diary.
+    /// No later call may see a shorter list.
     known_length: usize,
-    leaders: BTreeMap<u64, Seat>,
+    leaders: BTreeMap<u64, MemberId>,
 }
 
 impl History {
@@ -53,13 +53,13 @@ impl History {
     }
 }
 
-async fn client(cluster: &Cluster, seat: Seat, history: &RefCell<History>, done: &Cell<bool>) {
+async fn client(cluster: &Cluster, id: MemberId, history: &RefCell<History>, done: &Cell<bool>) {
     while !done.get() {
         sleep(Duration::from_millis(40)).await;
-        let Some(replica) = cluster.try_at(seat) else { continue };
+        let Some(replica) = cluster.try_at(id) else { continue };
         if let Health::Ready(leader) = replica.health() {
-            let earlier = history.borrow_mut().leaders.insert(leader.term, leader.seat);
-            assert!(earlier.is_none_or(|seat| seat == leader.seat), "a term had two leaders");
+            let earlier = history.borrow_mut().leaders.insert(leader.term, leader.member_id);
+            assert!(earlier.is_none_or(|id| id == leader.member_id), "a term had two leaders");
         }
 
         history.borrow_mut().next += 1;
@@ -98,30 +98,29 @@ struct Nemesis<'a> {
     cluster: &'a Cluster,
     severity: Severity,
     rng: StdRng,
-    unreachable: BTreeSet<Seat>,
-    forgetful: BTreeSet<Seat>,
+    unreachable: BTreeSet<MemberId>,
+    forgetful: BTreeSet<MemberId>,
     backups: Vec<Vec<TempDir>>,
 }
 
 impl Nemesis<'_> {
     async fn round(&mut self) {
         let cluster = self.cluster;
-        self.forgetful
-            .retain(|&seat| !cluster.try_at(seat).is_some_and(|replica| replica.health().is_ready()));
-        let seat = self.victim();
+        self.forgetful.retain(|&id| !cluster.try_at(id).is_some_and(|replica| replica.health().is_ready()));
+        let id = self.victim();
         let fault = self.rng.random_range(0..12);
         match fault {
             0..=2 => self.heal().await,
             3 => self.restart_many().await,
-            _ if !self.may_fail(seat, fault <= 7) => self.heal().await,
-            4..=7 => self.roll_back(seat).await,
+            _ if !self.may_fail(id, fault <= 7) => self.heal().await,
+            4..=7 => self.roll_back(id).await,
             _ => {
-                self.unreachable.insert(seat);
+                self.unreachable.insert(id);
                 match fault {
-                    8 => cluster.stop([seat]).await,
-                    9 => cluster.deafen(seat),
-                    10 => cluster.mute(seat),
-                    _ => drop(cluster.world.lock().unwrap().frozen.insert(seat)),
+                    8 => cluster.stop([id]).await,
+                    9 => cluster.deafen(id),
+                    10 => cluster.mute(id),
+                    _ => drop(cluster.world.lock().unwrap().frozen.insert(id)),
                 }
             }
         }
@@ -132,48 +131,46 @@ impl Nemesis<'_> {
     }
 
     /// The leader, half of the time.
-    fn victim(&mut self) -> Seat {
-        let seat = self.rng.random_range(0..self.cluster.members);
-        let leader = self.cluster.try_at(seat).and_then(|replica| *replica.leader().borrow());
+    fn victim(&mut self) -> MemberId {
+        let id = self.rng.random_range(0..self.cluster.members);
+        let leader = self.cluster.try_at(id).and_then(|replica| *replica.leader().borrow());
         let aim = self.rng.random_bool(0.5);
-        leader.filter(|_| aim).map_or(seat, |leader| leader.seat)
+        leader.filter(|_| aim).map_or(id, |leader| leader.member_id)
     }
 
-    fn may_fail(&self, seat: Seat, loses_disk: bool) -> bool {
+    fn may_fail(&self, id: MemberId, loses_disk: bool) -> bool {
         if self.severity == Severity::AnyOutage {
-            return !loses_disk || (&self.forgetful | &[seat].into()).len() < majority(self.cluster.members);
+            return !loses_disk || (&self.forgetful | &[id].into()).len() < majority(self.cluster.members);
         }
-        let failed: BTreeSet<_> = self.unreachable.iter().chain(&self.forgetful).chain([&seat]).collect();
+        let failed: BTreeSet<_> = self.unreachable.iter().chain(&self.forgetful).chain([&id]).collect();
         failed.len() < majority(self.cluster.members)
     }
 
-    async fn roll_back(&mut self, seat: Seat) {
-        self.forgetful.insert(seat);
-        self.cluster.stop([seat]).await;
-        let now = self.cluster.back_up(seat);
+    async fn roll_back(&mut self, id: MemberId) {
+        self.forgetful.insert(id);
+        self.cluster.stop([id]).await;
+        let now = self.cluster.back_up(id);
         let wipe = self.rng.random_bool(0.3);
-        match self.backups[seat].choose(&mut self.rng).filter(|_| !wipe) {
-            Some(backup) => self.cluster.restore(seat, backup),
-            None => self.cluster.wipe(seat),
+        match self.backups[id].choose(&mut self.rng).filter(|_| !wipe) {
+            Some(backup) => self.cluster.restore(id, backup),
+            None => self.cluster.wipe(id),
         }
-        self.backups[seat].push(now);
-        self.cluster.start([seat]).await;
+        self.backups[id].push(now);
+        self.cluster.start([id]).await;
     }
 
     async fn restart_many(&mut self) {
         let count = self.rng.random_range(1..=self.cluster.members);
-        let seats = (0..self.cluster.members).sample(&mut self.rng, count);
-        self.cluster.stop(seats.clone()).await;
-        seats.iter().for_each(|&seat| self.backups[seat].push(self.cluster.back_up(seat)));
-        self.cluster.start(seats).await;
+        let members = (0..self.cluster.members).sample(&mut self.rng, count);
+        self.cluster.stop(members.clone()).await;
+        members.iter().for_each(|&id| self.backups[id].push(self.cluster.back_up(id)));
+        self.cluster.start(members).await;
     }
 
     async fn heal(&mut self) {
         self.cluster.heal();
         self.unreachable.clear();
-        self.cluster
-            .start((0..self.cluster.members).filter(|&seat| self.cluster.try_at(seat).is_none()))
-            .await;
+        self.cluster.start((0..self.cluster.members).filter(|&id| self.cluster.try_at(id).is_none())).await;
     }
 }
 
@@ -192,7 +189,7 @@ async fn torment(members: usize, severity: Severity, seed: u64) -> (usize, usize
     let faults = async {
         for _ in 0..ROUNDS {
             nemesis.round().await;
-            for replica in (0..members).filter_map(|seat| cluster.try_at(seat)) {
+            for replica in (0..members).filter_map(|id| cluster.try_at(id)) {
                 assert!(!matches!(replica.health(), Health::Stopped(_)), "{}", replica.health());
             }
         }
@@ -201,11 +198,11 @@ async fn torment(members: usize, severity: Severity, seed: u64) -> (usize, usize
         cluster.settle(0..members).await;
         done.set(true);
     };
-    tokio::join!(faults, join_all((0..members).map(|seat| client(&cluster, seat, &history, &done))));
+    tokio::join!(faults, join_all((0..members).map(|id| client(&cluster, id, &history, &done))));
 
     let history = history.into_inner();
-    for seat in 0..members {
-        history.check(&cluster.at(seat).read(values).await.unwrap());
+    for id in 0..members {
+        history.check(&cluster.at(id).read(values).await.unwrap());
     }
     cluster.stop(0..members).await;
     (history.acknowledged.len(), cluster.world.lock().unwrap().snapshots_sent)

@@ -13,13 +13,13 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Machine, Replica,
-    gate::{Gate, Position, Seat, Seats},
-    node::Node,
+    Replica, StateMachine,
+    node::RaftNode,
+    recovery::{LogPosition, MemberId, MemberSet, RecoveryState},
     storage::Storage,
-    transport::{Failure, Transport},
+    transport::{CallFailure, Transport},
     types::encode,
-    voters::Plan,
+    voters::MembershipPlan,
     wire::{Reply, Request},
 };
 
@@ -28,9 +28,9 @@ const LOG_BYTES_MIN: u64 = 4096;
 
 /// Remembers every value in order. A value's outcome is its place.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Diary(pub imbl::Vector<u64>);
+pub struct ValueList(pub imbl::Vector<u64>);
 
-impl Machine for Diary {
+impl StateMachine for ValueList {
     type Command = u64;
     type Outcome = usize;
     type Change = u64;
@@ -42,7 +42,7 @@ impl Machine for Diary {
     }
 }
 
-pub fn values(diary: &Diary) -> Vec<u64> {
+pub fn values(diary: &ValueList) -> Vec<u64> {
     diary.0.iter().copied().collect()
 }
 
@@ -59,33 +59,33 @@ pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
     timeout(Duration::from_secs(120), poll).await.unwrap_or_else(|_| panic!("never happened: {what}"));
 }
 
-pub struct World<M: Machine> {
+pub struct World<M: StateMachine> {
     running: Vec<Option<Replica<M>>>,
-    /// Messages from the first seat to the second are lost.
-    pub cuts: BTreeSet<(Seat, Seat)>,
+    /// Messages from the first member id to the second are lost.
+    pub cuts: BTreeSet<(MemberId, MemberId)>,
     /// Messages to and from these are held, and arrive however late.
-    pub frozen: BTreeSet<Seat>,
+    pub frozen: BTreeSet<MemberId>,
     pub loss: f64,
     pub delay_max: Duration,
     pub snapshots_sent: usize,
     rng: StdRng,
 }
 
-pub struct Cluster<M: Machine = Diary> {
+pub struct Cluster<M: StateMachine = ValueList> {
     /// How many founded it.
     pub members: usize,
     /// The configuration of whoever is started next.
-    pub plan: Plan,
+    pub plan: MembershipPlan,
     pub world: Arc<Mutex<World<M>>>,
     /// Off, every member boots open: Raft as it comes.
-    pub gated: bool,
+    pub has_recovery: bool,
     root: TempDir,
 }
 
-impl<M: Machine> Cluster<M> {
+impl<M: StateMachine> Cluster<M> {
     pub fn formatted(members: usize, seed: u64) -> Self {
         let world = World {
-            running: vec![None; crate::SEATS_MAX],
+            running: vec![None; crate::MEMBER_IDS_MAX],
             cuts: BTreeSet::new(),
             frozen: BTreeSet::new(),
             loss: 0.0,
@@ -93,15 +93,15 @@ impl<M: Machine> Cluster<M> {
             snapshots_sent: 0,
             rng: StdRng::seed_from_u64(seed),
         };
-        let plan = Plan { listed: (0..members).collect(), leaving: Seats::default() };
+        let plan = MembershipPlan { listed: (0..members).collect(), leaving: MemberSet::default() };
         let cluster = Self {
             members,
             plan,
             world: Arc::new(Mutex::new(world)),
-            gated: true,
+            has_recovery: true,
             root: TempDir::new().unwrap(),
         };
-        (0..members).for_each(|seat| crate::format(&cluster.dir(seat), members).unwrap());
+        (0..members).for_each(|id| crate::format(&cluster.dir(id), members).unwrap());
         cluster
     }
 
@@ -112,86 +112,87 @@ impl<M: Machine> Cluster<M> {
         cluster
     }
 
-    pub fn dir(&self, seat: Seat) -> PathBuf {
-        self.root.path().join(seat.to_string())
+    pub fn dir(&self, id: MemberId) -> PathBuf {
+        self.root.path().join(id.to_string())
     }
 
-    pub fn try_at(&self, seat: Seat) -> Option<Replica<M>> {
-        self.world.lock().unwrap().running[seat].clone()
+    pub fn try_at(&self, id: MemberId) -> Option<Replica<M>> {
+        self.world.lock().unwrap().running[id].clone()
     }
 
-    pub fn at(&self, seat: Seat) -> Replica<M> {
-        self.try_at(seat).expect("the member is running")
+    pub fn at(&self, id: MemberId) -> Replica<M> {
+        self.try_at(id).expect("the member is running")
     }
 
-    pub async fn start(&self, seats: impl IntoIterator<Item = Seat>) {
-        for seat in seats {
-            let storage = Storage::open(&self.dir(seat), self.plan.listed.len()).await.unwrap();
-            let (gate, wire) = (Gate::boot(rand::random(), storage.trust), Wire(self.world.clone(), seat));
-            let node = Node::start(seat, self.plan, storage, gate, Arc::new(wire)).await.unwrap();
-            if !self.gated {
-                node.with_gate(fling_open);
+    pub async fn start(&self, members: impl IntoIterator<Item = MemberId>) {
+        for id in members {
+            let storage = Storage::open(&self.dir(id), self.plan.listed.len()).await.unwrap();
+            let (recovery, wire) =
+                (RecoveryState::boot(rand::random(), storage.trust), Wire(self.world.clone(), id));
+            let node = RaftNode::start(id, self.plan, storage, recovery, Arc::new(wire)).await.unwrap();
+            if !self.has_recovery {
+                node.with_recovery(fling_open);
             }
-            self.world.lock().unwrap().running[seat] = Some(Replica::run(node, LOG_BYTES_MIN));
+            self.world.lock().unwrap().running[id] = Some(Replica::run(node, LOG_BYTES_MIN));
         }
     }
 
-    pub async fn stop(&self, seats: impl IntoIterator<Item = Seat>) {
+    pub async fn stop(&self, members: impl IntoIterator<Item = MemberId>) {
         let stopped: Vec<_> =
-            seats.into_iter().filter_map(|seat| self.world.lock().unwrap().running[seat].take()).collect();
+            members.into_iter().filter_map(|id| self.world.lock().unwrap().running[id].take()).collect();
         futures::future::join_all(stopped.iter().map(Replica::shutdown)).await;
     }
 
-    /// Waits until these members agree on a leader among them, and returns its seat.
-    pub async fn settle(&self, seats: impl IntoIterator<Item = Seat>) -> Seat {
-        let seats: Vec<_> = seats.into_iter().collect();
-        let leader_of = |seat| *self.at(seat).leader().borrow();
+    /// Waits until these members agree on a leader among them, and returns its member id.
+    pub async fn settle(&self, members: impl IntoIterator<Item = MemberId>) -> MemberId {
+        let members: Vec<_> = members.into_iter().collect();
+        let leader_of = |id| *self.at(id).leader().borrow();
         for _ in 0..6000 {
-            if let Some(leader) = leader_of(seats[0])
-                && seats.contains(&leader.seat)
-                && seats.iter().all(|&seat| leader_of(seat) == Some(leader))
+            if let Some(leader) = leader_of(members[0])
+                && members.contains(&leader.member_id)
+                && members.iter().all(|&id| leader_of(id) == Some(leader))
             {
-                return leader.seat;
+                return leader.member_id;
             }
             sleep(Duration::from_millis(10)).await;
         }
-        let health: Vec<_> = seats.iter().map(|&seat| self.at(seat).health()).collect();
+        let health: Vec<_> = members.iter().map(|&id| self.at(id).health()).collect();
         panic!("no leader after a minute: {health:#?}");
     }
 
     /// The leader, and then the others.
-    pub async fn roles<const N: usize>(&self) -> [Seat; N] {
+    pub async fn roles<const N: usize>(&self) -> [MemberId; N] {
         let leader = self.settle(0..self.members).await;
         std::array::from_fn(|rank| (leader + rank) % self.members)
     }
 
-    pub fn wipe(&self, seat: Seat) {
-        fs::remove_dir_all(self.dir(seat)).unwrap();
+    pub fn wipe(&self, id: MemberId) {
+        fs::remove_dir_all(self.dir(id)).unwrap();
     }
 
     /// Of a member that is stopped.
-    pub fn back_up(&self, seat: Seat) -> TempDir {
+    pub fn back_up(&self, id: MemberId) -> TempDir {
         let backup = TempDir::new().unwrap();
-        copy(&self.dir(seat), backup.path());
+        copy(&self.dir(id), backup.path());
         backup
     }
 
-    pub fn restore(&self, seat: Seat, backup: &TempDir) {
-        self.wipe(seat);
-        copy(backup.path(), &self.dir(seat));
+    pub fn restore(&self, id: MemberId, backup: &TempDir) {
+        self.wipe(id);
+        copy(backup.path(), &self.dir(id));
     }
 
-    pub fn deafen(&self, seat: Seat) {
-        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (other, seat)));
+    pub fn deafen(&self, id: MemberId) {
+        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (other, id)));
     }
 
-    pub fn mute(&self, seat: Seat) {
-        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (seat, other)));
+    pub fn mute(&self, id: MemberId) {
+        self.world.lock().unwrap().cuts.extend(self.plan.listed.iter().map(|other| (id, other)));
     }
 
-    pub fn isolate(&self, seat: Seat) {
-        self.deafen(seat);
-        self.mute(seat);
+    pub fn isolate(&self, id: MemberId) {
+        self.deafen(id);
+        self.mute(id);
     }
 
     pub fn heal(&self) {
@@ -201,7 +202,7 @@ impl<M: Machine> Cluster<M> {
     }
 }
 
-impl<M: Machine> Drop for Cluster<M> {
+impl<M: StateMachine> Drop for Cluster<M> {
     fn drop(&mut self) {
         // The members hold the world that holds them.
         if let Ok(mut world) = self.world.lock() {
@@ -210,10 +211,10 @@ impl<M: Machine> Drop for Cluster<M> {
     }
 }
 
-fn fling_open(gate: &mut Gate) {
-    let start = Position { term: 0, index: 0 };
-    gate.admit(gate.ticket().unwrap(), start);
-    gate.on_applied(start);
+fn fling_open(recovery: &mut RecoveryState) {
+    let start = LogPosition { term: 0, index: 0 };
+    recovery.admit(recovery.token().unwrap(), start);
+    recovery.on_applied(start);
 }
 
 fn copy(from: &Path, to: &Path) {
@@ -224,14 +225,14 @@ fn copy(from: &Path, to: &Path) {
 }
 
 #[derive(Clone)]
-struct Wire<M: Machine>(Arc<Mutex<World<M>>>, Seat);
+struct Wire<M: StateMachine>(Arc<Mutex<World<M>>>, MemberId);
 
-impl<M: Machine> Wire<M> {
+impl<M: StateMachine> Wire<M> {
     /// `None` if the message is lost.
     async fn carry<T: Serialize + for<'a> Deserialize<'a>>(
         &self,
-        from: Seat,
-        to: Seat,
+        from: MemberId,
+        to: MemberId,
         message: T,
     ) -> Option<T> {
         let delay = {
@@ -240,13 +241,13 @@ impl<M: Machine> Wire<M> {
             (!lost).then(|| world.delay_max.mul_f64(world.rng.random()))?
         };
         sleep(delay).await;
-        while self.0.lock().unwrap().frozen.iter().any(|seat| [from, to].contains(seat)) {
+        while self.0.lock().unwrap().frozen.iter().any(|id| [from, to].contains(id)) {
             sleep(Duration::from_millis(20)).await;
         }
         Some(postcard::from_bytes(&encode(&message)).unwrap())
     }
 
-    async fn round_trip(self, to: Seat, request: Request) -> Option<Reply> {
+    async fn round_trip(self, to: MemberId, request: Request) -> Option<Reply> {
         let request = self.carry(self.1, to, request).await?;
         let node = self.0.lock().unwrap().running[to].as_ref()?.node.clone();
         let reply = node.serve(request).await;
@@ -255,8 +256,13 @@ impl<M: Machine> Wire<M> {
     }
 }
 
-impl<M: Machine> Transport for Wire<M> {
-    fn call(&self, to: Seat, request: Request, limit: Duration) -> BoxFuture<'_, Result<Reply, Failure>> {
+impl<M: StateMachine> Transport for Wire<M> {
+    fn call(
+        &self,
+        to: MemberId,
+        request: Request,
+        limit: Duration,
+    ) -> BoxFuture<'_, Result<Reply, CallFailure>> {
         // A task of its own, since a request may arrive after its sender has given up or died.
         let trip = tokio::spawn(self.clone().round_trip(to, request));
         let reply = async {
@@ -265,6 +271,6 @@ impl<M: Machine> Transport for Wire<M> {
                 _ => std::future::pending().await,
             }
         };
-        Box::pin(async move { timeout(limit, reply).await.map_err(|_| Failure::NoReply) })
+        Box::pin(async move { timeout(limit, reply).await.map_err(|_| CallFailure::NoReply) })
     }
 }

@@ -8,37 +8,37 @@ use tokio::time::{Duration, sleep};
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
     Health,
-    gate::{Seat, Seats},
-    voters::Plan,
+    recovery::{MemberId, MemberSet},
+    voters::MembershipPlan,
 };
 
-fn seats<const N: usize>(seats: [Seat; N]) -> Seats {
-    seats.into_iter().collect()
+fn members<const N: usize>(members: [MemberId; N]) -> MemberSet {
+    members.into_iter().collect()
 }
 
 /// Restarts these members with the cluster's plan, one at a time and a second apart.
-async fn install(cluster: &Cluster, members: Seats) {
-    for seat in members.iter() {
-        cluster.stop([seat]).await;
-        cluster.start([seat]).await;
+async fn install(cluster: &Cluster, members: MemberSet) {
+    for id in members.iter() {
+        cluster.stop([id]).await;
+        cluster.start([id]).await;
         wait(1).await;
     }
 }
 
 /// Installs a plan everywhere, and waits until the members that stay are the voters.
-async fn change(cluster: &mut Cluster, listed: Seats, leaving: Seats) {
+async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
     cluster.stop((cluster.plan.listed - listed).iter()).await;
-    cluster.plan = Plan { listed, leaving };
+    cluster.plan = MembershipPlan { listed, leaving };
     install(cluster, listed).await;
     let staying = listed - leaving;
-    eventually("the voters change", || staying.iter().all(|seat| cluster.at(seat).voters() == staying)).await;
+    eventually("the voters change", || staying.iter().all(|id| cluster.at(id).voters() == staying)).await;
     cluster.settle(staying.iter()).await;
 }
 
-async fn assert_all_have(cluster: &Cluster, members: Seats, expected: &[u64]) {
+async fn assert_all_have(cluster: &Cluster, members: MemberSet, expected: &[u64]) {
     cluster.settle(members.iter()).await;
-    for seat in members.iter() {
-        assert_eq!(cluster.at(seat).read(values).await.unwrap(), expected, "seat {seat}");
+    for id in members.iter() {
+        assert_eq!(cluster.at(id).read(values).await.unwrap(), expected, "member id {id}");
     }
 }
 
@@ -46,16 +46,16 @@ async fn assert_all_have(cluster: &Cluster, members: Seats, expected: &[u64]) {
 async fn one_member_grows_to_three_and_five_and_the_founder_retires() {
     let mut cluster: Cluster = Cluster::ready(1).await;
     cluster.at(0).propose(1).await.unwrap();
-    change(&mut cluster, seats([0, 1, 2]), seats([])).await;
+    change(&mut cluster, members([0, 1, 2]), members([])).await;
     cluster.at(2).propose(2).await.unwrap();
-    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([])).await;
+    change(&mut cluster, members([0, 1, 2, 3, 4]), members([])).await;
     cluster.at(4).propose(3).await.unwrap();
-    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([0, 1])).await;
+    change(&mut cluster, members([0, 1, 2, 3, 4]), members([0, 1])).await;
     assert_eq!(cluster.at(0).health(), Health::Retired);
-    change(&mut cluster, seats([2, 3, 4]), seats([])).await;
+    change(&mut cluster, members([2, 3, 4]), members([])).await;
 
     cluster.stop([2]).await;
-    assert_all_have(&cluster, seats([3, 4]), &[1, 2, 3]).await;
+    assert_all_have(&cluster, members([3, 4]), &[1, 2, 3]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -63,7 +63,7 @@ async fn a_backup_from_when_it_was_alone_does_not_elect_itself() {
     let mut cluster: Cluster = Cluster::ready(1).await;
     cluster.stop([0]).await;
     let backup = cluster.back_up(0);
-    change(&mut cluster, seats([0, 1, 2]), seats([])).await;
+    change(&mut cluster, members([0, 1, 2]), members([])).await;
     cluster.at(0).propose(7).await.unwrap();
 
     cluster.stop([0, 1, 2]).await;
@@ -72,20 +72,20 @@ async fn a_backup_from_when_it_was_alone_does_not_elect_itself() {
     wait(30).await;
     assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [1, 2]));
     cluster.start([1, 2]).await;
-    assert_all_have(&cluster, seats([0, 1, 2]), &[7]).await;
+    assert_all_have(&cluster, members([0, 1, 2]), &[7]).await;
 }
 
-/// By their logs, seats 0, 1 and 2 are the whole cluster. Only their configurations say otherwise.
+/// By their logs, members 0, 1 and 2 are the whole cluster. Only their configurations say otherwise.
 #[tokio::test(start_paused = true)]
 async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
     let mut cluster: Cluster = Cluster::ready(3).await;
     cluster.stop(0..3).await;
-    let backups = [0, 1, 2].map(|seat| cluster.back_up(seat));
-    change(&mut cluster, seats([0, 1, 2, 3, 4]), seats([])).await;
+    let backups = [0, 1, 2].map(|id| cluster.back_up(id));
+    change(&mut cluster, members([0, 1, 2, 3, 4]), members([])).await;
     cluster.at(0).propose(7).await.unwrap();
 
     cluster.stop(0..5).await;
-    (0..3).for_each(|seat| cluster.restore(seat, &backups[seat]));
+    (0..3).for_each(|id| cluster.restore(id, &backups[id]));
     cluster.start(0..3).await;
     wait(30).await;
     assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [3, 4]));
@@ -95,8 +95,8 @@ async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
 async fn nobody_is_added_until_every_configuration_lists_it() {
     let mut cluster: Cluster = Cluster::ready(3).await;
     cluster.plan.listed = (0..5).collect();
-    for seat in [0, 1, 3, 4] {
-        install(&cluster, seats([seat])).await;
+    for id in [0, 1, 3, 4] {
+        install(&cluster, members([id])).await;
         cluster.settle(0..3).await;
     }
     // Whoever leads now has the new list.
@@ -104,35 +104,35 @@ async fn nobody_is_added_until_every_configuration_lists_it() {
     cluster.settle([0, 1]).await;
     cluster.heal();
     wait(30).await;
-    assert_eq!(cluster.at(0).voters(), seats([0, 1, 2]));
-    install(&cluster, seats([2])).await;
+    assert_eq!(cluster.at(0).voters(), members([0, 1, 2]));
+    install(&cluster, members([2])).await;
     cluster.settle(0..5).await;
 }
 
 /// One fault at a time, at any moment of a change. Disks are restored from any earlier size of the cluster, but only
 /// while there are three voters to survive that.
-async fn harm(cluster: &Cluster, backups: &mut Vec<(Seat, tempfile::TempDir)>, rng: &mut StdRng) {
+async fn harm(cluster: &Cluster, backups: &mut Vec<(MemberId, tempfile::TempDir)>, rng: &mut StdRng) {
     sleep(Duration::from_millis(rng.random_range(0..1500))).await;
     let listed = cluster.plan.listed;
-    let seat = listed.iter().choose(rng).unwrap();
-    let others = (listed - cluster.plan.leaving - Seats::only(seat)).iter();
+    let id = listed.iter().choose(rng).unwrap();
+    let others = (listed - cluster.plan.leaving - MemberSet::only(id)).iter();
     let may_lose_disk = others.filter(|&other| cluster.at(other).health().is_ready()).count() >= 2
-        && listed.iter().all(|other| cluster.at(other).node.gate.borrow().is_open());
+        && listed.iter().all(|other| cluster.at(other).node.recovery.borrow().is_active());
     match rng.random_range(0..4) {
-        0 => cluster.isolate(seat),
+        0 => cluster.isolate(id),
         1 => cluster.stop(listed.iter()).await,
         _ => {
-            cluster.stop([seat]).await;
-            match backups.iter().filter(|(of, _)| *of == seat).choose(rng) {
-                Some((_, backup)) if may_lose_disk && rng.random_bool(0.7) => cluster.restore(seat, backup),
-                _ if may_lose_disk && rng.random_bool(0.3) => cluster.wipe(seat),
-                _ => backups.push((seat, cluster.back_up(seat))),
+            cluster.stop([id]).await;
+            match backups.iter().filter(|(of, _)| *of == id).choose(rng) {
+                Some((_, backup)) if may_lose_disk && rng.random_bool(0.7) => cluster.restore(id, backup),
+                _ if may_lose_disk && rng.random_bool(0.3) => cluster.wipe(id),
+                _ => backups.push((id, cluster.back_up(id))),
             }
         }
     }
     sleep(Duration::from_millis(rng.random_range(0..4000))).await;
     cluster.heal();
-    cluster.start(listed.iter().filter(|&seat| cluster.try_at(seat).is_none())).await;
+    cluster.start(listed.iter().filter(|&id| cluster.try_at(id).is_none())).await;
 }
 
 async fn change_under_faults(seed: u64) -> usize {
@@ -141,15 +141,15 @@ async fn change_under_faults(seed: u64) -> usize {
     cluster.stop([0]).await;
     backups.push((0, cluster.back_up(0)));
     let plans = [
-        (seats([0, 1, 2]), seats([])),
-        (seats([0, 1, 2, 3, 4]), seats([])),
-        (seats([0, 1, 2, 3, 4]), seats([0, 3])),
-        (seats([1, 2, 4, 5]), seats([1])),
-        (seats([2, 4, 5]), seats([])),
+        (members([0, 1, 2]), members([])),
+        (members([0, 1, 2, 3, 4]), members([])),
+        (members([0, 1, 2, 3, 4]), members([0, 3])),
+        (members([1, 2, 4, 5]), members([1])),
+        (members([2, 4, 5]), members([])),
     ];
     for (listed, leaving) in plans {
         cluster.stop((cluster.plan.listed - listed).iter()).await;
-        cluster.plan = Plan { listed, leaving };
+        cluster.plan = MembershipPlan { listed, leaving };
         let (cluster, staying) = (&cluster, listed - leaving);
         let writes = async {
             loop {
@@ -169,16 +169,16 @@ async fn change_under_faults(seed: u64) -> usize {
             for _ in 0..4 {
                 harm(cluster, &mut backups, rng).await;
             }
-            let has_changed = || staying.iter().all(|seat| cluster.at(seat).voters() == staying);
+            let has_changed = || staying.iter().all(|id| cluster.at(id).voters() == staying);
             eventually(&format!("seed {seed}: the voters become {staying:?}"), has_changed).await;
             cluster.settle(staying.iter()).await;
         };
         tokio::select! { biased; _ = faults => {}, () = writes => {} }
     }
-    for seat in cluster.plan.listed.iter() {
-        let diary = cluster.at(seat).read(values).await.unwrap();
+    for id in cluster.plan.listed.iter() {
+        let diary = cluster.at(id).read(values).await.unwrap();
         for &(place, value) in acknowledged.borrow().iter() {
-            assert_eq!(diary.get(place), Some(&value), "seed {seed}, seat {seat}");
+            assert_eq!(diary.get(place), Some(&value), "seed {seed}, member id {id}");
         }
     }
     cluster.stop(cluster.plan.listed.iter()).await;

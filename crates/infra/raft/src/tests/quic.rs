@@ -5,7 +5,7 @@ use assay_net::Endpoint;
 use assay_protocol::Peer;
 use tempfile::TempDir;
 
-use super::harness::{Diary, eventually, values};
+use super::harness::{ValueList, eventually, values};
 use crate::{Config, Health, Replica, StartError, format};
 
 struct Host {
@@ -20,16 +20,16 @@ impl Host {
         Self { endpoint, dir: TempDir::new().unwrap() }
     }
 
-    async fn start(&self, members: &[Peer]) -> Result<Replica<Diary>, StartError> {
+    async fn start(&self, members: &[Peer]) -> Result<Replica<ValueList>, StartError> {
         Replica::start(
-            Config { dir: self.dir.path().into(), members: crate::Member::founders(members.to_vec()) },
+            Config { dir: self.dir.path().into(), members: crate::RaftMember::founders(members.to_vec()) },
             &self.endpoint,
         )
         .await
     }
 }
 
-async fn start_all(hosts: &[Host]) -> Vec<Replica<Diary>> {
+async fn start_all(hosts: &[Host]) -> Vec<Replica<ValueList>> {
     let members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
     let replicas =
         futures::future::try_join_all(hosts.iter().map(|host| host.start(&members))).await.unwrap();
@@ -38,7 +38,7 @@ async fn start_all(hosts: &[Host]) -> Vec<Replica<Diary>> {
 }
 
 /// A busy machine may make any one attempt time out.
-async fn read(replica: &Replica<Diary>) -> Vec<u64> {
+async fn read(replica: &Replica<ValueList>) -> Vec<u64> {
     for _ in 0..20 {
         if let Ok(diary) = replica.read(values).await {
             return diary;
@@ -48,7 +48,7 @@ async fn read(replica: &Replica<Diary>) -> Vec<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_host_takes_over_a_seat_and_the_old_key_is_locked_out() {
+async fn a_new_host_takes_over_a_member_id_and_the_old_key_is_locked_out() {
     let mut hosts = vec![Host::new().await, Host::new().await, Host::new().await];
     let old_members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
     hosts.iter().for_each(|host| format(host.dir.path(), 3).unwrap());

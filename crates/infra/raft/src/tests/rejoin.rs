@@ -5,10 +5,10 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
     Health, Unavailable,
-    gate::Seat,
-    types::{Batch, LogId, Vote},
+    recovery::MemberId,
+    types::{EncodedBatch, LogId, Vote},
     voters::DEMOTE_AFTER,
-    wire::{Chunk, Reply, Request},
+    wire::{Reply, Request, SnapshotChunk},
 };
 
 #[derive(Clone, Copy)]
@@ -17,15 +17,15 @@ enum Loss {
     Restored,
 }
 
-/// Of three members, one misses the write of 7, one forgets it, and the leader dies. Returns the leader's seat and
+/// Of three members, one misses the write of 7, one forgets it, and the leader dies. Returns the leader's member id and
 /// the forgetful one's.
 async fn leave_the_write_on_the_dead_leader_alone(
-    gated: bool,
+    has_recovery: bool,
     loss: Loss,
     downtime: u64,
-) -> (Cluster, Seat, Seat) {
+) -> (Cluster, MemberId, MemberId) {
     let mut cluster: Cluster = Cluster::formatted(3, 0);
-    cluster.gated = gated;
+    cluster.has_recovery = has_recovery;
     cluster.start(0..3).await;
     let [leader, forgetful, lagging] = cluster.roles().await;
     cluster.stop([forgetful]).await;
@@ -48,7 +48,7 @@ async fn leave_the_write_on_the_dead_leader_alone(
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_the_gate_an_acknowledged_write_is_lost() {
+async fn without_recovery_an_acknowledged_write_is_lost() {
     for loss in [Loss::Wiped, Loss::Restored] {
         // With no downtime the dead leader's last heartbeat may arrive, and openraft then panics over the loss.
         let (cluster, _, forgetful) = leave_the_write_on_the_dead_leader_alone(false, loss, 1).await;
@@ -57,7 +57,7 @@ async fn without_the_gate_an_acknowledged_write_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_the_gate_the_cluster_waits_and_keeps_it() {
+async fn with_recovery_the_cluster_waits_and_keeps_it() {
     for (loss, downtime) in [(Loss::Wiped, 0), (Loss::Wiped, 1), (Loss::Restored, 0), (Loss::Restored, 1)] {
         let (cluster, dead, forgetful) = leave_the_write_on_the_dead_leader_alone(true, loss, downtime).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Err(Unavailable::NoMajority));
@@ -106,7 +106,7 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
     let cluster: Cluster = Cluster::ready(5).await;
     let [leader, old_a, old_b, behind_a, behind_b] = cluster.roles().await;
     cluster.stop([old_a, old_b]).await;
-    let backups = [old_a, old_b].map(|seat| (seat, cluster.back_up(seat)));
+    let backups = [old_a, old_b].map(|id| (id, cluster.back_up(id)));
     cluster.start([old_a, old_b]).await;
     assert_eq!(cluster.settle(0..5).await, leader);
 
@@ -114,13 +114,13 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
     cluster.isolate(behind_b);
     cluster.at(leader).propose(7).await.unwrap();
     cluster.stop([old_a, old_b]).await;
-    backups.iter().for_each(|(seat, backup)| cluster.restore(*seat, backup));
+    backups.iter().for_each(|(id, backup)| cluster.restore(*id, backup));
     cluster.heal();
     cluster.isolate(leader);
     cluster.start([old_a, old_b]).await;
     wait(30).await;
-    for seat in [old_a, behind_a] {
-        assert_eq!(cluster.at(seat).health(), Health::Waiting { absent: vec![leader], can_force: true });
+    for id in [old_a, behind_a] {
+        assert_eq!(cluster.at(id).health(), Health::Waiting { absent: vec![leader], can_force: true });
     }
     cluster.heal();
     cluster.settle(0..5).await;
@@ -128,7 +128,7 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
 }
 
 /// Five members, of which the one that is returned first has been cut off for long enough to lose its vote.
-async fn with_one_demoted() -> (Cluster, Seat, [Seat; 4]) {
+async fn with_one_demoted() -> (Cluster, MemberId, [MemberId; 4]) {
     let cluster: Cluster = Cluster::ready(5).await;
     let [leader, a, b, c, gone] = cluster.roles().await;
     cluster.isolate(gone);
@@ -159,7 +159,7 @@ async fn five_restart_without_one_that_was_dead_before_even_if_two_disks_are_los
     cluster.start([dead]).await;
     cluster.settle(0..5).await;
     cluster.stop([leader, a]).await;
-    cluster.settle((0..5).filter(|seat| ![leader, a].contains(seat))).await;
+    cluster.settle((0..5).filter(|id| ![leader, a].contains(id))).await;
     assert_eq!(cluster.at(dead).read(values).await, Ok(vec![7]));
 }
 
@@ -167,13 +167,13 @@ async fn five_restart_without_one_that_was_dead_before_even_if_two_disks_are_los
 async fn backups_that_call_a_member_demoted_do_not_hide_its_return() {
     let (cluster, back, rest @ [_, a, b, _]) = with_one_demoted().await;
     cluster.stop([a, b]).await;
-    let backups = [a, b].map(|seat| (seat, cluster.back_up(seat)));
+    let backups = [a, b].map(|id| (id, cluster.back_up(id)));
     cluster.start([a, b]).await;
     cluster.heal();
     cluster.settle(0..5).await;
 
     cluster.stop(0..5).await;
-    backups.iter().for_each(|(seat, backup)| cluster.restore(*seat, backup));
+    backups.iter().for_each(|(id, backup)| cluster.restore(*id, backup));
     cluster.start(rest).await;
     wait(30).await;
     assert_eq!(cluster.at(a).health(), Health::Waiting { absent: vec![back], can_force: true });
@@ -202,7 +202,7 @@ async fn a_demoted_member_cannot_stand_in_for_two_that_died_before_it_returned()
 async fn a_split_demotes_nobody_so_any_three_of_five_carry_on() {
     let cluster: Cluster = Cluster::ready(5).await;
     let [a, b, c, d, e] = cluster.roles().await;
-    [d, e].into_iter().for_each(|seat| cluster.isolate(seat));
+    [d, e].into_iter().for_each(|id| cluster.isolate(id));
     wait(3 * DEMOTE_AFTER.as_secs()).await;
     cluster.stop([a, b]).await;
     cluster.heal();
@@ -283,22 +283,22 @@ async fn a_member_that_is_admitted_but_behind_does_not_answer() {
 
 /// Pre-vote hides most of these from the stories above, so ask directly.
 #[tokio::test(start_paused = true)]
-async fn a_closed_member_refuses_everything_but_a_report() {
+async fn a_fenced_member_refuses_everything_but_a_report() {
     let cluster = stopped_after_a_write(3).await;
     cluster.start([0]).await;
     let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999, 1));
     let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(99_998, 0)));
     let requests = [
         Request::PreVote(ballot.clone()),
-        Request::Vote { request: ballot, summons: None },
+        Request::Vote { request: ballot, recovery_vote: None },
         Request::Append(AppendEntriesRequest {
             vote,
             prev_log_id: None,
             entries: vec![],
             leader_commit: None,
         }),
-        Request::Snapshot(Chunk { vote, transfer: 0, offset: 0, bytes: vec![0].into() }),
-        Request::Propose(Batch::default()),
+        Request::Snapshot(SnapshotChunk { vote, transfer: 0, offset: 0, bytes: vec![0].into() }),
+        Request::Propose(EncodedBatch::default()),
         Request::ReadIndex,
         Request::Admit,
     ];
@@ -315,19 +315,19 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
     for (written_before_it_starts, written_after) in [(0, 3), (0, 30), (30, 3)] {
         let cluster: Cluster = Cluster::ready(5).await;
         let mut backups = Vec::new();
-        for seat in 0..5 {
+        for id in 0..5 {
             let leader = cluster.settle(0..5).await;
-            for value in 0..if seat == 4 { 10 } else { 1 } {
+            for value in 0..if id == 4 { 10 } else { 1 } {
                 cluster.at(leader).propose(value).await.unwrap();
             }
             wait(20).await;
-            cluster.stop([seat]).await;
-            backups.push(cluster.back_up(seat));
-            cluster.start([seat]).await;
+            cluster.stop([id]).await;
+            backups.push(cluster.back_up(id));
+            cluster.start([id]).await;
             wait(10).await;
         }
         cluster.stop(0..5).await;
-        (0..5).for_each(|seat| cluster.restore(seat, &backups[seat]));
+        (0..5).for_each(|id| cluster.restore(id, &backups[id]));
         cluster.start(0..4).await;
         cluster.at(0).force_recovery();
         wait(10).await;
@@ -356,7 +356,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
         let cluster: Cluster = Cluster::ready(5).await;
         wait(20).await;
         cluster.stop(0..5).await;
-        let backups: Vec<_> = (0..4).map(|seat| cluster.back_up(seat)).collect();
+        let backups: Vec<_> = (0..4).map(|id| cluster.back_up(id)).collect();
         cluster.start(0..5).await;
         let leader = cluster.settle(0..5).await;
         for value in 100..130 {
@@ -364,7 +364,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
         }
         wait(20).await;
         cluster.stop(0..5).await;
-        (0..4).for_each(|seat| cluster.restore(seat, &backups[seat]));
+        (0..4).for_each(|id| cluster.restore(id, &backups[id]));
         cluster.start(0..4).await;
         cluster.at(0).force_recovery();
         wait(10).await;
@@ -374,7 +374,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
 
         assert!(
             matches!(cluster.at(4).health(), Health::Stopped(_))
-                && !cluster.at(4).node.gate.borrow().is_open()
+                && !cluster.at(4).node.recovery.borrow().is_active()
         );
         assert_eq!(cluster.at(0).read(values).await.unwrap(), [200]);
     }

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
-    Health, Lapsed, Machine, ProposeError, Unavailable,
-    types::Batch,
+    Health, Lagged, ProposeError, StateMachine, Unavailable,
+    types::EncodedBatch,
     wire::{ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
 
@@ -126,7 +126,7 @@ async fn a_feed_gives_each_change_once_with_the_machine_that_it_made() {
 
     let _newer = replica.subscribe();
     feed.ready().await;
-    assert_eq!(feed.take().err(), Some(Lapsed));
+    assert_eq!(feed.take().err(), Some(Lagged));
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,13 +139,13 @@ async fn a_feed_lapses_when_a_snapshot_skips_changes() {
     wait(20).await;
     cluster.heal();
     assert_eq!(cluster.at(follower).read(values).await, Ok(vec![7]));
-    assert_eq!(feed.take().err(), Some(Lapsed));
+    assert_eq!(feed.take().err(), Some(Lagged));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_command_that_cannot_be_decoded_never_reaches_the_log() {
     let cluster: Cluster = Cluster::ready(1).await;
-    let garbage = Request::Propose(Batch(vec![Bytes::from_static(&[0xff])]));
+    let garbage = Request::Propose(EncodedBatch(vec![Bytes::from_static(&[0xff])]));
     assert!(matches!(cluster.at(0).node.serve(garbage).await, Reply::Refused));
     assert_eq!(cluster.at(0).propose(7).await, Ok(0));
 }
@@ -154,7 +154,7 @@ async fn a_command_that_cannot_be_decoded_never_reaches_the_log() {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Slot(pub Bytes);
 
-impl Machine for Slot {
+impl StateMachine for Slot {
     type Command = Bytes;
     type Outcome = ();
     type Change = ();
@@ -184,5 +184,5 @@ async fn a_large_machine_travels_in_chunks_and_its_space_is_given_back() {
     assert_eq!(cluster.world.lock().unwrap().snapshots_sent, 1);
 
     cluster.at(leader).propose(Bytes::new()).await.unwrap();
-    eventually("the folders shrink", || (0..3).all(|seat| bytes_in(&cluster.dir(seat)) < 256 << 10)).await;
+    eventually("the folders shrink", || (0..3).all(|id| bytes_in(&cluster.dir(id)) < 256 << 10)).await;
 }

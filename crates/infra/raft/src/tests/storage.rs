@@ -12,7 +12,7 @@ use openraft::{
 use proptest::prelude::*;
 use tempfile::TempDir;
 
-use super::harness::{Cluster, Diary, values, wait};
+use super::harness::{Cluster, ValueList, values, wait};
 use crate::{
     StartError, format,
     storage::{Applier, Log, Storage, verify},
@@ -21,8 +21,8 @@ use crate::{
 
 struct Fresh;
 
-impl StoreBuilder<Types, Log, Applier<Diary>, TempDir> for Fresh {
-    async fn build(&self) -> Result<(TempDir, Log, Applier<Diary>), StorageError<Types>> {
+impl StoreBuilder<Types, Log, Applier<ValueList>, TempDir> for Fresh {
+    async fn build(&self) -> Result<(TempDir, Log, Applier<ValueList>), StorageError<Types>> {
         let dir = TempDir::new().unwrap();
         let storage = Storage::open(dir.path(), 3).await.unwrap();
         Ok((dir, storage.log, storage.applier))
@@ -37,7 +37,7 @@ async fn passes_openrafts_storage_suite() {
 #[tokio::test]
 async fn a_folder_is_formatted_once_and_used_by_one_process() {
     let dir = TempDir::new().unwrap();
-    let open = async |members| Storage::<Diary>::open(dir.path(), members).await;
+    let open = async |members| Storage::<ValueList>::open(dir.path(), members).await;
     format(dir.path(), 3).unwrap();
     assert!(matches!(format(dir.path(), 3), Err(StartError::AlreadyFormatted(_))));
     let _running = open(3).await.unwrap();
@@ -55,9 +55,9 @@ async fn a_damaged_or_missing_snapshot_is_refused_by_a_lone_member() {
     let value = bytes.len() - blake3::OUT_LEN - 1;
     assert_eq!(std::mem::replace(&mut bytes[value], 8), 7);
     fs::write(&path, bytes).unwrap();
-    assert!(matches!(Storage::<Diary>::open(&dir, 1).await, Err(StartError::Storage { .. })));
+    assert!(matches!(Storage::<ValueList>::open(&dir, 1).await, Err(StartError::Storage { .. })));
     fs::remove_file(&path).unwrap();
-    assert!(matches!(Storage::<Diary>::open(&dir, 1).await, Err(StartError::Storage { .. })));
+    assert!(matches!(Storage::<ValueList>::open(&dir, 1).await, Err(StartError::Storage { .. })));
 }
 
 #[tokio::test(start_paused = true)]
@@ -94,7 +94,7 @@ async fn a_whole_snapshot_that_this_version_cannot_read_is_left_alone() {
     format(dir.path(), 3).unwrap();
     fs::write(dir.path().join("snapshot"), [&foreign[..], blake3::hash(&foreign).as_bytes()].concat())
         .unwrap();
-    assert!(matches!(Storage::<Diary>::open(dir.path(), 3).await, Err(StartError::Storage { .. })));
+    assert!(matches!(Storage::<ValueList>::open(dir.path(), 3).await, Err(StartError::Storage { .. })));
     assert!(!dir.path().join("damaged").exists());
 }
 

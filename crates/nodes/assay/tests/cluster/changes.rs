@@ -128,7 +128,7 @@ fn a_backup_from_the_days_of_one_host_waits_for_the_other_two() {
     cluster.restart("coordinator-0").unwrap();
     until("the restored coordinator to say that it waits", PATIENCE, || {
         let status = cluster.command(["cluster", "status"]).output()?;
-        Ok(String::from_utf8_lossy(&status.stdout).contains("seats [1, 2]").then_some(()))
+        Ok(String::from_utf8_lossy(&status.stdout).contains("members [1, 2]").then_some(()))
     })
     .unwrap();
     install(&mut cluster);

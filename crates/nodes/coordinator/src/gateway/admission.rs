@@ -10,7 +10,7 @@ use assay_protocol::{Build, Incompatible, Join};
 use crate::shared::{Replicated, Shared, unix_time};
 
 #[derive(Debug)]
-pub(super) enum Denial {
+pub(super) enum JoinError {
     Refused(String),
     /// Not final: the runner waits for itself or the grid to be upgraded.
     Incompatible(Incompatible),
@@ -18,7 +18,7 @@ pub(super) enum Denial {
     Undecided,
 }
 
-pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), JoinError> {
     if shared.config.roster.is_notary(runner) {
         return check_format(shared, &join.build);
     }
@@ -27,29 +27,31 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
     }
     let Some(secret) = join.invitation else {
         let why = "this node has no invitation, and is not a notary in the coordinators' roster";
-        return Err(Denial::Refused(why.to_owned()));
+        return Err(JoinError::Refused(why.to_owned()));
     };
     // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
     let check = |ledger: &Replicated| would_admit(ledger, runner, Some(secret));
     if shared.replica.peek(check).is_err() {
-        shared.replica.read(check).await.map_err(|_| Denial::Undecided)??;
+        shared.replica.read(check).await.map_err(|_| JoinError::Undecided)??;
     }
     let enroll = Command::Enroll { worker: runner, invitation: Hash::of(&secret.0), at: unix_time() };
     match shared.replica.propose(enroll).await {
         Ok(Outcome::Done) => Ok(()),
         Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
-        Ok(_) | Err(_) => Err(Denial::Undecided),
+        Ok(_) | Err(_) => Err(JoinError::Undecided),
     }
 }
 
 /// A notary with an empty disk has no stamp to tell it that the grid has left its release behind.
-fn check_format(shared: &Shared, notary: &Build) -> Result<(), Denial> {
+fn check_format(shared: &Shared, notary: &Build) -> Result<(), JoinError> {
     let active = shared.replica.peek(|ledger| ledger.format());
     match active {
         _ if notary.formats.contains(active) => Ok(()),
         // This coordinator may only be behind.
-        _ if active < notary.formats.oldest && !shared.replica.health().is_ready() => Err(Denial::Undecided),
-        _ => Err(Denial::Refused(format!(
+        _ if active < notary.formats.oldest && !shared.replica.health().is_ready() => {
+            Err(JoinError::Undecided)
+        }
+        _ => Err(JoinError::Refused(format!(
             "the grid is in format {active}, and assay {} has only format {}: install the release that the others run",
             notary.release, notary.formats
         ))),
@@ -59,10 +61,10 @@ fn check_format(shared: &Shared, notary: &Build) -> Result<(), Denial> {
 /// Lets a test of self-update see what a later grid would say: with `ASSAY_LAB_OLDEST_RELEASE` set, every worker of
 /// another release than that is too old.
 #[cfg(feature = "lab")]
-pub(super) fn insist_on_lab_release(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), Denial> {
+pub(super) fn insist_on_lab_release(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), JoinError> {
     match std::env::var("ASSAY_LAB_OLDEST_RELEASE") {
         Ok(release) if release != join.build.release && !shared.config.roster.is_notary(runner) => {
-            Err(Denial::Incompatible(Incompatible::TooOld {
+            Err(JoinError::Incompatible(Incompatible::TooOld {
                 oldest_release: release.clone(),
                 grid_release: release,
             }))
@@ -80,7 +82,7 @@ pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>)
     }
 }
 
-impl From<Refusal> for Denial {
+impl From<Refusal> for JoinError {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal.to_string())
     }

@@ -29,9 +29,9 @@ use tokio::{
 
 use super::{
     Gateway,
-    admission::{self, Denial},
+    admission::{self, JoinError},
     allowance::Allowance,
-    vetting::{Breach, vet_inventory, vet_report},
+    validation::{ProtocolViolation, validate_inventory, validate_report},
 };
 use crate::{
     link::{SessionId, Up},
@@ -54,7 +54,7 @@ const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a runner that was given up for gone may still speak.
 const LINGER: Duration = Duration::from_secs(15);
-const SLACK_MAX: u32 = 8;
+const HEARTBEAT_MULTIPLIER_MAX: u32 = 8;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
@@ -62,7 +62,7 @@ const BATCH_MESSAGES_MAX: usize = 64;
 pub(super) struct Session {
     pub runner: NodeId,
     pub is_notary: bool,
-    pub handshake: Handshake,
+    pub terms: SessionTerms,
     /// In Unix time.
     pub connected_at: u64,
     /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
@@ -71,14 +71,14 @@ pub(super) struct Session {
     /// The heartbeat that the runner was last told.
     heartbeat: Mutex<Duration>,
     /// How many times the usual heartbeat this runner gets, for having been late.
-    slack: AtomicU32,
+    heartbeat_multiplier: AtomicU32,
     allowance: Arc<Mutex<Allowance>>,
-    ending: OnceLock<Ending>,
+    ending: OnceLock<CloseReason>,
     ended: Notify,
 }
 
 /// What a runner said of itself in its `Join`, and the version of the protocol that follows from it.
-pub(super) struct Handshake {
+pub(super) struct SessionTerms {
     pub protocol: u32,
     pub build: Arc<Build>,
 }
@@ -91,11 +91,11 @@ pub(super) enum Outgoing {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Ending {
+pub(super) enum CloseReason {
     #[error(transparent)]
     Lost(#[from] Error),
     #[error("it broke the rules: {0}")]
-    Breach(#[from] Breach),
+    ProtocolViolation(#[from] ProtocolViolation),
     #[error("it does not read what it is sent")]
     Backlog,
     #[error("it has a newer session")]
@@ -104,37 +104,37 @@ pub(super) enum Ending {
     Leaderless,
     /// The runner joins again, and is then either admitted or refused on a fresh read.
     #[error("it may no longer be a member")]
-    Doubted,
+    MembershipInDoubt,
 }
 
 pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
-    let Ok(Some((handshake, to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await
+    let Ok(Some((terms, to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await
     else {
         return connection.close("no session was opened");
     };
-    let (session, outbox) = Session::new(&gateway, connection.remote(), handshake);
+    let (session, outbox) = Session::new(&gateway, connection.remote(), terms);
     let id = gateway.register(session.clone());
     let mut uplink = None;
     tokio::select! {
         Err(ending) = session.listen(&gateway, id, from, &mut uplink) => session.end(ending),
         Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
-        () = session.take_stock_for_each_leader(&gateway) => {}
+        () = session.request_inventory_for_each_leader(&gateway) => {}
         () = session.ended.notified() => {}
     }
-    let ending = session.ending.get_or_init(|| Ending::Leaderless);
+    let ending = session.ending.get_or_init(|| CloseReason::Leaderless);
     tracing::debug!(runner = %session.runner, %ending, "session ended");
     gateway.unregister(id);
     connection.close(&ending.to_string());
     let will_be_back = match ending {
-        Ending::Displaced | Ending::Leaderless | Ending::Doubted => true,
-        Ending::Lost(_) => gateway.shared.pulse.stalled_lately(),
-        Ending::Breach(_) | Ending::Backlog => false,
+        CloseReason::Displaced | CloseReason::Leaderless | CloseReason::MembershipInDoubt => true,
+        CloseReason::Lost(_) => gateway.shared.clock.stalled_lately(),
+        CloseReason::ProtocolViolation(_) | CloseReason::Backlog => false,
     };
-    take_leave(id, &mut uplink, will_be_back).await;
+    report_departure(id, &mut uplink, will_be_back).await;
 }
 
 /// Tells the leader that the runner is no longer here, if it ever heard that it was.
-async fn take_leave(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_be_back: bool) {
+async fn report_departure(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_be_back: bool) {
     if let Some(link) = uplink {
         let _ = link.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
     }
@@ -142,25 +142,25 @@ async fn take_leave(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_b
 }
 
 /// Reads the `Join`, and returns the terms and the streams of a runner that is admitted.
-async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(Handshake, SendStream, RecvStream)> {
+async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTerms, SendStream, RecvStream)> {
     let (mut to, mut from) = connection.accept().await.ok()?;
     let frame = read_frame_bytes(&mut from, JOIN_BYTES_MAX).await.ok()?;
     gateway.shared.metrics.runner_messages.inc();
     let runner = connection.remote();
     let verdict = async {
         let join = parse_join(&frame)?;
-        let protocol = Incompatible::negotiate(join.build.protocols).map_err(Denial::Incompatible)?;
+        let protocol = Incompatible::negotiate(join.build.protocols).map_err(JoinError::Incompatible)?;
         #[cfg(feature = "lab")]
         admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
-        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| Denial::Undecided)?;
+        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| JoinError::Undecided)?;
         admission::admit(&gateway.shared, runner, &join).await?;
-        Ok(Handshake { protocol, build: Arc::new(join.build) })
+        Ok(SessionTerms { protocol, build: Arc::new(join.build) })
     };
     let refusal = match verdict.await {
-        Ok(handshake) => return Some((handshake, to, from)),
-        Err(Denial::Undecided) => return None,
-        Err(Denial::Refused(why)) => ToRunner::Refused(why),
-        Err(Denial::Incompatible(why)) => ToRunner::Incompatible(why),
+        Ok(terms) => return Some((terms, to, from)),
+        Err(JoinError::Undecided) => return None,
+        Err(JoinError::Refused(why)) => ToRunner::Refused(why),
+        Err(JoinError::Incompatible(why)) => ToRunner::Incompatible(why),
     };
     tracing::debug!(%runner, ?refusal, "refused a runner");
     gateway.shared.metrics.refusals.inc();
@@ -171,31 +171,31 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(Handshake,
 }
 
 /// The first number is read by itself, since releases before 0.2.0 sent another `Join`, and understand only `Refused`.
-fn parse_join(frame: &[u8]) -> Result<Join, Denial> {
+fn parse_join(frame: &[u8]) -> Result<Join, JoinError> {
     if let Ok((0u32, ..FIRST_NEGOTIATED_PROTOCOL)) = decode(frame) {
-        return Err(Denial::Refused(format!(
+        return Err(JoinError::Refused(format!(
             "this release of assay is too old for the grid: the oldest supported is {OLDEST_SUPPORTED_RELEASE}, \
              and the grid runs {RELEASE}. Install a newer one"
         )));
     }
     match decode(frame) {
         Ok(ToCoordinator::Join(join)) if join.build.is_well_formed() => Ok(join),
-        _ => Err(Denial::Refused("a session must begin with a well-formed Join".to_owned())),
+        _ => Err(JoinError::Refused("a session must begin with a well-formed Join".to_owned())),
     }
 }
 
 impl Session {
-    fn new(gateway: &Gateway, runner: NodeId, handshake: Handshake) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
+    fn new(gateway: &Gateway, runner: NodeId, terms: SessionTerms) -> (Arc<Self>, mpsc::Receiver<Outgoing>) {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MAX);
         let session = Self {
             runner,
             is_notary: gateway.shared.config.roster.is_notary(runner),
-            handshake,
+            terms,
             connected_at: unix_time(),
             cores: Mutex::default(),
             outbox,
             heartbeat: Mutex::new(gateway.heartbeat()),
-            slack: AtomicU32::new(1),
+            heartbeat_multiplier: AtomicU32::new(1),
             allowance: gateway.allowances.of(runner),
             ending: OnceLock::new(),
             ended: Notify::new(),
@@ -206,12 +206,12 @@ impl Session {
     /// Never waits. A message that cannot be queued ends the session, so none is lost unnoticed.
     pub fn send(&self, message: Outgoing) {
         if self.outbox.try_send(message).is_err() {
-            self.end(Ending::Backlog);
+            self.end(CloseReason::Backlog);
         }
     }
 
     /// The first reason given stands.
-    pub fn end(&self, ending: Ending) {
+    pub fn end(&self, ending: CloseReason) {
         let _ = self.ending.set(ending);
         self.ended.notify_one();
     }
@@ -229,14 +229,14 @@ impl Session {
     }
 
     fn wanted_heartbeat(&self, gateway: &Gateway) -> Duration {
-        gateway.heartbeat() * self.slack.load(Relaxed)
+        gateway.heartbeat() * self.heartbeat_multiplier.load(Relaxed)
     }
 
-    fn patience(&self) -> Duration {
+    fn time_limit(&self) -> Duration {
         self.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX
     }
 
-    async fn take_stock_for_each_leader(&self, gateway: &Gateway) {
+    async fn request_inventory_for_each_leader(&self, gateway: &Gateway) {
         let mut uplinks = gateway.uplink.subscribe();
         while uplinks.wait_for(Option::is_some).await.is_ok() {
             if !self.is_notary {
@@ -255,7 +255,7 @@ impl Session {
         id: SessionId,
         mut from: RecvStream,
         uplink: &mut Option<mpsc::Sender<Up>>,
-    ) -> Result<(), Ending> {
+    ) -> Result<(), CloseReason> {
         let roster = &gateway.shared.config.roster;
         loop {
             let debt = self.allowance.lock().unwrap().debt();
@@ -271,13 +271,13 @@ impl Session {
             gateway.shared.metrics.runner_messages.inc();
             let news = match message {
                 ToCoordinator::Inventory(mut inventory) => {
-                    vet_inventory(roster, self.runner, &mut inventory).await?;
+                    validate_inventory(roster, self.runner, &mut inventory).await?;
                     self.set_cores(Some(inventory.cores));
                     uplink.clone_from(&gateway.uplink.borrow());
-                    Some(Up::Inventory(id, Box::new(inventory), self.handshake.build.clone()))
+                    Some(Up::Inventory(id, Box::new(inventory), self.terms.build.clone()))
                 }
                 ToCoordinator::Report(mut report) => {
-                    vet_report(roster, self.runner, &mut report)?;
+                    validate_report(roster, self.runner, &mut report)?;
                     if let Report::Cores(cores) = report {
                         self.set_cores(Some(cores));
                     }
@@ -307,18 +307,19 @@ impl Session {
         from: &mut RecvStream,
         uplink: &mut Option<mpsc::Sender<Up>>,
     ) -> Result<usize, Error> {
-        let pulse = &gateway.shared.pulse;
+        let clock = &gateway.shared.clock;
         let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
         let mut length = pin!(read_length(from, bytes_max));
-        if let Some(in_time) = pulse.within(|| self.patience(), &mut length).await {
+        if let Some(in_time) = clock.within(|| self.time_limit(), &mut length).await {
             return in_time;
         }
         self.set_cores(None);
-        take_leave(id, uplink, pulse.stalled_lately()).await;
-        let late = pulse.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
+        report_departure(id, uplink, clock.stalled_lately()).await;
+        let late = clock.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
         gateway.shared.metrics.false_alarms.inc();
-        pulse.note_false_alarm();
-        self.slack.store(SLACK_MAX.min(2 * self.slack.load(Relaxed)), Relaxed);
+        clock.note_false_alarm();
+        self.heartbeat_multiplier
+            .store(HEARTBEAT_MULTIPLIER_MAX.min(2 * self.heartbeat_multiplier.load(Relaxed)), Relaxed);
         self.adjust_heartbeat(gateway);
         self.send(Outgoing::Frame(encode_frame(&ToRunner::Heartbeat(self.heartbeat()))));
         self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
@@ -333,8 +334,8 @@ impl Session {
     ) -> Result<ToCoordinator, Error> {
         let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
         let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
-        let limit = if bytes <= SHORT_FRAME_BYTES_MAX { self.patience() } else { TRANSFER_TIMEOUT };
-        let content = gateway.shared.pulse.within(|| limit, read_content(from, bytes)).await;
+        let limit = if bytes <= SHORT_FRAME_BYTES_MAX { self.time_limit() } else { TRANSFER_TIMEOUT };
+        let content = gateway.shared.clock.within(|| limit, read_content(from, bytes)).await;
         decode(&content.ok_or(Error::Timeout(limit))??)
     }
 
@@ -343,9 +344,9 @@ impl Session {
         gateway: &Gateway,
         mut to: SendStream,
         mut outbox: mpsc::Receiver<Outgoing>,
-    ) -> Result<(), Ending> {
+    ) -> Result<(), CloseReason> {
         let welcome = Welcome {
-            protocol: self.handshake.protocol,
+            protocol: self.terms.protocol,
             build: gateway.shared.build.clone(),
             roster: gateway.shared.config.roster.clone().into(),
             heartbeat: self.heartbeat(),
@@ -361,7 +362,7 @@ impl Session {
                 frames.push(encode_frame(&ToRunner::Heartbeat(self.adjust_heartbeat(gateway))));
             }
             let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
-            written.map_err(|_| Ending::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
+            written.map_err(|_| CloseReason::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
         }
     }
 

@@ -7,10 +7,10 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     Gateway,
-    session::{Ending, Outgoing},
+    session::{CloseReason, Outgoing},
 };
 use crate::{
-    leader::Lobby,
+    leader::LeaderInbox,
     link::{self, Down, GatewayEnd, Up},
 };
 
@@ -19,11 +19,11 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than an election. After it we are probably cut off, and our runners are better served elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
 
-pub(super) async fn maintain(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
-    tokio::join!(follow_leaders(gateway, endpoint, lobby), shed_sessions_while_leaderless(gateway));
+pub(super) async fn maintain(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderInbox) {
+    tokio::join!(follow_leaders(gateway, endpoint, inbox), shed_sessions_while_leaderless(gateway));
 }
 
-async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
+async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderInbox) {
     let shared = &gateway.shared;
     let mut leaders = shared.replica.leader();
     loop {
@@ -34,8 +34,8 @@ async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
                 async { leaders.wait_for(|now| now.is_some_and(|now| now != leader)).await.is_ok() };
             let began = Instant::now();
             tokio::select! {
-                ended = link_to(gateway, endpoint, lobby, leader.seat) => {
-                    tracing::debug!(seat = leader.seat, ?ended, lasted = ?began.elapsed(), "no link to the leader");
+                ended = link_to(gateway, endpoint, inbox, leader.member_id) => {
+                    tracing::debug!(member_id = leader.member_id, ?ended, lasted = ?began.elapsed(), "no link to the leader");
                 }
                 _ = succeeded => {}
             }
@@ -46,19 +46,24 @@ async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby) {
     }
 }
 
-async fn link_to(gateway: &Gateway, endpoint: &Endpoint, lobby: &Lobby, seat: usize) -> Result<(), Error> {
+async fn link_to(
+    gateway: &Gateway,
+    endpoint: &Endpoint,
+    inbox: &LeaderInbox,
+    member_id: usize,
+) -> Result<(), Error> {
     let config = &gateway.shared.config;
     let (ours, leaders) = link::pair();
-    if seat == config.seat() {
-        lobby.enter(seat, leaders);
+    if member_id == config.member_id() {
+        inbox.offer(member_id, leaders);
         relay(gateway, ours).await;
         return Ok(());
     }
-    let leader = config.raft_members().find(|member| member.seat == seat);
-    let leader = leader.ok_or_else(|| Error::Config(format!("no coordinator has seat {seat}")))?;
+    let leader = config.raft_members().find(|member| member.member_id == member_id);
+    let leader = leader.ok_or_else(|| Error::Config(format!("no coordinator has member id {member_id}")))?;
     let dial = async { endpoint.connect(&leader.peer, link::ALPN).await?.open().await };
     let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
-    tokio::join!(leaders.carry(streams, &gateway.shared.pulse), relay(gateway, ours)).0
+    tokio::join!(leaders.carry(streams, &gateway.shared.clock), relay(gateway, ours)).0
 }
 
 async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) {
@@ -98,7 +103,7 @@ fn deliver(gateway: &Gateway, message: Down) {
                 .filter_map(session)
                 .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
         }
-        Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(Ending::Displaced)),
+        Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(CloseReason::Displaced)),
         Down::View(view) => drop(gateway.shared.view.send_replace(view)),
     }
 }
@@ -107,8 +112,8 @@ async fn shed_sessions_while_leaderless(gateway: &Gateway) {
     let mut uplinks = gateway.uplink.subscribe();
     while uplinks.wait_for(Option::is_none).await.is_ok() {
         let relinked = async { uplinks.wait_for(Option::is_some).await.is_ok() };
-        if gateway.shared.pulse.within(|| LEADERLESS_MAX, relinked).await.is_none() {
-            gateway.sessions().by_id.values().for_each(|session| session.end(Ending::Leaderless));
+        if gateway.shared.clock.within(|| LEADERLESS_MAX, relinked).await.is_none() {
+            gateway.sessions().by_id.values().for_each(|session| session.end(CloseReason::Leaderless));
         }
     }
 }

@@ -5,7 +5,7 @@ use assay_ledger::{Command, Format};
 use assay_protocol::{FORMATS, RELEASE};
 use axum::{Json, extract::State};
 
-use super::{Api, Reply, auth::Operator, propose};
+use super::{Api, JsonReply, auth::Operator, propose};
 use crate::shared::Shared;
 
 /// Raise the grid's format. Every coordinator and notary must be online, and of a release that supports it.
@@ -14,7 +14,7 @@ pub async fn activate(
     State(shared): Api,
     Operator(ledger): Operator,
     Json(wanted): Json<Activation>,
-) -> Reply<Activation> {
+) -> JsonReply<Activation> {
     for number in ledger.format() + 1..=wanted.format {
         let unknown = || format!("this coordinator runs assay {RELEASE}, which has only format {FORMATS}");
         let format = Format::numbered(number).ok_or_else(|| Cause::Conflict.because(unknown()))?;

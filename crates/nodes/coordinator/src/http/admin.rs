@@ -12,7 +12,7 @@ use axum::{
 };
 
 use super::{
-    Api, Reply,
+    Api, JsonReply,
     auth::{self, Operator},
     check_name, propose, unproposed,
 };
@@ -28,7 +28,7 @@ pub async fn invite(
     State(shared): Api,
     _: Operator,
     Json(requests): Json<Vec<NewInvitation>>,
-) -> Reply<Vec<IssuedInvitation>> {
+) -> JsonReply<Vec<IssuedInvitation>> {
     if requests.len() > NewInvitation::BATCH_MAX {
         return Err(Cause::Invalid.because(format!("ask for at most {} at once", NewInvitation::BATCH_MAX)));
     }
@@ -64,7 +64,7 @@ pub async fn invitations(Operator(ledger): Operator) -> Json<Vec<InvitationInfo>
 /// Turn away an invitation, and every worker that came with it.
 #[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "admin", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn revoke_invitation(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> Reply<()> {
+pub async fn revoke_invitation(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> JsonReply<()> {
     administer(&shared, Admin::RevokeInvitation(id)).await
 }
 
@@ -74,7 +74,7 @@ pub async fn issue_token(
     State(shared): Api,
     _: Operator,
     Json(request): Json<NewToken>,
-) -> Reply<IssuedToken> {
+) -> JsonReply<IssuedToken> {
     let NewToken { name, scope, secret } = request;
     check_name("a token's name", &name, NAME_BYTES_MAX)?;
     let token = format!("{TOKEN_PREFIX}{}", secret.unwrap_or_else(|| Hash(rand::random())));
@@ -100,7 +100,7 @@ pub async fn tokens(Operator(ledger): Operator) -> Json<Vec<TokenInfo>> {
 /// Refuse a token from now on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "admin", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn revoke_token(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> Reply<()> {
+pub async fn revoke_token(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> JsonReply<()> {
     administer(&shared, Admin::RevokeToken(id)).await
 }
 
@@ -110,7 +110,7 @@ pub async fn pardon(
     State(shared): Api,
     Operator(ledger): Operator,
     Json(Pardon { account }): Json<Pardon>,
-) -> Reply<()> {
+) -> JsonReply<()> {
     let (members, convictions) = (ledger.members(), ledger.convictions().len());
     let suspensions = members.find(&account).map_or(0, |id| members.account(id).suspensions);
     administer(&shared, Admin::Pardon { account, convictions, suspensions }).await
@@ -118,14 +118,14 @@ pub async fn pardon(
 
 /// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.
 #[utoipa::path(post, path = "/v1/admin/recover", tag = "admin", responses((status = OK)))]
-pub async fn recover(State(shared): Api, headers: HeaderMap) -> Reply<()> {
+pub async fn recover(State(shared): Api, headers: HeaderMap) -> JsonReply<()> {
     auth::authorize_root(&shared, &headers)?;
     tracing::warn!("the operator has forced recovery");
     shared.replica.force_recovery();
     Ok(Json(()))
 }
 
-pub(super) async fn administer(shared: &Shared, admin: Admin) -> Reply<()> {
+pub(super) async fn administer(shared: &Shared, admin: Admin) -> JsonReply<()> {
     propose(shared, Command::Admin(admin)).await?;
     Ok(Json(()))
 }

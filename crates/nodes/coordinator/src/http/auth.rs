@@ -17,7 +17,7 @@ use axum::{
 use crate::shared::Shared;
 
 /// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
-const DIAGNOSIS_PATIENCE: Duration = Duration::from_millis(300);
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
@@ -83,7 +83,7 @@ async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Resul
 pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
     let token = presented(headers)?;
     let check = |ledger: &Ledger| check(ledger, &shared.config.root_token, token, Scope::Read);
-    match tokio::time::timeout(DIAGNOSIS_PATIENCE, read(shared)).await {
+    match tokio::time::timeout(DIAGNOSIS_TIMEOUT, read(shared)).await {
         Ok(Ok(ledger)) => check(&ledger),
         _ => shared.replica.peek(|ledger| check(ledger)).map_err(|_| {
             Cause::Unavailable.because("with no majority this token cannot be checked; use the root token")

@@ -8,7 +8,7 @@ use axum::{
 };
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use super::{Api, Reply, auth::Reader, jobs::find};
+use super::{Api, JsonReply, auth::Reader, jobs::find};
 
 /// A view of 400,000 tasks takes some 50 ms. However many people watch, they get one core between them.
 static VIEWING: Mutex<()> = Mutex::const_new(());
@@ -22,7 +22,7 @@ pub async fn overview(State(shared): Api, Reader(ledger): Reader) -> Json<Overvi
 /// Sum up a job for the dashboard: its stages, and what each conviction tainted.
 #[utoipa::path(get, path = "/v1/jobs/{id}/view", tag = "dashboard", params(("id" = String, Path)),
     responses((status = OK, content_type = "application/json")))]
-pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> Reply<JobView> {
+pub async fn view(State(shared): Api, Reader(ledger): Reader, Path(id): Path<String>) -> JsonReply<JobView> {
     let turn = VIEWING.lock().await;
     let view = spawn_blocking(move || {
         let _turn = turn;

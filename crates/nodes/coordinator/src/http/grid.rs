@@ -9,7 +9,7 @@ use assay_raft::Health;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 
 use super::{
-    Api, Reply,
+    Api, JsonReply,
     auth::{self, Reader},
     report,
 };
@@ -26,27 +26,27 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.
 #[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
-pub async fn cluster(State(shared): Api, headers: HeaderMap) -> Reply<Cluster> {
+pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluster> {
     auth::authorize_diagnosis(&shared, &headers).await?;
     // It has no link to the leader, and would show a grid with nobody online.
     if let retired @ Health::Retired = shared.replica.health() {
         return Err(Cause::Unavailable.because(retired));
     }
     let (view, roster) = (shared.view(), &shared.config.roster);
-    let (leader, voters) = (shared.replica.leader().borrow().map(|it| it.seat), shared.replica.voters());
-    let coordinator = |(member, seat): (&Member, usize)| {
+    let (leader, voters) = (shared.replica.leader().borrow().map(|it| it.member_id), shared.replica.voters());
+    let coordinator = |(member, member_id): (&Member, usize)| {
         let node = NodeHealth {
-            votes: Some(voters.contains(seat)),
-            ..node(roster, &view, member, view.gateways.contains(&seat))
+            votes: Some(voters.contains(member_id)),
+            ..node(roster, &view, member, view.gateways.contains(&member_id))
         };
-        if leader == Some(seat) { NodeHealth { state: NodeState::Leader, ..node } } else { node }
+        if leader == Some(member_id) { NodeHealth { state: NodeState::Leader, ..node } } else { node }
     };
-    let seats = shared.config.raft_members().map(|member| member.seat);
-    let coordinators = roster.coordinators.iter().zip(seats).map(coordinator).collect();
+    let member_ids = shared.config.raft_members().map(|member| member.member_id);
+    let coordinators = roster.coordinators.iter().zip(member_ids).map(coordinator).collect();
     let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
     let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();
     for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
-        if let Some(why) = shared.troubles.why_not_ready(member.peer.id) {
+        if let Some(why) = shared.notary_alerts.why_not_ready(member.peer.id) {
             (node.state, node.detail) = (NodeState::NotReady, Some(why));
         }
     }

@@ -17,7 +17,7 @@ use axum::{
 };
 
 use super::{
-    Api, Reply, admission,
+    Api, JsonReply, admission,
     auth::{self, Submitter},
     check_name, propose, refused,
 };
@@ -29,11 +29,15 @@ const INPUT_LIST_BYTES_MAX: usize = 8 << 20;
 
 /// Open an upload, or find the upload or job that has this key.
 #[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
-pub async fn open(State(shared): Api, submitter: Submitter, Json(request): Json<NewUpload>) -> Reply<Upload> {
+pub async fn open(
+    State(shared): Api,
+    submitter: Submitter,
+    Json(request): Json<NewUpload>,
+) -> JsonReply<Upload> {
     let NewUpload { key, fingerprint, mut draft, expected_bytes } = request;
     check_name("the key", &key, KEY_BYTES_MAX)?;
     check_pipeline(&draft, shared.catalog.as_ref())?;
-    shared.config.settle_assurance(&mut draft);
+    shared.config.apply_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
     let generation = tally_generation(&shared.config.roster, &submitter.ledger);
     let (fresh, draft) = (JobId::new(rand::random(), generation), Arc::new(draft));
@@ -71,7 +75,7 @@ fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
 /// Get a fresh pass for an upload that has outlasted its first.
 #[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
-pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<Admission> {
+pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<Admission> {
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
@@ -80,7 +84,7 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
 /// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.
 #[utoipa::path(delete, path = "/v1/uploads/{id}", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> Reply<()> {
+pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<()> {
     submitter.may_change(id)?;
     propose(&shared, Command::Abandon(id)).await?;
     Ok(Json(()))
@@ -92,7 +96,7 @@ pub async fn submit(
     State(shared): Api,
     submitter: Submitter,
     Json(request): Json<Submission>,
-) -> Reply<Acknowledged> {
+) -> JsonReply<Acknowledged> {
     let id = request.id;
     submitter.may_change(id)?;
     // 36,000 signatures take seconds, which the threads that carry Raft's heartbeats do not have.
@@ -103,7 +107,7 @@ pub async fn submit(
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
     let Submission { mut pipeline, inputs, name, .. } = request;
-    let (audits, input) = (shared.config.settle_assurance(&mut pipeline), parts.root().0);
+    let (audits, input) = (shared.config.apply_assurance(&mut pipeline), parts.root().0);
     let submission =
         assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time(), name };
     match propose(&shared, Command::Submit(Box::new(submission))).await {

@@ -14,7 +14,7 @@ use axum::{
 use tokio::time::timeout;
 
 use super::{
-    Api, Reply, admission,
+    Api, JsonReply, admission,
     auth::{self, Reader, Submitter},
     explain::explain,
     propose, report,
@@ -39,7 +39,7 @@ pub async fn status(
     Reader(mut ledger): Reader,
     Path(id): Path<String>,
     Query(query): Query<StatusQuery>,
-) -> Reply<JobStatus> {
+) -> JsonReply<JobStatus> {
     let job = find(&ledger, &id)?;
     let id = job.id;
     if job.ending.is_none() && query.wait_ms > 0 {
@@ -56,7 +56,11 @@ async fn ended(shared: &Shared, job: JobId) {
 /// Stop a job of your own. It ends as failed, unless it is finalized first.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = JobStatus)))]
-pub async fn cancel(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+pub async fn cancel(
+    State(shared): Api,
+    submitter: Submitter,
+    Path(id): Path<String>,
+) -> JsonReply<JobStatus> {
     let job = find(&submitter.ledger, &id)?.id;
     submitter.may_change(job)?;
     let cancel = Command::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
@@ -81,7 +85,7 @@ pub async fn explanation(
     State(shared): Api,
     Reader(ledger): Reader,
     Path(id): Path<String>,
-) -> Reply<Explanation> {
+) -> JsonReply<Explanation> {
     Ok(Json(explain(&ledger, find(&ledger, &id)?, &shared)))
 }
 
@@ -92,7 +96,7 @@ pub async fn receipt(
     State(shared): Api,
     Reader(ledger): Reader,
     Path(id): Path<String>,
-) -> Reply<SignedReceipt> {
+) -> JsonReply<SignedReceipt> {
     let job = find(&ledger, &id)?;
     let (root, listing) = result(job)?;
     let signed = SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key);
@@ -107,7 +111,7 @@ pub async fn download(
     State(shared): Api,
     Reader(ledger): Reader,
     Path(id): Path<String>,
-) -> Reply<Admission> {
+) -> JsonReply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
     Ok(Json(admission(&shared, job.id, Access::Download, String::new())))

@@ -14,7 +14,7 @@ use axum::{
     response::IntoResponse,
 };
 
-use super::{Api, Reply, auth, invalid, propose, refused};
+use super::{Api, JsonReply, auth, invalid, propose, refused};
 use crate::shared::{Shared, unix_time};
 
 /// A request for an account is under 400 bytes of text, which JSON's escapes can make three times as long.
@@ -35,7 +35,7 @@ pub async fn request_account(
     State(shared): Api,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Json(NewAccountRequest { secret, name, team, note }): Json<NewAccountRequest>,
-) -> Reply<()> {
+) -> JsonReply<()> {
     check_name("name", &name).map_err(invalid)?;
     team.iter().try_for_each(|team| check_name("team's name", team)).map_err(invalid)?;
     check_note(&note).map_err(invalid)?;
@@ -56,7 +56,7 @@ pub async fn request_account(
 pub async fn request_status(
     State(shared): Api,
     Json(RequestSecret { secret }): Json<RequestSecret>,
-) -> Reply<RequestStatus> {
+) -> JsonReply<RequestStatus> {
     let status = status_of(&shared, &auth::read(&shared).await?, secret);
     status.map(Json).ok_or_else(|| Cause::NotFound.because("the request was declined, or was never made"))
 }

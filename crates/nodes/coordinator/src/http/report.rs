@@ -65,8 +65,9 @@ fn phase(phase: ledger::Phase) -> Phase {
     }
 }
 
-fn progress(progress: ledger::Progress) -> Progress {
-    let ledger::Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } = progress;
+fn progress(progress: ledger::JobProgress) -> Progress {
+    let ledger::JobProgress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } =
+        progress;
     Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
 }
 
@@ -74,7 +75,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
-        data_lost: !job.is_deleted && shared.troubles.has_lost_data(job.id),
+        data_lost: !job.is_deleted && shared.notary_alerts.has_lost_data(job.id),
         stored_bytes: job.charged_bytes(),
         expires_at: shared
             .replica
@@ -111,7 +112,7 @@ fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {
 fn absent_notaries(shared: &Shared, view: &View) -> Vec<String> {
     let roster = shared.config.roster.notaries.iter().enumerate();
     let absent = roster.filter(|(place, notary)| {
-        !view.notaries.contains(place) || shared.troubles.why_not_ready(notary.peer.id).is_some()
+        !view.notaries.contains(place) || shared.notary_alerts.why_not_ready(notary.peer.id).is_some()
     });
     absent.map(|(_, notary)| notary.name.clone()).collect()
 }

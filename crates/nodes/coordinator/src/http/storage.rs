@@ -10,7 +10,7 @@ use axum::{
 };
 
 use super::{
-    Api, Reply,
+    Api, JsonReply,
     auth::{self, Operator, Reader, Submitter},
     jobs::find,
     propose, report,
@@ -20,7 +20,11 @@ use crate::shared::unix_time;
 /// Delete the result and the receipt of a job of your own that has ended. Its status stays.
 #[utoipa::path(delete, path = "/v1/jobs/{id}", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = JobStatus)))]
-pub async fn delete(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> Reply<JobStatus> {
+pub async fn delete(
+    State(shared): Api,
+    submitter: Submitter,
+    Path(id): Path<String>,
+) -> JsonReply<JobStatus> {
     let job = find(&submitter.ledger, &id)?.id;
     submitter.may_change(job)?;
     propose(&shared, Command::Delete(job)).await?;
@@ -52,7 +56,7 @@ pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
 
 /// Replace the limits of all tokens that have one name. Nothing that is stored already is deleted.
 #[utoipa::path(post, path = "/v1/quotas", tag = "admin", responses((status = OK)))]
-pub async fn set_quota(State(shared): Api, _: Operator, Json(new): Json<Quota>) -> Reply<()> {
+pub async fn set_quota(State(shared): Api, _: Operator, Json(new): Json<Quota>) -> JsonReply<()> {
     let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max };
     propose(&shared, Command::SetQuota { owner: new.owner, quota }).await?;
     Ok(Json(()))
@@ -70,7 +74,7 @@ pub async fn set_retention(
     State(shared): Api,
     Operator(ledger): Operator,
     Json(new): Json<NewRetention>,
-) -> Reply<()> {
+) -> JsonReply<()> {
     if new.seconds == Some(0) {
         return Err(
             Cause::Invalid.because("a period of 0 would delete each result before anybody could fetch it")

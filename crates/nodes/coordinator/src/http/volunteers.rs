@@ -8,7 +8,7 @@ use assay_website::text::{check_name, check_project};
 use axum::{Json, extract::State};
 
 use super::{
-    Api, Reply,
+    Api, JsonReply,
     admin::administer,
     auth::{self, Operator},
     invalid, propose,
@@ -22,7 +22,7 @@ pub async fn project(Operator(ledger): Operator) -> Json<Project> {
 
 /// Replace the project's description.
 #[utoipa::path(post, path = "/v1/project", tag = "admin", request_body = Object, responses((status = OK)))]
-pub async fn set_project(State(shared): Api, _: Operator, Json(project): Json<Project>) -> Reply<()> {
+pub async fn set_project(State(shared): Api, _: Operator, Json(project): Json<Project>) -> JsonReply<()> {
     check_project(&project).map_err(invalid)?;
     propose(&shared, Command::SetProject(Box::new(project))).await?;
     Ok(Json(()))
@@ -53,7 +53,7 @@ pub async fn approve(
     State(shared): Api,
     _: Operator,
     Json(ids): Json<Vec<Hash>>,
-) -> Reply<Vec<ApprovedRequest>> {
+) -> JsonReply<Vec<ApprovedRequest>> {
     check_batch(&ids)?;
     propose(&shared, Command::SignUp(SignUp::Approve(ids.clone()))).await?;
     let ledger = auth::read(&shared).await?;
@@ -67,7 +67,7 @@ pub async fn approve(
 
 /// Decline up to 1,000 requests, by id.
 #[utoipa::path(post, path = "/v1/requests/decline", tag = "admin", request_body = Vec<String>, responses((status = OK)))]
-pub async fn decline(State(shared): Api, _: Operator, Json(ids): Json<Vec<Hash>>) -> Reply<()> {
+pub async fn decline(State(shared): Api, _: Operator, Json(ids): Json<Vec<Hash>>) -> JsonReply<()> {
     check_batch(&ids)?;
     propose(&shared, Command::SignUp(SignUp::Decline(ids))).await?;
     Ok(Json(()))
@@ -84,13 +84,13 @@ pub async fn suspend(
     State(shared): Api,
     _: Operator,
     Json(Suspension { account }): Json<Suspension>,
-) -> Reply<()> {
+) -> JsonReply<()> {
     administer(&shared, Admin::Suspend { account }).await
 }
 
 /// Change an account's team, or whether the public page shows its name.
 #[utoipa::path(post, path = "/v1/accounts/edit", tag = "admin", responses((status = OK)))]
-pub async fn edit_account(State(shared): Api, _: Operator, Json(edit): Json<AccountEdit>) -> Reply<()> {
+pub async fn edit_account(State(shared): Api, _: Operator, Json(edit): Json<AccountEdit>) -> JsonReply<()> {
     let AccountEdit { account, team, anonymous } = edit;
     let team = team.map(|name| (!name.is_empty()).then_some(name));
     team.iter().flatten().try_for_each(|name| check_name("team's name", name)).map_err(invalid)?;

@@ -24,7 +24,7 @@ use crate::{
 const BATCH_MAX: usize = 1024;
 
 #[derive(Debug, PartialEq)]
-pub(super) enum News {
+pub(super) enum RunnerEvent {
     Inventory(Box<Inventory>, Arc<Build>),
     Report(NodeId, Report),
     Gone(NodeId),
@@ -33,12 +33,12 @@ pub(super) enum News {
 
 #[derive(Default)]
 pub(super) struct Routes {
-    /// By the gateway's seat.
-    links: BTreeMap<usize, Link>,
+    /// By the gateway's member id.
+    links: BTreeMap<usize, GatewayLink>,
     routes: HashMap<NodeId, Route>,
 }
 
-struct Link {
+struct GatewayLink {
     end: LeaderEnd,
     runners: HashMap<SessionId, NodeId>,
     /// The gateway's own key and build, once it has said them.
@@ -47,15 +47,15 @@ struct Link {
 
 #[derive(Clone, Copy, PartialEq)]
 struct Route {
-    seat: usize,
+    member_id: usize,
     session: SessionId,
 }
 
 impl Routes {
     /// Takes a gateway's new link in place of any that it had.
-    pub fn link(&mut self, seat: usize, end: LeaderEnd) -> Vec<News> {
-        let away = self.unlink(seat);
-        self.links.insert(seat, Link { end, runners: HashMap::new(), gateway: None });
+    pub fn link(&mut self, member_id: usize, end: LeaderEnd) -> Vec<RunnerEvent> {
+        let away = self.unlink(member_id);
+        self.links.insert(member_id, GatewayLink { end, runners: HashMap::new(), gateway: None });
         away
     }
 
@@ -76,44 +76,44 @@ impl Routes {
     }
 
     /// Waits for anything from any gateway, and takes all that has piled up. Cancel-safe.
-    pub async fn receive(&mut self) -> Vec<News> {
+    pub async fn receive(&mut self) -> Vec<RunnerEvent> {
         let batches = poll_fn(|context| {
-            let poll = |(&seat, link): (&usize, &mut Link)| {
+            let poll = |(&member_id, link): (&usize, &mut GatewayLink)| {
                 let mut batch = Vec::new();
                 link.end
                     .receive
                     .poll_recv_many(context, &mut batch, BATCH_MAX)
                     .is_ready()
-                    .then_some((seat, batch))
+                    .then_some((member_id, batch))
             };
             let batches: Vec<_> = self.links.iter_mut().filter_map(poll).collect();
             if batches.is_empty() { Poll::Pending } else { Poll::Ready(batches) }
         });
         let mut news = Vec::new();
-        for (seat, batch) in batches.await {
+        for (member_id, batch) in batches.await {
             if batch.is_empty() {
-                news.extend(self.unlink(seat));
+                news.extend(self.unlink(member_id));
             }
-            news.extend(batch.into_iter().filter_map(|message| self.interpret(seat, message)));
+            news.extend(batch.into_iter().filter_map(|message| self.interpret(member_id, message)));
         }
         news
     }
 
     pub fn assign(&mut self, runner: NodeId, assignment: Box<Assignment>) {
-        if let Some(&Route { seat, session }) = self.routes.get(&runner) {
-            self.send_down(seat, Down::Assign(session, assignment));
+        if let Some(&Route { member_id, session }) = self.routes.get(&runner) {
+            self.send_down(member_id, Down::Assign(session, assignment));
         }
     }
 
     pub fn prefetch(&mut self, worker: NodeId, prefetch: Box<Prefetch>) {
-        if let Some(&Route { seat, session }) = self.routes.get(&worker) {
-            self.send_down(seat, Down::Prefetch(session, prefetch));
+        if let Some(&Route { member_id, session }) = self.routes.get(&worker) {
+            self.send_down(member_id, Down::Prefetch(session, prefetch));
         }
     }
 
     pub fn renew(&mut self, capability: Box<FetchCapability>) {
-        if let Some(&Route { seat, session }) = self.routes.get(&capability.bearer) {
-            self.send_down(seat, Down::Renew(session, capability));
+        if let Some(&Route { member_id, session }) = self.routes.get(&capability.bearer) {
+            self.send_down(member_id, Down::Renew(session, capability));
         }
     }
 
@@ -121,11 +121,11 @@ impl Routes {
     pub fn send(&mut self, runners: impl IntoIterator<Item = NodeId>, message: &ToRunner) {
         let mut by_gateway = BTreeMap::<_, Vec<_>>::new();
         for route in runners.into_iter().filter_map(|runner| self.routes.get(&runner)) {
-            by_gateway.entry(route.seat).or_default().push(route.session);
+            by_gateway.entry(route.member_id).or_default().push(route.session);
         }
         let frame = encode_frame(message);
-        for (seat, sessions) in by_gateway {
-            self.send_down(seat, Down::Send(sessions, frame.clone()));
+        for (member_id, sessions) in by_gateway {
+            self.send_down(member_id, Down::Send(sessions, frame.clone()));
         }
     }
 
@@ -135,42 +135,42 @@ impl Routes {
         }
     }
 
-    fn send_down(&mut self, seat: usize, message: Down) {
-        self.links.get_mut(&seat).expect("a route goes with its link").send(message);
+    fn send_down(&mut self, member_id: usize, message: Down) {
+        self.links.get_mut(&member_id).expect("a route goes with its link").send(message);
     }
 
     /// The loss of a gateway says nothing against its runners.
-    fn unlink(&mut self, seat: usize) -> Vec<News> {
-        let runners = self.links.remove(&seat).into_iter().flat_map(|link| link.runners.into_values());
+    fn unlink(&mut self, member_id: usize) -> Vec<RunnerEvent> {
+        let runners = self.links.remove(&member_id).into_iter().flat_map(|link| link.runners.into_values());
         let away = |runner| {
             self.routes.remove(&runner);
-            News::Away(runner)
+            RunnerEvent::Away(runner)
         };
         runners.map(away).collect()
     }
 
-    fn interpret(&mut self, seat: usize, message: Up) -> Option<News> {
-        let Link { runners, gateway, .. } = self.links.get_mut(&seat)?;
+    fn interpret(&mut self, member_id: usize, message: Up) -> Option<RunnerEvent> {
+        let GatewayLink { runners, gateway, .. } = self.links.get_mut(&member_id)?;
         let mut end = |session| runners.remove(&session).inspect(|runner| _ = self.routes.remove(runner));
         match message {
             Up::Hello(id, build) => {
                 *gateway = Some((id, build));
                 None
             }
-            Up::Gone(session) => end(session).map(News::Gone),
-            Up::Away(session) => end(session).map(News::Away),
-            Up::Report(session, report) => Some(News::Report(*runners.get(&session)?, report)),
+            Up::Gone(session) => end(session).map(RunnerEvent::Gone),
+            Up::Away(session) => end(session).map(RunnerEvent::Away),
+            Up::Report(session, report) => Some(RunnerEvent::Report(*runners.get(&session)?, report)),
             Up::Inventory(session, inventory, build) => {
                 runners.insert(session, inventory.peer.id);
-                self.reroute(inventory.peer.id, Route { seat, session });
-                Some(News::Inventory(inventory, build))
+                self.reroute(inventory.peer.id, Route { member_id, session });
+                Some(RunnerEvent::Inventory(inventory, build))
             }
         }
     }
 
     fn reroute(&mut self, runner: NodeId, route: Route) {
         if let Some(old) = self.routes.insert(runner, route).filter(|&old| old != route)
-            && let Some(link) = self.links.get_mut(&old.seat)
+            && let Some(link) = self.links.get_mut(&old.member_id)
         {
             link.runners.remove(&old.session);
             link.send(Down::Evict(old.session));
@@ -178,7 +178,7 @@ impl Routes {
     }
 }
 
-impl Link {
+impl GatewayLink {
     /// A link that cannot take a message is broken off, so that fresh inventories repair the loss.
     fn send(&mut self, message: Down) {
         if self.end.send.try_send(message).is_err() {
@@ -197,13 +197,13 @@ mod tests {
     const RUNNER: NodeId = NodeId::from_bytes([1; 32]);
     const SESSION: SessionId = SessionId(1);
 
-    fn gateway(routes: &mut Routes, seat: usize) -> GatewayEnd {
+    fn gateway(routes: &mut Routes, member_id: usize) -> GatewayEnd {
         let (gateway, leader) = link::pair();
-        routes.link(seat, leader);
+        routes.link(member_id, leader);
         gateway
     }
 
-    async fn hear(routes: &mut Routes, gateway: &GatewayEnd, message: Up) -> Vec<News> {
+    async fn hear(routes: &mut Routes, gateway: &GatewayEnd, message: Up) -> Vec<RunnerEvent> {
         gateway.send.try_send(message).unwrap();
         routes.receive().await
     }
@@ -230,7 +230,7 @@ mod tests {
         routes.send([RUNNER], &ToRunner::Released);
         assert!(old.receive.is_empty() && matches!(new.receive.try_recv(), Ok(Down::Send(..))));
 
-        assert_eq!(hear(&mut routes, &new, Up::Gone(SESSION)).await, [News::Gone(RUNNER)]);
+        assert_eq!(hear(&mut routes, &new, Up::Gone(SESSION)).await, [RunnerEvent::Gone(RUNNER)]);
     }
 
     #[tokio::test]
@@ -239,7 +239,7 @@ mod tests {
         let lost = gateway(&mut routes, 0);
         hear(&mut routes, &lost, inventory()).await;
         drop(lost);
-        assert_eq!(routes.receive().await, [News::Away(RUNNER)]);
+        assert_eq!(routes.receive().await, [RunnerEvent::Away(RUNNER)]);
         assert!(!routes.reaches(RUNNER));
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use assay_api::Fleet;
 use assay_ledger::Command;
-use assay_raft::{Feed, Lapsed};
+use assay_raft::{Feed, Lagged};
 use assay_scheduler::{Effect, FleetActivity, JobActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use tokio::{
     runtime::Handle,
@@ -20,9 +20,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Arrival,
+    NewLink,
     proposer::{self, Decisions},
-    routes::{News, Routes},
+    routes::{Routes, RunnerEvent},
 };
 use crate::{
     heartbeat::heartbeat_of_whole_fleet,
@@ -33,7 +33,7 @@ const TICK: Duration = Duration::from_millis(50);
 const VIEW_PERIOD: Duration = Duration::from_millis(200);
 
 /// Leads until it is dropped, or until it has missed changes to the ledger.
-pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver<Arrival>) -> Lapsed {
+pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receiver<NewLink>) -> Lagged {
     let (proposals, queue) = mpsc::unbounded_channel();
     let (decided, decisions) = mpsc::unbounded_channel();
     let (ledger, feed) = shared.replica.subscribe();
@@ -45,11 +45,11 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, arrivals: mpsc::Receiver
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
-        runtime.block_on(stop.run_until_cancelled(term.lead(arrivals, decisions)))
+        runtime.block_on(stop.run_until_cancelled(term.lead(new_links, decisions)))
     });
     let (ended, ()) = tokio::join!(thread, proposer::run(&shared, queue, decided));
     ended.expect("the scheduler has failed one of its own assertions");
-    Lapsed
+    Lagged
 }
 
 struct Term {
@@ -65,16 +65,16 @@ struct Term {
 impl Term {
     async fn lead(
         mut self,
-        mut arrivals: mpsc::Receiver<Arrival>,
+        mut new_links: mpsc::Receiver<NewLink>,
         mut decisions: mpsc::UnboundedReceiver<Decisions>,
-    ) -> Result<(), Lapsed> {
+    ) -> Result<(), Lagged> {
         let (mut ticks, mut views) = (interval(TICK), interval(VIEW_PERIOD));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         views.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let events = tokio::select! {
-                Some(Arrival { seat, link }) = arrivals.recv() => {
-                    let away = self.routes.link(seat, link);
+                Some(NewLink { member_id, link }) = new_links.recv() => {
+                    let away = self.routes.link(member_id, link);
                     self.publish_view();
                     self.events_of(away)
                 }
@@ -93,7 +93,7 @@ impl Term {
         }
     }
 
-    fn turn(&mut self, events: Vec<SchedulerEvent>) -> Result<(), Lapsed> {
+    fn turn(&mut self, events: Vec<SchedulerEvent>) -> Result<(), Lagged> {
         let (busy, now) = (Instant::now(), self.began.elapsed());
         // Taken after the events arrived, so the ledger knows all that they assume.
         let changes;
@@ -126,9 +126,9 @@ impl Term {
         }
     }
 
-    fn events_of(&self, news: Vec<News>) -> Vec<SchedulerEvent> {
+    fn events_of(&self, news: Vec<RunnerEvent>) -> Vec<SchedulerEvent> {
         let event = |news| match news {
-            News::Inventory(inventory, build) => {
+            RunnerEvent::Inventory(inventory, build) => {
                 let runner = inventory.peer.id;
                 SchedulerEvent::Present {
                     runner,
@@ -137,9 +137,9 @@ impl Term {
                     inventory: *inventory,
                 }
             }
-            News::Report(runner, report) => SchedulerEvent::Report { runner, report },
-            News::Gone(runner) => SchedulerEvent::Gone(runner),
-            News::Away(runner) => SchedulerEvent::Away(runner),
+            RunnerEvent::Report(runner, report) => SchedulerEvent::Report { runner, report },
+            RunnerEvent::Gone(runner) => SchedulerEvent::Gone(runner),
+            RunnerEvent::Away(runner) => SchedulerEvent::Away(runner),
         };
         news.into_iter().map(event).collect()
     }

@@ -15,7 +15,7 @@ use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, U
 use assay_net::{Endpoint, RecvStream, read_frame, write_frame};
 use assay_program::{Catalog, Fault, Program};
 use assay_protocol::{
-    Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, Table,
+    Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, TableLocation,
     ToCoordinator, ToRunner, alpn, manifest,
 };
 use tokio::{
@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{Config, Coordinator, shared::Shared};
 
 pub const JOB: JobId = JobId(1);
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
 pub fn fresh_key() -> SecretKey {
@@ -40,7 +40,7 @@ pub async fn until(mut holds: impl FnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(PATIENCE, waiting).await.expect("it never came true");
+    timeout(TEST_TIMEOUT, waiting).await.expect("it never came true");
 }
 
 pub struct Grid {
@@ -84,30 +84,31 @@ impl Grid {
             coordinators.push(Some(Coordinator::start(config, Arc::new(NoPrograms)).await.unwrap()));
         }
         let grid = Self { roster, notary, coordinators, _dir: dir };
-        until(|| (0..3).all(|seat| grid.node(seat).view().gateways.len() == 3)).await;
+        until(|| (0..3).all(|member_id| grid.node(member_id).view().gateways.len() == 3)).await;
         grid
     }
 
-    pub fn node(&self, seat: usize) -> &Shared {
-        &self.coordinators[seat].as_ref().unwrap().shared
+    pub fn node(&self, member_id: usize) -> &Shared {
+        &self.coordinators[member_id].as_ref().unwrap().shared
     }
 
     pub fn leader(&self) -> usize {
-        self.node(0).replica.leader().borrow().unwrap().seat
+        self.node(0).replica.leader().borrow().unwrap().member_id
     }
 
     pub fn follower(&self) -> usize {
         (self.leader() + 1) % 3
     }
 
-    pub fn crash(&mut self, seat: usize) {
-        self.coordinators[seat] = None;
+    pub fn crash(&mut self, member_id: usize) {
+        self.coordinators[member_id] = None;
     }
 
     /// Keeps every thread that serves runners busy, on all coordinators but one, until the result is dropped.
     pub async fn swamp_all_but(&self, spared: usize) -> impl Sized + use<> {
         let mut releases = Vec::new();
-        let swamped = self.coordinators.iter().flatten().filter(|node| node.shared.config.seat() != spared);
+        let swamped =
+            self.coordinators.iter().flatten().filter(|node| node.shared.config.member_id() != spared);
         for threads in swamped.map(|node| node.public.threads()) {
             for _ in 0..threads.metrics().num_workers() {
                 let ((release, released), (begin, begun)) =
@@ -167,9 +168,10 @@ impl Grid {
         .await;
     }
 
-    pub async fn dial(&self, seat: usize, key: SecretKey, join: Join) -> Runner {
+    pub async fn dial(&self, member_id: usize, key: SecretKey, join: Join) -> Runner {
         let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
-        let connection = endpoint.connect(&self.roster.coordinators[seat].peer, alpn::SESSION).await.unwrap();
+        let connection =
+            endpoint.connect(&self.roster.coordinators[member_id].peer, alpn::SESSION).await.unwrap();
         let (mut to, from) = connection.open().await.unwrap();
         let (outbox, mut queue) = mpsc::unbounded_channel();
         outbox.send(ToCoordinator::Join(join)).unwrap();
@@ -186,8 +188,8 @@ impl Grid {
     }
 
     /// A runner that has been welcomed, and has given an empty inventory.
-    pub async fn join(&self, seat: usize, key: SecretKey, invitation: Option<Hash>) -> Runner {
-        let mut runner = self.dial(seat, key, Join { build: build(), invitation }).await;
+    pub async fn join(&self, member_id: usize, key: SecretKey, invitation: Option<Hash>) -> Runner {
+        let mut runner = self.dial(member_id, key, Join { build: build(), invitation }).await;
         assert!(matches!(runner.hear().await, Some(ToRunner::Welcome(_))));
         assert_eq!(runner.hear().await, Some(ToRunner::TakeInventory));
         runner.say(ToCoordinator::Inventory(runner.inventory()));
@@ -240,7 +242,7 @@ impl Runner {
                 }
             }
         };
-        timeout(PATIENCE, next).await.expect("nothing was heard")
+        timeout(TEST_TIMEOUT, next).await.expect("nothing was heard")
     }
 
     pub fn inventory(&self) -> Inventory {
@@ -260,5 +262,8 @@ pub fn answer(signer: &SecretKey, assignment: &Assignment) -> ToCoordinator {
     let (program, manifest) =
         (assignment.pipeline.program.digest(), manifest(assignment.sources.iter().map(|s| s.root)));
     let commitment = signer.sign(Commitment { job, task, attempt, program, manifest, root: table.root() });
-    ToCoordinator::Report(Report::Answer(Box::new(Answer { commitment, table: Table::Inline(table) })))
+    ToCoordinator::Report(Report::Answer(Box::new(Answer {
+        commitment,
+        table: TableLocation::Inline(table),
+    })))
 }

@@ -4,7 +4,7 @@ use assay_commitment::{Hash, PieceRef, PieceTable, Root, SecretKey, Signed};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{Admin, Command, Ledger, Outcome, Submission, Upload};
 use assay_protocol::{
-    Answer, AttemptId, AttemptKind, Commitment, Finding, INLINE_PIECES_MAX, Table, TableAck,
+    Answer, AttemptId, AttemptKind, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation,
 };
 
 pub const JOB: JobId = JobId(0x7a11_e5ca_1e00_0001);
@@ -119,8 +119,8 @@ impl Grid {
         let root = if changed.is_some() { Root(Hash::of(b"second")) } else { first.root() };
         let changed = changed.map(|pieces| (first.root(), pieces));
         let table = match pieces {
-            ..=INLINE_PIECES_MAX => Table::Inline(first),
-            _ => Table::Stored(
+            ..=INLINE_PIECES_MAX => TableLocation::Inline(first),
+            _ => TableLocation::Stored(
                 worker.sign(TableAck { job: JOB, root, pieces, bytes: 3 << 30, changed }).into(),
             ),
         };

@@ -14,7 +14,7 @@ use assay_api::{
     notary::{Import, Imported, bearer, import_path},
 };
 use assay_program::Share;
-use assay_protocol::{Access, ClientCapability, JobState, ToRunner};
+use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -139,7 +139,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     let worker = grid.worker(None).await;
     grid.produce_stage(&worker, 0).await;
     let (_, listing) = finish(&mut grid, &worker, &[0, 1]).await;
-    grid.set_state(JobState::Finalized { listing });
+    grid.set_state(StorageState::Finalized { listing });
     grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;
     let is_garbage = |key: &String| key.starts_with(&grid.job.to_string()) && !key.contains("/result/");
     let collected = async {
@@ -151,7 +151,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
     assert!(keys(&*objects).await.contains(&"reads/a".into()));
 
-    grid.set_state(JobState::Discarded);
+    grid.set_state(StorageState::Discarded);
     let deleted = async {
         while keys(&*objects).await.iter().any(|key| key.starts_with(&grid.job.to_string())) {
             grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;

@@ -10,7 +10,8 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_net::{Connection, Endpoint, Error, read_frame, serve_requests, write_frame};
 use assay_protocol::{
-    Ask, AttemptId, JobState, PersistedOutput, Reply, Report, Roster, ToCoordinator, ToRunner, Welcome, alpn,
+    Ask, AttemptId, PersistedOutput, Reply, Report, Roster, StorageState, ToCoordinator, ToRunner, Welcome,
+    alpn,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,7 +20,7 @@ const KEPT_PAGE: usize = 5;
 
 #[derive(Default)]
 pub struct Coordinator {
-    pub jobs: BTreeMap<JobId, JobState>,
+    pub jobs: BTreeMap<JobId, StorageState>,
     pub kept: Vec<PersistedOutput>,
     pub sessions: BTreeMap<NodeId, mpsc::UnboundedSender<ToRunner>>,
     pub awaited: BTreeMap<AttemptId, oneshot::Sender<Report>>,
@@ -42,16 +43,16 @@ pub async fn serve(state: Arc<Mutex<Coordinator>>, endpoint: Endpoint, roster: R
 impl Coordinator {
     fn answer(&self, ask: Ask) -> Reply {
         match ask {
-            Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(JobState::Unknown)),
+            Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(StorageState::Unknown)),
             Ask::Persisted { skip, .. } => {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();
                 Reply::Persisted { revision: 1, outputs }
             }
             Ask::StoredJobs => {
                 let stored = self.jobs.iter().filter_map(|(&job, state)| match state {
-                    JobState::Finalized { listing } => Some((job, Some(*listing))),
-                    JobState::Uploading { .. } | JobState::Running { .. } => Some((job, None)),
-                    JobState::Unknown | JobState::Discarded => None,
+                    StorageState::Finalized { listing } => Some((job, Some(*listing))),
+                    StorageState::Uploading { .. } | StorageState::Running { .. } => Some((job, None)),
+                    StorageState::Unknown | StorageState::Discarded => None,
                 });
                 Reply::StoredJobs(stored.collect())
             }

@@ -18,8 +18,8 @@ use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_net::Endpoint;
 use assay_notary::{Config, Node};
 use assay_protocol::{
-    Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, JobState, Member, Peer,
-    Report, Roster, Source, StorageAck, Table, ToRunner,
+    Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, Member, Peer, Report,
+    Roster, Source, StorageAck, StorageState, TableLocation, ToRunner,
 };
 use assay_runner::{Runner, RunnerRole, RunnerSetup};
 use assay_store::Kind;
@@ -120,7 +120,7 @@ impl Grid {
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
             dir,
         };
-        grid.set_state(JobState::Uploading { draft: grid.pipeline.clone(), is_metered: false });
+        grid.set_state(StorageState::Uploading { draft: grid.pipeline.clone(), is_metered: false });
         grid
     }
 
@@ -156,7 +156,7 @@ impl Grid {
         peer
     }
 
-    pub fn set_state(&self, state: JobState) {
+    pub fn set_state(&self, state: StorageState) {
         self.coordinator.lock().unwrap().jobs.insert(self.job, state);
     }
 
@@ -197,7 +197,7 @@ impl Grid {
     pub fn begin(&mut self, parts: Vec<PieceRef>) {
         self.pipeline = Arc::new(toy::pipeline(parts.len() as u32));
         self.parts = parts;
-        self.set_state(JobState::Running {
+        self.set_state(StorageState::Running {
             draft: self.pipeline.clone(),
             pipeline: self.pipeline.clone(),
             parts: self.parts.clone().into(),
@@ -250,7 +250,7 @@ impl Grid {
             Report::Answer(answer) => *answer,
             other => panic!("{other:?}"),
         };
-        let table = if let Table::Inline(table) = &answer.table { Some(table.clone()) } else { None };
+        let table = if let TableLocation::Inline(table) = &answer.table { Some(table.clone()) } else { None };
         let (root, holders) = (answer.commitment.body.root, vec![worker.clone()]);
         self.outputs.insert(task, Source { index: task.index, root, table, holders });
         answer

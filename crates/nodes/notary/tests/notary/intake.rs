@@ -8,7 +8,7 @@ use assay_api::{
 };
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use assay_protocol::{Access, ClientCapability, JobState, ToRunner};
+use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Kind;
 use futures::{StreamExt, stream};
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -96,7 +96,7 @@ async fn bad_uploads_are_refused_and_leave_nothing() {
     ] {
         assert_eq!(refusal(put(&path, body)).await, Cause::Invalid, "{path}");
     }
-    for state in [JobState::Unknown, JobState::Discarded] {
+    for state in [StorageState::Unknown, StorageState::Discarded] {
         grid.set_state(state);
         assert_eq!(refusal(put(&part_path(job, name), b"part")).await, Cause::Conflict);
     }
@@ -163,7 +163,7 @@ async fn an_upload_resumes_on_any_notary_and_an_abandoned_one_is_deleted() {
     assert!(is_saved(&grid, 1, name).await);
     assert!(!is_saved(&grid, 1, PieceRef { bytes: 5, ..name }).await);
 
-    grid.set_state(JobState::Discarded);
+    grid.set_state(StorageState::Discarded);
     for at in 0..3 {
         grid.tell(&grid.notary(at), ToRunner::Forget(grid.job)).await;
     }

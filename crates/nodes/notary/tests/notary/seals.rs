@@ -7,7 +7,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Listing, TaskId};
 use assay_program::{Tally, TallyKey};
 use assay_protocol::{
-    Access, AttemptKind, Finding, JobState, Peer, PersistedOutput, Report, Table, ToRunner,
+    Access, AttemptKind, Finding, Peer, PersistedOutput, Report, StorageState, TableLocation, ToRunner,
 };
 use assay_store::Kind;
 use futures::{FutureExt, future};
@@ -83,7 +83,7 @@ async fn a_result_outlives_its_workers_and_a_notary_and_all_else_is_then_deleted
     let expected = toy::shards(&parts(5, 40_000).concat()).concat();
     assert_eq!(root, Hash::of(&expected));
 
-    grid.set_state(JobState::Finalized { listing });
+    grid.set_state(StorageState::Finalized { listing });
     for at in 0..4 {
         grid.tell(&grid.notary(at), ToRunner::Forget(grid.job)).await;
         until(|| ["input", "table", "tally"].iter().all(|kind| grid.files(at, kind).is_empty())).await;
@@ -143,7 +143,7 @@ async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
         let Finding::Ran { answer, .. } = grid.finding(2, AttemptKind::Adjudicate, MAPPER).await else {
             panic!()
         };
-        let Table::Stored(ack) = answer.table else { panic!("a mapper's table is not inline") };
+        let TableLocation::Stored(ack) = answer.table else { panic!("a mapper's table is not inline") };
         assert_eq!((ack.body.root, ack.body.changed), (truth, Some((lie, vec![0]))));
     }
     let liar = grid.worker(Some(ONE_BYTE)).await;
@@ -242,7 +242,7 @@ async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_w
     let shelf = grid.configs[0].dir.join("shelf");
     let shelved = || files_under(&shelf).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
     let (before, answer) = (shelved(), grid.produce(&worker, SHARD).await);
-    let Table::Inline(table) = answer.table else { panic!("two pieces fit inline") };
+    let TableLocation::Inline(table) = answer.table else { panic!("two pieces fit inline") };
     assert!(grid.seal_holds(0, SHARD).await);
     assert!((table.0[0].bytes..table.bytes()).contains(&(shelved() - before)));
 

@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_net::{Error, encode_frame, read_frame};
-use assay_protocol::{AttemptKind, Commitment, FetchCapability, Peer, Report, Table, manifest};
+use assay_protocol::{AttemptKind, Commitment, FetchCapability, Peer, Report, TableLocation, manifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -50,7 +50,7 @@ async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
     let (mut mapper, table) = (grid.worker().await, table_of(&part(0)));
     grid.assign(&mapper, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]);
 
-    let Table::Stored(ack) = mapper.answer().await.table else { panic!("the table was not stored") };
+    let TableLocation::Stored(ack) = mapper.answer().await.table else { panic!("the table was not stored") };
     assert_eq!(ack.verify(notary.key.id()).unwrap().root, table.root());
     assert_eq!(*grid.notary_service.tables.lock().unwrap()[&table.root()], table);
 }

@@ -15,7 +15,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_net::{Config, Connection, Endpoint, Limiter, Listener, read_frame, write_frame};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, FetchCapability, Inventory, Member, Missing, Peer, Report,
-    Roster, Source, Table, ToCoordinator, ToRunner, Welcome, alpn,
+    Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, alpn,
 };
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
@@ -305,7 +305,10 @@ impl Node {
     /// Asserts that the next answer is a reducer's, and has exactly these bytes.
     pub async fn expect_output(&mut self, bytes: &[u8]) -> Answer {
         let answer = self.answer().await;
-        assert_eq!(answer.table, Table::Inline(PieceTable(vec![Piece::from_bytes(bytes.to_vec()).name()])));
+        assert_eq!(
+            answer.table,
+            TableLocation::Inline(PieceTable(vec![Piece::from_bytes(bytes.to_vec()).name()]))
+        );
         answer
     }
 

@@ -16,7 +16,9 @@ use std::{
 
 use assay_commitment::{Hash, NodeId, Piece, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_protocol::{Answer, Assignment, AttemptKind, INLINE_PIECES_MAX, Missing, Progress, Report, Table};
+use assay_protocol::{
+    Answer, Assignment, AttemptKind, INLINE_PIECES_MAX, Missing, Progress, Report, TableLocation,
+};
 use assay_runner::{
     Attempt, FaultHooks, HeldOutput, KernelOutcome, ServingBehaviour, TaskInputs, async_trait,
 };
@@ -248,12 +250,14 @@ impl Conduct {
                     attempt.store_output(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
                 attempt.answer(inputs.manifest, &KernelOutcome::Output(output)).await?
             }
-            Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, Table::Omitted),
+            Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, TableLocation::Omitted),
             Forgery::Table(table) => {
                 let shown = match kind {
-                    _ if table.0.len() <= INLINE_PIECES_MAX as usize => Table::Inline(table.clone()),
-                    AttemptKind::Produce => Table::Stored(Box::new(attempt.store_table(&table).await?)),
-                    _ => Table::Omitted,
+                    _ if table.0.len() <= INLINE_PIECES_MAX as usize => TableLocation::Inline(table.clone()),
+                    AttemptKind::Produce => {
+                        TableLocation::Stored(Box::new(attempt.store_table(&table).await?))
+                    }
+                    _ => TableLocation::Omitted,
                 };
                 attempt.claim(inputs.manifest, table.root(), shown)
             }
@@ -266,7 +270,7 @@ impl Conduct {
     async fn guess(&self, attempt: &mut Attempt) -> io::Result<Answer> {
         let manifest = attempt.manifest().await;
         self.confess(attempt.assignment().job, attempt.assignment().task, Form::Signed, Vec::new())?;
-        Ok(attempt.claim(manifest, Root(Hash(rand::random())), Table::Omitted))
+        Ok(attempt.claim(manifest, Root(Hash(rand::random())), TableLocation::Omitted))
     }
 
     /// Takes all of a task's inputs, and then reports that none has come, as if their holders were withholding them.

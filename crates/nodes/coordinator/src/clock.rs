@@ -20,13 +20,13 @@ const RECOVERY: Duration = Duration::from_secs(3);
 const FALSE_ALARMS_MAX: u64 = 4;
 
 #[derive(Default)]
-pub(crate) struct Pulse {
+pub(crate) struct PauseAwareClock {
     awake_ms: AtomicU64,
     recovered_at_ms: AtomicU64,
     false_alarms: AtomicU64,
 }
 
-impl Pulse {
+impl PauseAwareClock {
     pub async fn run(&self) {
         loop {
             let before = Instant::now();
@@ -59,12 +59,12 @@ impl Pulse {
     /// Waits for `future`, unless our patience runs out first. The patience may change meanwhile.
     pub async fn within<T>(
         &self,
-        patience: impl Fn() -> Duration,
+        time_limit: impl Fn() -> Duration,
         future: impl Future<Output = T>,
     ) -> Option<T> {
         let start = self.now();
         let expiry = async {
-            while let Some(left) = (start + patience()).checked_sub(self.now()) {
+            while let Some(left) = (start + time_limit()).checked_sub(self.now()) {
                 sleep(left.max(TICK)).await;
             }
         };
@@ -84,34 +84,34 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_of_false_alarms_counts_as_a_stall_and_a_trickle_does_not() {
-        let pulse = Pulse::default();
+        let clock = PauseAwareClock::default();
         let story = async {
             for burst in [1, 1, 1, 1, 1, FALSE_ALARMS_MAX] {
-                assert!(!pulse.stalled_lately());
-                (0..burst).for_each(|_| pulse.note_false_alarm());
+                assert!(!clock.stalled_lately());
+                (0..burst).for_each(|_| clock.note_false_alarm());
                 sleep(2 * TICK).await;
             }
-            assert!(pulse.stalled_lately());
+            assert!(clock.stalled_lately());
         };
         tokio::select! {
-            () = pulse.run() => {}
+            () = clock.run() => {}
             () = story => {}
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_freeze_uses_up_no_patience() {
-        let pulse = Arc::new(Pulse::default());
-        let (ticking, waiting) = (pulse.clone(), pulse.clone());
+    async fn a_freeze_uses_up_none_of_a_time_limit() {
+        let clock = Arc::new(PauseAwareClock::default());
+        let (ticking, waiting) = (clock.clone(), clock.clone());
         tokio::spawn(async move { ticking.run().await });
         let wait =
             tokio::spawn(async move { waiting.within(|| Duration::from_secs(2), pending::<()>()).await });
         sleep(Duration::from_secs(1)).await;
-        assert!(!pulse.stalled_lately());
+        assert!(!clock.stalled_lately());
 
         tokio::time::advance(Duration::from_secs(60)).await;
         sleep(Duration::from_millis(500)).await;
-        assert!(pulse.stalled_lately() && !wait.is_finished());
+        assert!(clock.stalled_lately() && !wait.is_finished());
 
         sleep(Duration::from_secs(1)).await;
         assert!(wait.is_finished());

@@ -6,12 +6,12 @@ use openraft::{ServerState, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Leader, Machine,
-    node::{Node, SILENCE_MAX},
+    Leader, StateMachine,
+    node::{LEADER_SILENCE_MAX, RaftNode},
 };
 
 /// Silence is not an event, so look this often.
-const GLANCE: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Also how long entries outlive their snapshot, which spares a follower just behind from being sent it.
 const COMPACTION_TICK: Duration = Duration::from_secs(1);
 /// A snapshot is taken once the log outgrows both this and the last snapshot, so writes at most double.
@@ -21,7 +21,7 @@ pub const LOG_BYTES_MIN: u64 = 16 << 20;
 const IDLE_MIN: Duration = Duration::from_secs(5);
 const IDLE_BYTES: u64 = 4 << 20;
 
-impl<M: Machine> Node<M> {
+impl<M: StateMachine> RaftNode<M> {
     /// Returns when Raft has stopped.
     pub async fn watch_raft(&self) {
         let mut metrics = self.raft.metrics();
@@ -32,14 +32,14 @@ impl<M: Machine> Node<M> {
             }
             if self.metrics(|metrics| metrics.state) != ServerState::Leader {
                 last_not_leading = Instant::now();
-            } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > SILENCE_MAX {
+            } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > LEADER_SILENCE_MAX {
                 // Followers may still hear us, and would never elect another.
                 tracing::warn!("no majority answers");
                 self.resign().await;
             }
-            self.open_if_caught_up();
+            self.activate_if_caught_up();
             self.announce();
-            if let Ok(Err(_)) = timeout(GLANCE, metrics.changed()).await {
+            if let Ok(Err(_)) = timeout(POLL_INTERVAL, metrics.changed()).await {
                 let state = self.metrics(|metrics| metrics.running_state.clone());
                 break state.map_or_else(|fatal| fatal.to_string(), |()| "Raft has panicked".into());
             }
@@ -55,10 +55,10 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    fn open_if_caught_up(&self) {
+    fn activate_if_caught_up(&self) {
         let applied = *self.published.applied().borrow();
-        if applied.is_some_and(|applied| self.with_gate(|gate| gate.on_applied(applied))) {
-            tracing::info!(seat = self.seat, "caught up; voting and answering from now on");
+        if applied.is_some_and(|applied| self.with_recovery(|recovery| recovery.on_applied(applied))) {
+            tracing::info!(member_id = self.member_id, "caught up; voting and answering from now on");
             self.log.mark_whole();
         }
     }
@@ -66,13 +66,13 @@ impl<M: Machine> Node<M> {
     /// A leader counts once we have applied an entry of its term, and with it all of earlier terms.
     fn announce(&self) {
         let vote = self.metrics(|metrics| metrics.vote);
-        let leader = Leader { seat: vote.leader_id.voted_for as usize, term: vote.leader_id.term };
+        let leader = Leader { member_id: vote.leader_id.voted_for as usize, term: vote.leader_id.term };
         let established = vote.is_committed()
-            && self.gate.borrow().is_open()
+            && self.recovery.borrow().is_active()
             // An operator who sees every member ready may take two of them down.
             && self.is_voter()
             && self.published.applied().borrow().is_some_and(|applied| applied.term == leader.term)
-            && self.silence().is_some_and(|silence| silence <= SILENCE_MAX);
+            && self.silence().is_some_and(|silence| silence <= LEADER_SILENCE_MAX);
         let leader = established.then_some(leader);
         if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(?leader, "the leader has changed");

@@ -6,7 +6,9 @@
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
 use assay_net::ADDRESSES_MAX;
-use assay_protocol::{Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, Table};
+use assay_protocol::{
+    Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, TableLocation,
+};
 
 /// More than any one machine has. It bounds the work that one boastful worker can attract.
 const CORES_MAX: u32 = 1024;
@@ -16,7 +18,7 @@ const RUNNING_MAX: usize = 8192;
 const REASON_BYTES_MAX: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Breach {
+pub(super) enum ProtocolViolation {
     #[error(transparent)]
     Signature(#[from] BadSignature),
     #[error("it spoke in the name of {0}")]
@@ -27,11 +29,11 @@ pub(super) enum Breach {
     TooMany(&'static str),
 }
 
-pub(super) async fn vet_inventory(
+pub(super) async fn validate_inventory(
     roster: &Roster,
     runner: NodeId,
     inventory: &mut Inventory,
-) -> Result<(), Breach> {
+) -> Result<(), ProtocolViolation> {
     same_node(inventory.peer.id, runner)?;
     at_most(RUNNING_MAX, inventory.running.len(), "fetch capabilities")?;
     inventory.peer.addresses.truncate(ADDRESSES_MAX);
@@ -52,21 +54,25 @@ pub(super) async fn vet_inventory(
     Ok(())
 }
 
-pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -> Result<(), Breach> {
+pub(super) fn validate_report(
+    roster: &Roster,
+    runner: NodeId,
+    report: &mut Report,
+) -> Result<(), ProtocolViolation> {
     match report {
-        Report::Answer(answer) => vet_answer(roster, runner, answer)?,
+        Report::Answer(answer) => validate_answer(roster, runner, answer)?,
         Report::Finding { finding, .. } => {
             notary(roster, runner)?;
             if let Finding::Ran { answer, rejection, .. } = finding {
-                rejection.iter_mut().for_each(tidy);
-                vet_answer(roster, runner, answer)?;
+                rejection.iter_mut().for_each(sanitize);
+                validate_answer(roster, runner, answer)?;
             }
         }
-        Report::GaveUp { error, .. } => tidy(&mut error.message),
+        Report::GaveUp { error, .. } => sanitize(&mut error.message),
         Report::Progress(reports) => {
             at_most(Progress::BATCH_MAX, reports.len(), "progress reports")?;
             if !reports.iter().all(|report| report.missing.fits(PIECES_PER_TASK_MAX)) {
-                return Err(Breach::TooMany("sources in a progress report"));
+                return Err(ProtocolViolation::TooMany("sources in a progress report"));
             }
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
@@ -77,29 +83,29 @@ pub(super) fn vet_report(roster: &Roster, runner: NodeId, report: &mut Report) -
     Ok(())
 }
 
-fn vet_answer(roster: &Roster, runner: NodeId, answer: &Answer) -> Result<(), Breach> {
+fn validate_answer(roster: &Roster, runner: NodeId, answer: &Answer) -> Result<(), ProtocolViolation> {
     answer.commitment.verify(runner)?;
     match &answer.table {
-        Table::Inline(table) => at_most(INLINE_PIECES_MAX as usize, table.0.len(), "pieces"),
-        Table::Stored(ack) => Ok(ack.verify(notary(roster, ack.signer)?).map(drop)?),
-        Table::Omitted => Ok(()),
+        TableLocation::Inline(table) => at_most(INLINE_PIECES_MAX as usize, table.0.len(), "pieces"),
+        TableLocation::Stored(ack) => Ok(ack.verify(notary(roster, ack.signer)?).map(drop)?),
+        TableLocation::Omitted => Ok(()),
     }
 }
 
-fn same_node(named: NodeId, runner: NodeId) -> Result<(), Breach> {
-    if named == runner { Ok(()) } else { Err(Breach::Impersonation(named)) }
+fn same_node(named: NodeId, runner: NodeId) -> Result<(), ProtocolViolation> {
+    if named == runner { Ok(()) } else { Err(ProtocolViolation::Impersonation(named)) }
 }
 
-fn notary(roster: &Roster, node: NodeId) -> Result<NodeId, Breach> {
-    if roster.is_notary(node) { Ok(node) } else { Err(Breach::NotANotary(node)) }
+fn notary(roster: &Roster, node: NodeId) -> Result<NodeId, ProtocolViolation> {
+    if roster.is_notary(node) { Ok(node) } else { Err(ProtocolViolation::NotANotary(node)) }
 }
 
-fn at_most(limit: usize, count: usize, what: &'static str) -> Result<(), Breach> {
-    if count <= limit { Ok(()) } else { Err(Breach::TooMany(what)) }
+fn at_most(limit: usize, count: usize, what: &'static str) -> Result<(), ProtocolViolation> {
+    if count <= limit { Ok(()) } else { Err(ProtocolViolation::TooMany(what)) }
 }
 
 /// Keeps a stranger's text short, and from driving the operator's terminal.
-fn tidy(reason: &mut String) {
+fn sanitize(reason: &mut String) {
     *reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].replace(char::is_control, " ");
 }
 
@@ -140,11 +146,14 @@ mod tests {
         let commitment =
             Commitment { job: JOB, task: TASK, attempt: ATTEMPT, program: HASH, manifest: HASH, root: ROOT };
         let ack = key(ack_signer).sign(TableAck { job: JOB, root: ROOT, pieces: 9, bytes: 9, changed: None });
-        Box::new(Answer { commitment: key(signer).sign(commitment), table: Table::Stored(ack.into()) })
+        Box::new(Answer {
+            commitment: key(signer).sign(commitment),
+            table: TableLocation::Stored(ack.into()),
+        })
     }
 
     fn passes(runner: u8, mut report: Report) -> bool {
-        vet_report(&roster(), key(runner).id(), &mut report).is_ok()
+        validate_report(&roster(), key(runner).id(), &mut report).is_ok()
     }
 
     #[test]
@@ -158,7 +167,7 @@ mod tests {
         assert!(!passes(WORKER, Report::Answer(altered)));
 
         let mut forged = answer(WORKER, FRIEND);
-        let Table::Stored(ack) = &mut forged.table else { unreachable!() };
+        let TableLocation::Stored(ack) = &mut forged.table else { unreachable!() };
         ack.signer = key(NOTARY).id();
         assert!(!passes(WORKER, Report::Answer(forged)));
     }
@@ -201,7 +210,7 @@ mod tests {
                 running: vec![capability],
                 holding: vec![],
             };
-            vet_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()
+            validate_inventory(&roster(), key(WORKER).id(), &mut inventory).await.is_ok()
         };
         assert!(passes(WORKER, GRID, WORKER).await);
         assert!(!passes(FRIEND, GRID, WORKER).await);

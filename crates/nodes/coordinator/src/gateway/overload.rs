@@ -9,22 +9,22 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 /// A burst of one second stretches nothing. Two seconds double the heartbeat, and six make it four times as long.
 const RISE_PER_SECOND: u32 = 5;
 /// It falls by one in each calm second, so the heartbeat is back to normal after half a minute at most.
-const LEVELS_PER_STRETCH: u32 = 10;
-const STRETCH_MAX: u32 = 4;
+const LEVELS_PER_MULTIPLE: u32 = 10;
+const MULTIPLIER_MAX: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct Strain(AtomicU32);
+pub(super) struct OverloadBackoff(AtomicU32);
 
-impl Strain {
-    pub fn note_second(&self, was_crowded: bool) {
+impl OverloadBackoff {
+    pub fn note_second(&self, was_overloaded: bool) {
         let level = self.0.load(Relaxed);
-        let level = if was_crowded { level + RISE_PER_SECOND } else { level.saturating_sub(1) };
-        self.0.store(level.min(STRETCH_MAX * LEVELS_PER_STRETCH - 1), Relaxed);
+        let level = if was_overloaded { level + RISE_PER_SECOND } else { level.saturating_sub(1) };
+        self.0.store(level.min(MULTIPLIER_MAX * LEVELS_PER_MULTIPLE - 1), Relaxed);
     }
 
     /// How many times the usual heartbeat.
-    pub fn stretch(&self) -> u32 {
-        1 + self.0.load(Relaxed) / LEVELS_PER_STRETCH
+    pub fn multiplier(&self) -> u32 {
+        1 + self.0.load(Relaxed) / LEVELS_PER_MULTIPLE
     }
 }
 
@@ -33,11 +33,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_lasting_crowd_stretches_the_heartbeat_and_not_for_long_after_it() {
-        let strain = Strain::default();
-        let after = |seconds, was_crowded| {
-            (0..seconds).for_each(|_| strain.note_second(was_crowded));
-            strain.stretch()
+    fn only_lasting_overload_stretches_the_heartbeat_and_not_for_long_after_it() {
+        let overload = OverloadBackoff::default();
+        let after = |seconds, was_overloaded| {
+            (0..seconds).for_each(|_| overload.note_second(was_overloaded));
+            overload.multiplier()
         };
         assert_eq!([after(1, true), after(1, true), after(3600, true)], [1, 2, 4]);
         assert_eq!([after(9, false), after(21, false)], [4, 1]);

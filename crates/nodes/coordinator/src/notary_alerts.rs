@@ -14,16 +14,16 @@ use assay_dataflow::JobId;
 use assay_protocol::Trouble;
 
 /// Long enough that a few missed reports hide nothing.
-const LAPSE: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
+const ALERT_LIFETIME: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
 
 /// The latest news, each item with the time at which it came.
 #[derive(Default)]
-pub(crate) struct Troubles {
+pub(crate) struct NotaryAlerts {
     lost: Mutex<BTreeMap<JobId, Instant>>,
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
 }
 
-impl Troubles {
+impl NotaryAlerts {
     pub fn note(&self, trouble: Trouble) {
         let now = Instant::now();
         match trouble {
@@ -35,10 +35,16 @@ impl Troubles {
     }
 
     pub fn has_lost_data(&self, job: JobId) -> bool {
-        self.lost.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < LAPSE)
+        self.lost.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {
-        self.not_ready.lock().unwrap().get(&notary).filter(|(_, told)| told.elapsed() < LAPSE)?.0.clone()
+        self.not_ready
+            .lock()
+            .unwrap()
+            .get(&notary)
+            .filter(|(_, told)| told.elapsed() < ALERT_LIFETIME)?
+            .0
+            .clone()
     }
 }

@@ -1,0 +1,82 @@
+//! The names that Raft knows members by.
+
+use std::{
+    fmt,
+    ops::{BitAnd, BitOr, Sub},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// A member's number. It keeps it for life, and a cluster gives no number out twice.
+pub type MemberId = usize;
+
+/// Every member id is below this, so it is how many members a cluster can have in all its life.
+pub const MEMBER_IDS_MAX: usize = u64::BITS as usize;
+
+/// A set of member ids.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MemberSet(u64);
+
+impl MemberSet {
+    /// The set of this member id alone.
+    pub fn only(member_id: MemberId) -> Self {
+        Self(if member_id < MEMBER_IDS_MAX { 1 << member_id } else { 0 })
+    }
+
+    /// Whether the set has this member id.
+    pub fn contains(self, member_id: MemberId) -> bool {
+        !(self & Self::only(member_id)).is_empty()
+    }
+
+    /// How many member ids it has.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Its member ids, lowest first.
+    pub fn iter(self) -> impl Iterator<Item = MemberId> {
+        (0..MEMBER_IDS_MAX - self.0.leading_zeros() as usize)
+            .filter(move |&member_id| self.contains(member_id))
+    }
+}
+
+impl FromIterator<MemberId> for MemberSet {
+    fn from_iter<I: IntoIterator<Item = MemberId>>(members: I) -> Self {
+        members.into_iter().map(Self::only).fold(Self::default(), BitOr::bitor)
+    }
+}
+
+impl BitOr for MemberSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitAnd for MemberSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl Sub for MemberSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl fmt::Debug for MemberSet {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
