@@ -66,14 +66,6 @@ pub enum StartError {
     Tls(#[from] rustls::Error),
 }
 
-/// A value that only the two ends of a TLS session know (RFC 9266). Requests over TLS have it as an extension.
-#[derive(Clone, Copy)]
-pub struct ChannelBinding(pub [u8; 32]);
-
-impl ChannelBinding {
-    pub const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
-}
-
 pub struct Server {
     listener: TcpListener,
     acceptor: Acceptor,
@@ -82,7 +74,6 @@ pub struct Server {
 #[derive(Clone)]
 struct Acceptor {
     tls: Option<TlsAcceptor>,
-    tls_buffer_bytes: Option<usize>,
     handshakes: Arc<RateLimiter>,
     /// Another protocol on the same port, and the byte that its connections begin with.
     other_protocol: Option<(u8, ProtocolHandler)>,
@@ -94,15 +85,7 @@ impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
-        Ok(Self {
-            listener,
-            acceptor: Acceptor {
-                tls,
-                tls_buffer_bytes: None,
-                handshakes: Arc::default(),
-                other_protocol: None,
-            },
-        })
+        Ok(Self { listener, acceptor: Acceptor { tls, handshakes: Arc::default(), other_protocol: None } })
     }
 
     /// Serves TLS with certificates that may change while it runs: `certificates` is asked at each handshake.
@@ -122,12 +105,6 @@ impl Server {
         serve: impl Fn(TcpStream) -> F + Send + Sync + 'static,
     ) -> Self {
         self.acceptor.other_protocol = Some((first_byte, Arc::new(move |stream| Box::pin(serve(stream)))));
-        self
-    }
-
-    /// Gives every TLS connection buffers of this size, each way, to save system calls.
-    pub fn with_tls_buffers(mut self, bytes: usize) -> Self {
-        self.acceptor.tls_buffer_bytes = Some(bytes);
         self
     }
 
@@ -201,46 +178,37 @@ async fn greet(
             return other_protocol(stream).await;
         }
     }
-    let Some(tls) = acceptor.tls else { return converse(stream, from, None, router, dismissed).await };
+    let Some(tls) = acceptor.tls else { return converse(stream, from, router, dismissed).await };
     // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
     let handshake = async {
         while !acceptor.handshakes.admit_or_delay(from.ip()).await {}
-        tls.accept(tokio::io::BufReader::with_capacity(acceptor.tls_buffer_bytes.unwrap_or(1), stream)).await
+        tls.accept(stream).await
     };
     let handshake = tokio::select! {
         handshake = tokio::time::timeout(GREETING_TIMEOUT, handshake) => handshake,
         () = &mut dismissed => return,
     };
-    if let Ok(Ok(mut stream)) = handshake {
-        let session = stream.get_mut().1;
-        if acceptor.tls_buffer_bytes.is_some() {
-            session.set_buffer_limit(acceptor.tls_buffer_bytes);
-        }
-        let binding = session.export_keying_material([0; 32], ChannelBinding::LABEL, None);
-        converse(stream, from, binding.ok().map(ChannelBinding), router, dismissed).await;
+    if let Ok(Ok(stream)) = handshake {
+        converse(stream, from, router, dismissed).await;
     }
 }
 
 /// Once dismissed, it finishes the request that it has begun to answer, if any, and hangs up.
 async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     from: SocketAddr,
-    binding: Option<ChannelBinding>,
     router: Router,
     dismissed: impl Future,
 ) {
     let (router, has_asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ConnectInfo(from));
-        if let Some(binding) = binding {
-            request.extensions_mut().insert(binding);
-        }
         has_asked.store(true, Relaxed);
         router.call(request)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
-    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;
         // A client that hangs up or talks nonsense harms only itself.

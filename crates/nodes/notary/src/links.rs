@@ -3,8 +3,6 @@
 //! Large objects go through a tunnel to the other notary's HTTP port, which takes less CPU. Everything else goes over
 //! QUIC, and so do they where no tunnel can be made, as behind a proxy.
 
-pub(crate) mod https;
-
 use std::{
     collections::BTreeMap,
     io,
@@ -13,7 +11,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_net::{Connection, ConnectionPool, Endpoint, Tunnels};
+use assay_net::{Connection, ConnectionPool, Endpoint, Tunnel, Tunnels};
 use assay_protocol::{Member, Roster};
 use assay_store::{Dial, Duplex, Store};
 use axum::http::Uri;
@@ -31,7 +29,6 @@ const DETOUR: Duration = Duration::from_secs(60);
 pub(crate) struct Links {
     pool: ConnectionPool,
     tunnels: Tunnels,
-    key: SecretKey,
     notaries: BTreeMap<NodeId, Member>,
     in_use: Mutex<BTreeMap<NodeId, Connection>>,
     tunnel_failed: Mutex<BTreeMap<NodeId, Instant>>,
@@ -43,35 +40,19 @@ impl Links {
             roster.notaries.iter().map(|member| (member.peer.id, member.clone())).collect();
         let (pool, tunnels) =
             (ConnectionPool::new(endpoint.clone(), ALPN), Tunnels::new(key, notaries.keys().copied()));
-        Self {
-            pool,
-            tunnels,
-            key: key.clone(),
-            notaries,
-            in_use: Mutex::default(),
-            tunnel_failed: Mutex::default(),
-        }
+        Self { pool, tunnels, notaries, in_use: Mutex::default(), tunnel_failed: Mutex::default() }
     }
 
-    async fn tunnel(&self, notary: NodeId) -> Option<Box<dyn Duplex>> {
+    async fn tunnel(&self, notary: NodeId) -> Option<Tunnel> {
         if self.tunnel_failed.lock().unwrap().get(&notary).is_some_and(|when| when.elapsed() < DETOUR) {
             return None;
         }
-        let url = &self.notaries[&notary].url;
-        let dialled = if url.starts_with("https://") {
-            https::dial(&self.key, notary, &socket_of(url)?).await
-        } else {
-            self.tunnels.dial(notary, socket_of(url)?).await.map(|it| Box::new(it) as _).map_err(Into::into)
-        };
+        let dialled = self.tunnels.dial(notary, socket_of(&self.notaries[&notary].url)?).await;
         if let Err(error) = &dialled {
             tracing::info!(%notary, %error, "no tunnel to a notary's HTTP port; using QUIC for a while");
             self.tunnel_failed.lock().unwrap().insert(notary, Instant::now());
         }
         dialled.ok()
-    }
-
-    pub fn router(&self, store: Arc<Store>) -> axum::Router {
-        https::router(self.key.clone(), self.notaries.keys().copied().collect(), store)
     }
 
     pub async fn answer_tunnel(self: Arc<Self>, socket: TcpStream, store: Arc<Store>) {
@@ -103,7 +84,7 @@ impl Dial for Links {
     fn dial_for_bulk(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
         Box::pin(async move {
             match self.tunnel(notary).await {
-                Some(tunnel) => Ok(tunnel),
+                Some(tunnel) => Ok(Box::new(tunnel) as _),
                 None => self.dial(notary).await,
             }
         })
@@ -153,7 +134,7 @@ mod tests {
         for key in [1, 2].map(|seed| SecretKey::from_bytes([seed; 32])) {
             let endpoint = Endpoint::bind(&Config::loopback(), &key).await.unwrap();
             let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
-            let url = format!("http://{}", server.address().unwrap());
+            let url = format!("https://{}", server.address().unwrap());
             notaries.push(Member { name: String::new(), peer: endpoint.peer(), url });
             nodes.push((key, endpoint, server));
         }

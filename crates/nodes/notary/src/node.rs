@@ -53,8 +53,7 @@ impl Node {
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
-        let server = server.with_tls_buffers(links::https::BUFFER_BYTES);
-        let (answering, bulk) = (store.clone(), links.router(store.clone()));
+        let answering = store.clone();
         let server = server.share_port(TUNNEL_MAGIC_BYTE, move |socket| {
             links.clone().answer_tunnel(socket, answering.clone())
         });
@@ -66,7 +65,7 @@ impl Node {
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
         let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
 
-        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets).merge(bulk)));
+        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
         let kept = notary.clone();
         services.spawn(async move {
             tokio::join!(
