@@ -68,6 +68,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, and who gets a handshake. |
+| [failover](failover.md) | Trying the next server: hedged requests for the few, and rounds for the many. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |

@@ -2,9 +2,11 @@
 //! nothing of the protocol that it protects.
 //!
 //! - [`ConnectionLimiter`] bounds a server's connections, and shares them fairly among source addresses.
+//! - [`failover`] tries one server after another, and bounds how many requests a slow server causes.
 
 #![warn(missing_docs)]
 
 mod connections;
+pub mod failover;
 
 pub use connections::{ConnectionLimiter, Origin};

@@ -6,8 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId};
+use assay_limits::failover::Hedged;
 use assay_protocol::placement::{INPUT_COPIES, score};
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::stream::FuturesUnordered;
 
 use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
 
@@ -120,56 +121,38 @@ impl Store {
     }
 }
 
-/// One request, put to holders in order until enough have met it.
-pub(crate) struct QuorumRequest<T, F> {
-    waiting: std::vec::IntoIter<Location>,
-    request: F,
-    pub running: FuturesUnordered<BoxFuture<'static, Result<T, Error>>>,
-    failure: Option<Error>,
-    hedge_after: Duration,
+/// One request to one location after another, until the caller has enough successes.
+pub(crate) struct QuorumRequest<I: Iterator> {
+    requests: Hedged<I>,
+    worst_failure: Option<Error>,
 }
 
-impl<T, F: FnMut(Location) -> BoxFuture<'static, Result<T, Error>>> QuorumRequest<T, F> {
-    pub fn start(locations: Vec<Location>, at_once: usize, request: F) -> Self {
-        let mut request = Self {
-            waiting: locations.into_iter(),
-            request,
-            running: FuturesUnordered::new(),
-            failure: None,
-            hedge_after: HEDGE_AFTER,
-        };
-        (0..at_once).for_each(|_| request.widen());
-        request
+impl<T, F: Future<Output = Result<T, Error>>, I: Iterator<Item = F>> QuorumRequest<I> {
+    /// Starts the first `at_once` of `requests`. Each moves about `bytes` before it is answered.
+    pub fn start(requests: I, at_once: usize, bytes: u64) -> Self {
+        let delay = HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND);
+        Self { requests: Hedged::start(requests, at_once, delay), worst_failure: None }
     }
 
-    /// Allows for a request that moves or reads this many bytes before it is answered.
-    pub fn of_size(self, bytes: u64) -> Self {
-        Self { hedge_after: HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND), ..self }
-    }
-
-    pub fn widen(&mut self) {
-        self.running.extend(self.waiting.next().map(&mut self.request));
-    }
-
-    /// The next success, or the gravest failure once nobody is left to ask.
+    /// The next success, or the worst failure once nobody is left to ask.
     pub async fn next(&mut self) -> Result<T, Error> {
-        loop {
-            match tokio::time::timeout(self.hedge_after, self.running.next()).await {
-                Ok(Some(Ok(success))) => return Ok(success),
-                Ok(Some(Err(error))) => self.failed(error),
-                Ok(None) if self.waiting.len() == 0 => {
-                    return Err(self.failure.take().unwrap_or(Error::Unavailable("too few notaries".into())));
-                }
-                Ok(None) | Err(_) => self.widen(),
+        while let Some(outcome) = self.requests.next().await {
+            match outcome {
+                Ok(success) => return Ok(success),
+                Err(error) => self.failed(error),
             }
         }
+        Err(self.worst_failure.take().unwrap_or(Error::Unavailable("too few notaries".into())))
     }
 
+    /// Records a failure, and asks one more location in its place.
     pub fn failed(&mut self, error: Error) {
-        self.failure = Some(match self.failure.take() {
-            Some(earlier) => earlier.worse(error),
-            None => error,
-        });
-        self.widen();
+        self.worst_failure = self.worst_failure.take().into_iter().chain([error]).reduce(Error::worse);
+        self.requests.start_next();
+    }
+
+    /// The requests that are still running.
+    pub fn into_running(self) -> FuturesUnordered<F> {
+        self.requests.into_running()
     }
 }

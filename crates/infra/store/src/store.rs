@@ -150,21 +150,20 @@ impl Store {
         // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
         // died.
         let (answering, quorum) = (locations.iter().filter(|it| !it.is_silent()).count(), self.quorum());
-        let mut copies =
-            QuorumRequest::start(locations, answering.clamp(quorum, key.kind.copies()), |location| {
-                let (copy, object) = (UnfinishedCopy::on(location.clone()), Object::from_piece(piece));
-                let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
-                async move {
-                    if let Err(error) = location.put(key, object).await {
-                        missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
-                        return Err(error);
-                    }
-                    copy.finish();
-                    Ok((location, restarts))
+        let writes = locations.into_iter().map(|location| {
+            let (copy, object) = (UnfinishedCopy::on(location.clone()), Object::from_piece(piece));
+            let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
+            async move {
+                if let Err(error) = location.put(key, object).await {
+                    missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
+                    return Err(error);
                 }
-                .boxed()
-            })
-            .of_size(piece.name().bytes);
+                copy.finish();
+                Ok((location, restarts))
+            }
+        });
+        let at_once = answering.clamp(quorum, key.kind.copies());
+        let mut copies = QuorumRequest::start(writes, at_once, piece.name().bytes);
         let mut synced = Vec::new();
         while synced.len() < quorum {
             synced.push(copies.next().await?);
@@ -174,7 +173,7 @@ impl Store {
         }
         let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
         if let Ok(room) = self.trailing_kib.clone().try_acquire_many_owned(kib as u32) {
-            tokio::spawn(copies.running.count().map(|_| drop(room)));
+            tokio::spawn(copies.into_running().count().map(|_| drop(room)));
         }
         Ok(true)
     }
@@ -182,10 +181,9 @@ impl Store {
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
     pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
         let key = kind.key(job, name.hash);
-        let mut copies =
-            QuorumRequest::start(self.readable(key, ReadScope::SkipSilent), self.quorum(), |location| {
-                async move { location.confirm(key, name.bytes).await }.boxed()
-            });
+        let confirm = |location: Location| async move { location.confirm(key, name.bytes).await };
+        let locations = self.readable(key, ReadScope::SkipSilent).into_iter();
+        let mut copies = QuorumRequest::start(locations.map(confirm), self.quorum(), 0);
         let confirmed = async {
             for _ in 0..self.quorum() {
                 copies.next().await?;
@@ -245,9 +243,8 @@ impl Store {
         scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
-        let mut copies = QuorumRequest::start(self.readable(key, scope), 1, |location| {
-            async move { location.get(key).await }.boxed()
-        });
+        let get = |location: Location| async move { location.get(key).await };
+        let mut copies = QuorumRequest::start(self.readable(key, scope).into_iter().map(get), 1, 0);
         loop {
             match take(copies.next().await?).await {
                 Ok(taken) => return Ok(taken),

@@ -5,14 +5,13 @@
 //! The slow request is not cancelled, so a slow link or a large body costs time but never fails.
 
 use std::{
-    collections::VecDeque,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use assay_api::Cause;
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, sleep_until};
+use assay_limits::failover::Hedged;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     error::{Error, Miss, Outage},
@@ -55,17 +54,11 @@ impl Failover {
                 (node, reply.await)
             }
         };
-        let mut untried: VecDeque<usize> = (0..urls.len()).collect();
-        untried.rotate_left(self.preferred.load(Relaxed) % urls.len());
-        let mut pending = FuturesUnordered::new();
+        let first = self.preferred.load(Relaxed);
+        let requests = (first..first + urls.len()).map(|node| attempt(node % urls.len(), Duration::ZERO));
+        let mut hedged = Hedged::start(requests, 1, expected + HEDGE_AFTER);
         let mut outage = Outage::of(UNAVAILABLE, &urls);
-        loop {
-            pending.extend(untried.pop_front().map(|node| attempt(node, Duration::ZERO)));
-            let (node, reply) = tokio::select! {
-                Some(finished) = pending.next() => finished,
-                () = sleep(expected + HEDGE_AFTER), if !untried.is_empty() => continue,
-                () = sleep_until(deadline) => return Err(outage.into()),
-            };
+        while let Ok(Some((node, reply))) = timeout_at(deadline, hedged.next()).await {
             outage.nodes[node].1 = match reply {
                 Err(Miss::Silence(why)) => why,
                 Err(Miss::Problem(problem)) if problem.cause == Cause::Unavailable => problem.message,
@@ -75,8 +68,10 @@ impl Failover {
                     return Ok(answer);
                 }
             };
-            pending.push(attempt(node, RETRY_AFTER));
+            hedged.add(attempt(node, RETRY_AFTER));
+            hedged.start_next();
         }
+        Err(outage.into())
     }
 }
 

@@ -24,11 +24,12 @@ use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{CutError, Cutting, InputSummary, PartPlace, Program};
 use assay_protocol::StorageAck;
+use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
-use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+use tokio::{sync::mpsc, task::JoinHandle};
 
 use self::window::Window;
 use crate::{
@@ -152,21 +153,19 @@ impl Uploader {
         &self,
         transfer: impl Fn() -> F,
     ) -> Result<T, Error> {
-        loop {
-            let error = match transfer().await {
-                Ok(done) => {
-                    self.has_begun.store(true, Relaxed);
-                    self.is_waiting.store(false, Relaxed);
-                    return Ok(done);
+        let done = transfer
+            .retry(ConstantBuilder::new().with_delay(OUTAGE_RETRY_DELAY).without_max_times())
+            .when(|error| error.is_transient() && self.has_begun.load(Relaxed))
+            .notify(|error, _| {
+                if !self.is_waiting.swap(true, Relaxed) {
+                    self.progress
+                        .suspend(|| eprintln!("{error}\nWhat was uploaded is safe. Waiting to go on."));
                 }
-                Err(error) if error.is_transient() && self.has_begun.load(Relaxed) => error,
-                Err(error) => return Err(error),
-            };
-            if !self.is_waiting.swap(true, Relaxed) {
-                self.progress.suspend(|| eprintln!("{error}\nWhat was uploaded is safe. Waiting to go on."));
-            }
-            sleep(OUTAGE_RETRY_DELAY).await;
-        }
+            })
+            .await?;
+        self.has_begun.store(true, Relaxed);
+        self.is_waiting.store(false, Relaxed);
+        Ok(done)
     }
 }
 

@@ -4,17 +4,18 @@ use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::{PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
+use assay_limits::failover::{Round, try_in_rounds};
 use assay_net::{Error, encode_frame, read_frame_bytes};
 use assay_protocol::{FailureKind, Peer, TableAck};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{PeerClient, Query, TABLE_BYTES_MAX};
 use crate::NotaryService;
 
 /// The time given to each notary is short at first, to get past a dead one, and doubles every round.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 /// The pauses alone outlast a notary's restart. After that the attempt is given up.
 const ROUNDS: u32 = 6;
@@ -54,22 +55,21 @@ impl PeerClient<'_> {
     }
 
     async fn ask<R: DeserializeOwned>(self, frames: &[u8]) -> io::Result<R> {
-        let mut why = "the grid has none".to_owned();
-        for round in 0..ROUNDS {
-            for notary in self.notaries() {
-                match self.ask_one(&notary, frames, FIRST_PATIENCE * (1 << round)).await {
-                    Ok(Ok(answer)) => return Ok(answer),
-                    Ok(Err(refusal)) => why = refusal,
-                    Err(error) => {
-                        self.node.peers.doubt(notary.id);
-                        why = error.to_string();
-                    }
-                }
-                tracing::debug!(notary = ?notary.id, why, "a notary did not answer");
-            }
-            sleep((FIRST_PAUSE * (1 << round)).mul_f64(0.5 + rand::random::<f64>())).await;
-        }
-        Err(FailureKind::Unavailable.because(format!("no notary could answer: {why}")).into())
+        let rounds = (0..ROUNDS).map(|round| Round {
+            timeout: FIRST_TIMEOUT * (1 << round),
+            pause: (FIRST_PAUSE * (1 << round)).mul_f64(0.5 + rand::random::<f64>()),
+        });
+        let ask_one = |notary: Peer, limit| async move {
+            let answer = self.ask_one(&notary, frames, limit).await.unwrap_or_else(|error| {
+                self.node.peers.doubt(notary.id);
+                Err(error.to_string())
+            });
+            answer.inspect_err(|why| tracing::debug!(notary = ?notary.id, why, "a notary did not answer"))
+        };
+        try_in_rounds(rounds, || self.notaries(), ask_one).await.map_err(|why| {
+            let why = why.as_deref().unwrap_or("the grid has none");
+            FailureKind::Unavailable.because(format!("no notary could answer: {why}")).into()
+        })
     }
 
     /// Each worker has its own order, which spreads the load and keeps it to one connection.
