@@ -4,29 +4,39 @@ use assay_commitment::NodeId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// Why a job is not final yet, and what lies have cost it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
+    /// The job's state in one sentence.
     pub headline: String,
     /// Each thing that still stands between the job and its finalization.
     pub waiting_for: Vec<String>,
+    /// One entry for each conviction that affected this job.
     pub convictions: Vec<Taint>,
 }
 
 /// What one conviction cost this job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Taint {
+    /// The worker that was convicted.
     #[schema(value_type = String)]
     pub worker: NodeId,
+    /// The lie, how it was caught and what it cost, in sentences.
     pub story: String,
+    /// The cost to each stage, in pipeline order.
     pub stages: Vec<StageTaint>,
-    /// The account's own outputs that stood, because a seal, a notary or another worker had confirmed them.
+    /// How many of the account's own outputs were kept, because a seal, a notary or another worker had confirmed them.
     pub confirmed: u32,
 }
 
+/// What one conviction cost one stage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StageTaint {
+    /// The stage's name.
     pub stage: String,
+    /// How many of its tasks had to be run again.
     pub tainted: u32,
+    /// How many of its tasks were unaffected.
     pub spared: u32,
     /// The indexes of the first few tainted tasks: enough for a picture.
     pub sample: Vec<u32>,

@@ -1,4 +1,4 @@
-//! The grid as a whole: its own machines, its volunteers, and those who lied.
+//! The grid as a whole: its own machines, its volunteers, and its convictions.
 
 use assay_commitment::{NodeId, Signed};
 use assay_dataflow::JobId;
@@ -8,26 +8,34 @@ use utoipa::ToSchema;
 
 /// In every reply of a coordinator: the revision of the roster that it runs.
 pub const REVISION_HEADER: &str = "assay-revision";
-/// Likewise, once the grid has been changed: the URLs of all its coordinators, comma-separated.
+/// In every reply of a coordinator, once the grid's hosts have changed: the URLs of all coordinators, comma-separated.
 pub const COORDINATORS_HEADER: &str = "assay-coordinators";
 
-/// Who is online, by the leader's latest word.
+/// Who is online, according to the leader's latest report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
+    /// Workers that have a session.
     pub workers: u64,
+    /// The cores that those workers offer.
     pub cores: u64,
+    /// Accounts that have a worker online.
     pub accounts: u64,
+    /// Notaries that have a session.
     pub notaries: u64,
 }
 
-/// One coordinator's own view. It needs no majority, since it is wanted most when there is none.
+/// The health of the grid's own machines, as one coordinator sees it. It is answered without a Raft majority, since it
+/// is needed most when there is none.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Cluster {
     /// Receipts are signed with this key.
     #[schema(value_type = String)]
     pub grid_key: NodeId,
+    /// Every coordinator in the roster.
     pub coordinators: Vec<NodeHealth>,
+    /// Every notary in the roster.
     pub notaries: Vec<NodeHealth>,
+    /// Who is online.
     pub fleet: Fleet,
     /// The grid's active format, as far as this coordinator has heard.
     #[serde(default)]
@@ -76,10 +84,14 @@ impl StoreHealth {
     }
 }
 
+/// The health of one coordinator or notary.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeHealth {
+    /// Its name in the roster.
     pub name: String,
+    /// The base URL of its HTTP API.
     pub url: String,
+    /// Whether it can do its work.
     pub state: NodeState,
     /// What a node that is not ready is waiting for.
     pub detail: Option<String>,
@@ -93,7 +105,7 @@ pub struct NodeHealth {
     /// The revision of the grid's settings that it runs, if it was asked and has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
-    /// It is on its way out of the grid.
+    /// Whether it is being retired from the grid.
     #[serde(default)]
     pub draining: bool,
     /// Whether a coordinator counts toward a majority. A new one does once it has caught up.
@@ -101,26 +113,36 @@ pub struct NodeHealth {
     pub votes: Option<bool>,
 }
 
+/// Whether a coordinator or notary can do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum NodeState {
+    /// A coordinator that is ready, and is the Raft leader.
     Leader,
+    /// It is serving.
     Ready,
+    /// It is running but not serving, for example while it catches up.
     NotReady,
+    /// It does not answer.
     Unreachable,
     /// The coordinator that answered cannot tell. Ask the node's own `/healthz`.
     Unknown,
 }
 
+/// A volunteer whom the operator has admitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
+    /// Unique in the grid.
     pub name: String,
     /// How many workers have ever joined under it.
     pub workers: u64,
+    /// Whether its workers are refused, after a conviction or by the operator's decision.
     pub suspended: bool,
     /// Credit: runs whose output went into a finalized result.
     pub tasks: u64,
+    /// The total size of those runs' outputs.
     pub bytes: u64,
+    /// The team that its credit counts for, if any.
     #[serde(default)]
     pub team: Option<String>,
     /// Whether the public page leaves out its name.
@@ -131,8 +153,10 @@ pub struct Account {
 /// A worker that is online. Its release, platform and cores are its own claims.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OnlineWorker {
+    /// Its public key.
     #[schema(value_type = String)]
     pub id: NodeId,
+    /// The name of its account.
     pub account: String,
     /// The release of assay that it runs, such as `0.2.0`.
     pub release: String,
@@ -140,7 +164,7 @@ pub struct OnlineWorker {
     pub platform: String,
     /// The version of the protocol that its session uses.
     pub protocol: u32,
-    /// 0 while it is paused.
+    /// The cores that it offers, or 0 while it is paused.
     pub cores: u32,
     /// The name of the coordinator that it is connected to.
     pub coordinator: String,
@@ -151,19 +175,26 @@ pub struct OnlineWorker {
 /// Two signed answers for the same program and inputs: the worker's, and a notary's that differs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Conviction {
+    /// The worker that signed the wrong answer.
     #[schema(value_type = String)]
     pub worker: NodeId,
+    /// The name of that worker's account.
     pub account: String,
+    /// The job that the task belongs to.
     #[schema(value_type = String)]
     pub job: JobId,
+    /// The name of the task's stage.
     pub stage: String,
+    /// The task's index in that stage.
     pub task: u32,
     /// What brought the task before a notary: `audit`, `spot-check`, `seal` or `notary-run`.
     pub caught_by: String,
-    /// Unix time.
+    /// When the ledger recorded the conviction, in Unix time.
     pub at: u64,
+    /// The worker's signed commitment.
     #[schema(value_type = Object)]
     pub lie: Signed<Commitment>,
+    /// The notary's signed commitment.
     #[schema(value_type = Object)]
     pub truth: Signed<Commitment>,
 }

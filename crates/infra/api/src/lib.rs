@@ -4,6 +4,8 @@
 //! Every request is safe to send twice, and to two nodes at once. That is what lets a client fail over without
 //! knowing whether a silent node is dead or only slow. A coordinator lists its routes at `/v1/openapi.json`.
 
+#![warn(missing_docs)]
+
 mod admin;
 #[cfg(feature = "axum")]
 pub mod disk;

@@ -2,9 +2,9 @@
 //!
 //! Every route under `/v1/jobs` takes a [`ClientCapability`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
 //! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
-//! final, except that 401 asks for a fresh pass. Failures carry a [`Problem`](crate::Problem).
+//! final, except that 401 asks for a fresh capability. Failures carry a [`Problem`](crate::Problem).
 //!
-//! | Request | Pass | Answer |
+//! | Request | Capability | Answer |
 //! |---|---|---|
 //! | `GET` [`part_path`] | upload | `Signed<StorageAck>`, or 404 if it has to be sent |
 //! | `PUT` [`part_path`], the bytes | upload | `Signed<StorageAck>` |
@@ -30,33 +30,39 @@ use crate::StoreHealth;
 pub const PART_BYTES_MAX: u64 = 128 << 20;
 /// The most files in one batch. A result of 400,000 shards takes 100 requests.
 pub const BATCH_FILES_MAX: usize = 4096;
-/// Where a notary tells its [`Health`], with status 200 whatever that is.
+/// Where a notary reports its [`Health`]. The status is 200 even if it is unhealthy.
 pub const HEALTH_PATH: &str = "/v1/health";
+/// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 
+/// Where one part of a job's input is uploaded, or asked after.
 pub fn part_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/parts/{}/{}", piece.hash, piece.bytes)
 }
 
+/// Where one of the program's attachments, such as a WebAssembly module, is uploaded.
 pub fn attachment_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/attachments/{}/{}", piece.hash, piece.bytes)
 }
 
+/// Where an [`Import`] is posted.
 pub fn import_path(job: JobId) -> String {
     format!("/v1/jobs/{job}/import")
 }
 
+/// Where one file of a job's result, or its listing, is downloaded.
 pub fn file_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/files/{}/{}", piece.hash, piece.bytes)
 }
 
+/// Where up to [`BATCH_FILES_MAX`] files of a job's result are downloaded in one request.
 pub fn files_path(job: JobId) -> String {
     format!("/v1/jobs/{job}/files")
 }
 
-/// A pass as one word, for an `Authorization` header.
+/// Encodes a client capability for an `Authorization: Bearer` header.
 pub fn bearer(capability: &Signed<ClientCapability>) -> String {
-    BASE64URL_NOPAD.encode(&postcard::to_stdvec(capability).expect("a pass always serializes"))
+    BASE64URL_NOPAD.encode(&postcard::to_stdvec(capability).expect("a capability always serializes"))
 }
 
 /// The inverse of [`bearer`]. The signature is still to be checked.
@@ -64,31 +70,43 @@ pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
 }
 
-/// Asks a notary to cut files that lie in a bucket, so that they need not pass through the client.
+/// Asks a notary to split files that lie in a bucket into parts, so that they need not pass through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
     /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key, and so
     /// does one with `*` or `?` for every object that it matches.
     pub urls: Vec<String>,
+    /// The size to aim for in each part.
     pub part_bytes: u64,
     /// This notary's share of the work. Without one, it only says how large the input is.
     pub share: Option<Share>,
 }
 
-/// News of an import. It stops if the client hangs up or does not read, and a repeat skips the parts already saved.
+/// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat
+/// skips the parts that are already saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Imported {
     /// Sent first, and then about once a second.
-    Progress { read_bytes: u64, total_bytes: u64 },
+    Progress {
+        /// How much of the input has been read so far.
+        read_bytes: u64,
+        /// How much there is to read.
+        total_bytes: u64,
+    },
     /// A part that is saved, and its place among those of the share. They come in any order.
     Part(PartPlace, Signed<StorageAck>),
     /// Something in a file is legal, but probably not what the user meant.
     Warning(String),
     /// The last line of a success: every file, and how much of it the share held.
     Done(Vec<InputSummary>),
-    /// The last line of a failure. `retry` says whether another notary, or another try, might do better.
-    Failed { error: String, retry: bool },
+    /// The last line of a failure.
+    Failed {
+        /// What went wrong, for people.
+        error: String,
+        /// Whether another notary, or another try, might succeed.
+        retry: bool,
+    },
 }
 
 /// What `/healthz` says, with the figures behind it.
@@ -106,7 +124,9 @@ pub struct Health {
 /// Payload bytes between this notary and workers, since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
+    /// Sent to workers.
     pub to_workers_bytes: u64,
+    /// Received from workers.
     pub from_workers_bytes: u64,
 }
 

@@ -7,20 +7,24 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
+    /// The kind of failure, which decides the HTTP status and whether to try again.
     pub cause: Cause,
+    /// What failed, and what to do about it.
     #[serde(rename = "error")]
     pub message: String,
 }
 
+/// The kind of a failure. Each has its own HTTP status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cause {
-    /// The request is malformed, or asks for what cannot be.
+    /// The request is malformed, or asks for something impossible.
     Invalid,
-    /// The token or pass is missing, unknown, revoked or expired.
+    /// The token or client capability is missing, unknown, revoked or expired.
     Unauthorized,
     /// The token's scope is too narrow.
     Forbidden,
+    /// There is no such job, file, account or route.
     NotFound,
     /// The request contradicts what has already happened.
     Conflict,
@@ -46,6 +50,7 @@ impl Cause {
         }
     }
 
+    /// The cause that an HTTP status stands for. It is for replies that carry no [`Problem`], such as a proxy's.
     pub fn of_http_status(status: u16) -> Self {
         match status {
             401 => Self::Unauthorized,
@@ -59,6 +64,7 @@ impl Cause {
         }
     }
 
+    /// A problem with this cause and this message.
     pub fn because(self, message: impl ToString) -> Problem {
         Problem { cause: self, message: message.to_string() }
     }

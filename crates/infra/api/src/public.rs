@@ -10,9 +10,10 @@ use utoipa::ToSchema;
 /// All that the public page shows. It has nothing about any one job, and nothing about convictions or suspensions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PublicSummary {
-    /// Its `name`, `description`, `website`, `releases` and `sign_up_open`.
+    /// The project's `name`, `description`, `website`, `releases` and `sign_up_open`.
     #[schema(value_type = Object)]
     pub project: Project,
+    /// Totals for the whole grid.
     pub progress: PublicProgress,
     /// The accounts with the most credit, best first.
     pub leaderboard: Vec<RankedAccount>,
@@ -27,34 +28,45 @@ pub struct PublicSummary {
 pub struct PublicProgress {
     /// Accounts that have credit.
     pub volunteers: u64,
+    /// Workers that are connected now.
     pub workers_online: u64,
+    /// The cores that those workers offer.
     pub cores_online: u64,
+    /// Jobs that have ended with a proven result.
     pub jobs_finalized: u64,
     /// The credit of all accounts together.
     pub tasks_credited: u64,
+    /// Jobs that have been accepted and have not ended.
     pub jobs_running: u64,
-    /// The tasks of the running jobs, and how many of those have been computed.
+    /// All the tasks of the running jobs.
     pub running_tasks: u64,
+    /// How many of those have been computed.
     pub running_tasks_computed: u64,
 }
 
 /// A row of the leaderboard. Accounts with equal credit have the same rank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RankedAccount {
+    /// Its place, from 1.
     pub rank: u64,
-    /// Null for an anonymous account.
+    /// The account's name, or null if it is anonymous.
     pub name: Option<String>,
+    /// Its team, if any.
     pub team: Option<String>,
     /// Credit: runs whose output went into a finalized result.
     pub tasks: u64,
 }
 
-/// A team has the credit of its present members.
+/// A row of the teams' leaderboard. A team has the credit of its present members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RankedTeam {
+    /// Its place, from 1.
     pub rank: u64,
+    /// The team's name.
     pub name: String,
+    /// How many accounts count for it.
     pub members: u64,
+    /// The credit of those accounts together.
     pub tasks: u64,
 }
 
@@ -63,7 +75,9 @@ pub struct RankedTeam {
 pub struct Download {
     /// What it is for, in words.
     pub title: String,
+    /// The file's name.
     pub file: String,
+    /// Where to download it.
     pub url: String,
 }
 
@@ -75,6 +89,7 @@ pub struct NewAccountRequest {
     pub secret: Hash,
     /// Shown on the leaderboard. If it is taken at approval, a number is added.
     pub name: String,
+    /// The team to join, if any.
     #[serde(default)]
     pub team: Option<String>,
     /// Anything that helps the operator to decide. Nobody else sees it.
@@ -85,6 +100,7 @@ pub struct NewAccountRequest {
 /// Asks what became of a request. The secret is sent as a body, since URLs end up in logs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestSecret {
+    /// The secret that was sent with the request.
     #[schema(value_type = String)]
     pub secret: Hash,
 }
@@ -93,24 +109,38 @@ pub struct RequestSecret {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "kebab-case")]
 pub enum RequestStatus {
-    Pending { name: String },
-    Approved { name: String, invitation: String },
+    /// The operator has not decided yet.
+    Pending {
+        /// The account name that was asked for.
+        name: String,
+    },
+    /// The account exists.
+    Approved {
+        /// The account's name, which has a number added if the one asked for was taken.
+        name: String,
+        /// What the volunteer pastes into a worker.
+        invitation: String,
+    },
 }
 
 /// A request that waits for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PendingRequest {
+    /// The hash of its secret, by which it is approved or declined.
     #[schema(value_type = String)]
     pub id: Hash,
+    /// The account name that it asks for.
     pub name: String,
+    /// The team that it asks to join, if any.
     pub team: Option<String>,
+    /// The applicant's message to the operator.
     pub note: String,
     /// Where it came from: an IPv4 address, or an IPv6 /48.
     #[schema(value_type = String)]
     pub address: IpAddr,
     /// How many earlier requests from that address were approved.
     pub approved_from_address: u32,
-    /// Unix time.
+    /// When it was made, in Unix time.
     pub requested_at: u64,
 }
 
@@ -122,7 +152,9 @@ impl PendingRequest {
 /// The account that a request became.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApprovedRequest {
+    /// The request's id.
     #[schema(value_type = String)]
     pub id: Hash,
+    /// The new account's name.
     pub account: String,
 }

@@ -1,8 +1,10 @@
-//! The grid's signed word on a finalized job.
+//! The receipt: the grid's signed statement of a finalized job's result, and of how it was proven.
 //!
-//! A receipt is a function of the ledger's frozen record, and Ed25519 signs deterministically, so every
-//! coordinator gives the same bytes for as long as the grid keeps its key. There is one way to write it, so no byte of the file can change
-//! unnoticed: not even white space.
+//! A receipt is computed from the ledger's frozen record of the job, and Ed25519 signs deterministically. So every
+//! coordinator gives the same bytes, for as long as the grid keeps its key. The file has one canonical encoding, so no
+//! byte of it can change unnoticed, not even white space.
+//!
+//! The sentences in this file are part of what is signed. They must never change: see `docs/compatibility.md`.
 
 use assay_commitment::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
 use assay_dataflow::{JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile};
@@ -13,27 +15,35 @@ use utoipa::ToSchema;
 
 use crate::Conviction;
 
+/// The name of the receipt in a folder of fetched results.
 pub const RECEIPT_FILE: &str = "receipt.json";
 
+/// What the grid signs about a finalized job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
+    /// The job's id.
     #[schema(value_type = String)]
     pub job: JobId,
+    /// The checksum of the whole result.
     #[schema(value_type = String)]
     pub root: Hash,
-    /// Names the list of every file of the result, each with its hash and size.
+    /// The hash and size of the listing, which names every file of the result with its own hash and size.
     #[schema(value_type = Object)]
     pub listing: PieceRef,
+    /// The program that was run, with its version and parameters.
     #[schema(value_type = Object)]
     pub program: ProgramRef,
-    /// The files, as the submitter described them.
+    /// The input files, as the submitter described them.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
-    /// Pins the input that the grid really read: the root of the table of its parts.
+    /// The Merkle root of the table of input parts. It identifies the input that the grid really read.
     #[schema(value_type = String)]
     pub input_root: Hash,
+    /// How each stage was proven, in pipeline order.
     pub stages: Vec<StageProof>,
+    /// The chance that the result is wrong all the same, and the assumptions behind that figure.
     pub risk: RemainingRisk,
+    /// The convictions that affected this job, with their evidence.
     pub convictions: Vec<Conviction>,
 }
 
@@ -41,17 +51,23 @@ impl Statement for Receipt {
     const DOMAIN: &'static str = "assay receipt";
 }
 
+/// How one stage of a job was proven.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StageProof {
+    /// The stage's name.
     pub name: String,
+    /// How many tasks it has.
     pub tasks: u32,
+    /// The proof method, for programs.
     #[schema(value_type = Object)]
     #[serde(rename = "cover")]
     pub proof_method: ProofMethod,
+    /// The proof method in words, to follow "proven by".
     pub proven_by: String,
 }
 
 impl StageProof {
+    /// One entry for each stage of `pipeline`.
     pub fn of(pipeline: &Pipeline) -> Vec<Self> {
         let proof = |stage: &assay_dataflow::Stage| Self {
             name: stage.name.clone(),
@@ -67,6 +83,7 @@ impl StageProof {
         pipeline.stages.iter().map(proof).collect()
     }
 
+    /// A proof method in words, to follow "proven by".
     pub fn describe(proof_method: ProofMethod) -> String {
         match proof_method {
             ProofMethod::NextSeal => {
@@ -81,17 +98,20 @@ impl StageProof {
     }
 }
 
+/// The chance that a finalized result is wrong, and the assumptions behind that figure.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RemainingRisk {
-    /// A bound on the chance that colluders filled every seat in some task's audit. 0 if no proof rests on a worker.
+    /// A bound on the chance that some task's producer and auditors all colluded. 0 if no proof rests on a worker.
     pub collusion: f64,
     /// The chance that one forged output passes a seal. 0 if nothing is sealed, and null if the seals are the
     /// submitter's own, since the grid cannot know how strong those are.
     pub forgery_per_try: Option<f64>,
+    /// What must be true for these figures to hold, in sentences.
     pub assumptions: Vec<String>,
 }
 
 impl RemainingRisk {
+    /// The risk that is left once every stage of `pipeline` has been proven by its method.
     pub fn of(pipeline: &Pipeline) -> Self {
         const TWO_TO_THE_MINUS_64: f64 = 1.0 / u64::MAX as f64;
         let proof_methods = || pipeline.stages.iter().map(|stage| stage.proof_method);
@@ -124,12 +144,16 @@ impl RemainingRisk {
     }
 }
 
+/// A receipt with the grid's signature: the contents of `receipt.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SignedReceipt {
+    /// What is signed.
     #[serde(flatten)]
     pub receipt: Receipt,
+    /// The public key that signed it.
     #[schema(value_type = String)]
     pub grid_key: NodeId,
+    /// The two halves of the Ed25519 signature.
     #[schema(value_type = Vec<String>)]
     pub signature: [Hash; 2],
     /// How `grid_key` follows from the grid's earlier keys, for those who have pinned one of them.
@@ -142,21 +166,33 @@ pub struct SignedReceipt {
     pub files: Vec<ResultFile>,
 }
 
+/// Why a receipt was rejected.
 #[derive(Debug, thiserror::Error)]
 pub enum BadReceipt {
+    /// It is not JSON of the right shape.
     #[error("it is not a receipt ({0})")]
     Malformed(#[from] serde_json::Error),
+    /// It declares this format number, which only a later release can check.
     #[error("it is in receipt format {0}, which this release of assay lacks; check it with a later one")]
     LaterFormat(u64),
+    /// The signature is good, but the encoding is not canonical or `files` does not match the listing.
     #[error("it was edited after it was fetched")]
     Rewritten,
+    /// The signature, or the chain of key changes, does not verify.
     #[error("its signature does not match its contents")]
     Forged,
+    /// It is validly signed, but by a key that does not follow from the pinned one.
     #[error("it is signed by grid key {signer}, not by the pinned key {pinned} or a successor of it")]
-    OtherGrid { signer: NodeId, pinned: NodeId },
+    OtherGrid {
+        /// The key that signed it.
+        signer: NodeId,
+        /// The key that the verifier trusts.
+        pinned: NodeId,
+    },
 }
 
 impl SignedReceipt {
+    /// Signs with the grid's key. The caller fills in `key_changes` and `files`.
     pub fn sign(receipt: Receipt, grid: &SecretKey) -> Self {
         let Signed { body, signer, signature } = grid.sign(receipt);
         Self {
@@ -168,8 +204,10 @@ impl SignedReceipt {
         }
     }
 
-    /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key
-    /// accepts its own receipts and those of its successors, but not those of the keys before it.
+    /// Checks the signature, and the chain of key changes.
+    ///
+    /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key accepts its
+    /// own receipts and those of its successors, but not those of the keys before it.
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
         let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
         signed.verify(self.grid_key).map_err(|_| BadReceipt::Forged)?;

@@ -1,7 +1,11 @@
-//! Serving an HTTP API, with or without TLS, to clients that may be slow or hostile.
+//! The HTTP server that coordinators and notaries share. It serves with or without TLS, to clients that may be slow or
+//! hostile.
 //!
-//! A server that is filling up asks idle connections to leave. One that is full all the same, of clients that will
-//! not finish, throws one out ([`ConnectionLimiter`]). TLS handshakes beyond a rate must wait (`rate_limiter`).
+//! Three limits protect it:
+//!
+//! - Once it has 512 connections it is *busy*, and closes those that are idle.
+//! - At 768 it is full, and the [`ConnectionLimiter`] evicts a connection or refuses the new one.
+//! - TLS handshakes beyond the [`RateLimiter`]'s rate must wait.
 
 mod rate_limiter;
 
@@ -39,38 +43,47 @@ use tokio_rustls::TlsAcceptor;
 
 pub use self::rate_limiter::RateLimiter;
 
-/// A server with this many connections is crowded, and with half as many again it is full. That is below the usual
-/// limit of 1,024 open files, so that clients cannot keep a node from its own disk.
-const CROWD: usize = 512;
-/// For the handshake, and for each request's headers. It also ends idle connections.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
-/// In a crowd, connections get this long to ask for something before they must make room.
-const CROWDED_GRACE: Duration = Duration::from_secs(2);
+/// A server with this many connections is busy, and with half as many again it is full. That is below the usual limit
+/// of 1,024 open files, so clients cannot keep a node from opening its own files.
+const BUSY_CONNECTIONS: usize = 512;
+/// The time allowed for the TLS handshake, and for each request's headers. It also ends idle connections.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Once the server is busy, a connection has this long to send a request before it is closed.
+const BUSY_GRACE: Duration = Duration::from_secs(2);
+/// The pause after `accept` fails, as it does when the process has run out of file descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// PEM files. Put any intermediate certificates after the server's own.
+/// The PEM files with which a server serves HTTPS.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tls {
+    /// The server's certificate, followed by any intermediate ones.
     pub certificate: PathBuf,
+    /// Its private key.
     pub key: PathBuf,
 }
 
+/// Why a server could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// The TCP address is taken, or is not one of this machine's.
     #[error("cannot listen on {0}: {1}. Is another node running there?")]
     Bind(SocketAddr, io::Error),
+    /// A certificate or key file is missing or malformed.
     #[error("cannot read {0} as PEM: {1}. Check the [tls] section of the configuration")]
     Pem(PathBuf, rustls::pki_types::pem::Error),
+    /// The key is of an unsupported kind, or does not match the certificate.
     #[error("the TLS certificate and key do not work together: {0}")]
     Tls(#[from] rustls::Error),
 }
 
+/// A bound TCP port that will serve HTTP/1.1.
 pub struct Server {
     listener: TcpListener,
     acceptor: Acceptor,
 }
 
+/// How a new TCP connection is told apart and secured. Each connection's task has a clone.
 #[derive(Clone)]
 struct Acceptor {
     tls: Option<TlsAcceptor>,
@@ -82,6 +95,7 @@ struct Acceptor {
 type ProtocolHandler = Arc<dyn Fn(TcpStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
 impl Server {
+    /// Binds the port, and reads the TLS files if there are any. Nothing is accepted until [`serve`](Self::serve).
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
@@ -97,8 +111,8 @@ impl Server {
         Ok(self)
     }
 
-    /// Hands `serve` the connections that begin with `first_byte`. They take seats like any other, and are never
-    /// asked to leave, so it must not wait long for a stranger.
+    /// Hands `serve` the connections that begin with `first_byte`. They take slots like any other, but are not closed
+    /// for being idle, so `serve` must soon drop a peer that does not authenticate.
     pub fn share_port<F: Future<Output = ()> + Send + 'static>(
         mut self,
         first_byte: u8,
@@ -108,17 +122,18 @@ impl Server {
         self
     }
 
+    /// The bound address, which is how to learn the port after binding port 0.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
     }
 
     /// Serves for ever. Dropping this future ends every connection. Handlers get the client's address as [`ConnectInfo`].
     pub async fn serve(self, router: Router) {
-        self.serve_at_most(CROWD, router).await;
+        self.serve_at_most(BUSY_CONNECTIONS, router).await;
     }
 
-    async fn serve_at_most(self, crowd: usize, router: Router) {
-        let (mut connections, crowded) = (ConnectionLimiter::new(crowd + crowd / 2), watch::Sender::new(()));
+    async fn serve_at_most(self, busy_at: usize, router: Router) {
+        let (mut connections, busy) = (ConnectionLimiter::new(busy_at + busy_at / 2), watch::Sender::new(()));
         loop {
             let Ok((stream, from)) = self.listener.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY).await;
@@ -126,10 +141,10 @@ impl Server {
             };
             connections.spawn(
                 from.ip().into(),
-                greet(stream, from, self.acceptor.clone(), router.clone(), crowded.subscribe()),
+                serve_connection(stream, from, self.acceptor.clone(), router.clone(), busy.subscribe()),
             );
-            if connections.in_use() >= crowd {
-                crowded.send_replace(());
+            if connections.in_use() >= busy_at {
+                busy.send_replace(());
             }
         }
     }
@@ -153,70 +168,71 @@ fn tls_builder() -> Result<ConfigBuilder<ServerConfig, WantsServerCert>, rustls:
         .with_no_client_auth())
 }
 
-/// Ends a little after the server is next crowded.
-async fn dismissal(mut crowded: watch::Receiver<()>) {
-    let _ = crowded.changed().await;
-    tokio::time::sleep(CROWDED_GRACE).await;
+/// Resolves [`BUSY_GRACE`] after the server is next busy.
+async fn close_requested(mut busy: watch::Receiver<()>) {
+    let _ = busy.changed().await;
+    tokio::time::sleep(BUSY_GRACE).await;
 }
 
-async fn greet(
+/// Takes one connection from its first byte, through the TLS handshake if there is one, to its end.
+async fn serve_connection(
     stream: TcpStream,
     from: SocketAddr,
     acceptor: Acceptor,
     router: Router,
-    crowded: watch::Receiver<()>,
+    busy: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
-    let mut dismissed = pin!(dismissal(crowded));
+    let mut close_requested = pin!(close_requested(busy));
     if let Some((first_byte, other_protocol)) = acceptor.other_protocol {
         let mut first = [0];
         tokio::select! {
-            peeked = tokio::time::timeout(GREETING_TIMEOUT, stream.peek(&mut first)) => if peeked.is_err() { return },
-            () = &mut dismissed => return,
+            peeked = tokio::time::timeout(HEADER_TIMEOUT, stream.peek(&mut first)) => if peeked.is_err() { return },
+            () = &mut close_requested => return,
         }
         if first == [first_byte] {
             return other_protocol(stream).await;
         }
     }
-    let Some(tls) = acceptor.tls else { return converse(stream, from, router, dismissed).await };
+    let Some(tls) = acceptor.tls else { return serve_http(stream, from, router, close_requested).await };
     // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
     let handshake = async {
         while !acceptor.handshakes.admit_or_delay(from.ip()).await {}
         tls.accept(stream).await
     };
     let handshake = tokio::select! {
-        handshake = tokio::time::timeout(GREETING_TIMEOUT, handshake) => handshake,
-        () = &mut dismissed => return,
+        handshake = tokio::time::timeout(HEADER_TIMEOUT, handshake) => handshake,
+        () = &mut close_requested => return,
     };
     if let Ok(Ok(stream)) = handshake {
-        converse(stream, from, router, dismissed).await;
+        serve_http(stream, from, router, close_requested).await;
     }
 }
 
-/// Once dismissed, it finishes the request that it has begun to answer, if any, and hangs up.
-async fn converse(
+/// Answers requests until `close_requested` resolves. It then finishes the request under way, if any, and closes.
+async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     from: SocketAddr,
     router: Router,
-    dismissed: impl Future,
+    close_requested: impl Future,
 ) {
-    let (router, has_asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ConnectInfo(from));
-        has_asked.store(true, Relaxed);
+        has_request.store(true, Relaxed);
         router.call(request)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
+    http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;
-        // A client that hangs up or talks nonsense harms only itself.
+        // A client that disconnects or sends malformed requests harms only itself.
         _ = &mut connection => return,
-        _ = dismissed => {}
+        _ = close_requested => {}
     }
-    // A graceful end would wait for the rest of a first request that was begun and left.
-    if has_asked.load(Relaxed) {
+    // A graceful shutdown would wait for the rest of an incomplete first request, so without a request we just close.
+    if has_request.load(Relaxed) {
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
     }
@@ -229,43 +245,45 @@ mod tests {
 
     use super::*;
 
-    const SEATS: usize = 8;
-    const ASK: &str = "POST / HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n";
+    const BUSY_AT: usize = 8;
+    const REQUEST: &str = "POST / HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n";
 
     async fn echo_server() -> SocketAddr {
         let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
         let address = server.address().unwrap();
-        tokio::spawn(server.serve_at_most(SEATS, Router::new().route("/", post(async |body: String| body))));
+        tokio::spawn(
+            server.serve_at_most(BUSY_AT, Router::new().route("/", post(async |body: String| body))),
+        );
         address
     }
 
-    async fn say(address: SocketAddr, words: &str) -> TcpStream {
+    async fn send(address: SocketAddr, text: &str) -> TcpStream {
         let mut stream = TcpStream::connect(address).await.unwrap();
-        stream.write_all(words.as_bytes()).await.unwrap();
+        stream.write_all(text.as_bytes()).await.unwrap();
         stream
     }
 
     /// Gives up before idle connections would have timed out anyway.
     async fn expect_echo(stream: &mut TcpStream, body: &str) {
-        let mut heard = Vec::new();
-        let hear = async {
-            while !heard.ends_with(body.as_bytes()) {
-                heard.push(stream.read_u8().await.expect("the server hung up"));
+        let mut received = Vec::new();
+        let receive = async {
+            while !received.ends_with(body.as_bytes()) {
+                received.push(stream.read_u8().await.expect("the server closed the connection"));
             }
         };
-        tokio::time::timeout(GREETING_TIMEOUT * 2 / 3, hear).await.expect("the server is blocked");
+        tokio::time::timeout(HEADER_TIMEOUT * 2 / 3, receive).await.expect("the server is blocked");
     }
 
     #[tokio::test]
     async fn idle_connections_make_room_and_a_request_under_way_is_finished() {
-        for idlers_words in ["", "POST / HT", &format!("{ASK}hi"), &format!("{ASK}hiPOST / HT")] {
+        for idle_text in ["", "POST / HT", &format!("{REQUEST}hi"), &format!("{REQUEST}hiPOST / HT")] {
             let address = echo_server().await;
-            let mut upload = say(address, &format!("{ASK}#")).await;
+            let mut upload = send(address, &format!("{REQUEST}#")).await;
             let mut idlers = Vec::new();
-            for _ in 0..SEATS {
-                idlers.push(say(address, idlers_words).await);
+            for _ in 0..BUSY_AT {
+                idlers.push(send(address, idle_text).await);
             }
-            expect_echo(&mut say(address, &format!("{ASK}#1")).await, "#1").await;
+            expect_echo(&mut send(address, &format!("{REQUEST}#1")).await, "#1").await;
             upload.write_all(b"2").await.unwrap();
             expect_echo(&mut upload, "#2").await;
         }
@@ -276,13 +294,13 @@ mod tests {
     #[tokio::test]
     async fn requests_that_never_finish_cannot_keep_another_address_out() {
         let (address, mut stalled) = (echo_server().await, Vec::new());
-        for _ in 0..2 * SEATS {
-            stalled.push(say(address, &format!("{ASK}#")).await);
+        for _ in 0..2 * BUSY_AT {
+            stalled.push(send(address, &format!("{REQUEST}#")).await);
         }
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
         let mut other = socket.connect(address).await.unwrap();
-        other.write_all(format!("{ASK}hi").as_bytes()).await.unwrap();
+        other.write_all(format!("{REQUEST}hi").as_bytes()).await.unwrap();
         expect_echo(&mut other, "hi").await;
     }
 }

@@ -1,6 +1,6 @@
-//! How a job stands.
+//! A job's status.
 //!
-//! All but [`Activity`] is read linearizably from the ledger and only ever moves forward.
+//! Everything but [`Activity`] is read linearizably from the ledger, and only ever moves forward.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +9,10 @@ use assay_dataflow::{JobId, ProgramRef};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+/// All that a client can learn about how far a job has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
+    /// The job's id.
     #[schema(value_type = String)]
     pub id: JobId,
     /// What its submitter calls it, if anything.
@@ -19,27 +21,34 @@ pub struct JobStatus {
     /// The name of the token that submitted it.
     #[serde(default)]
     pub owner: String,
+    /// How far it has come.
     pub phase: Phase,
-    /// Null until the job is finalized, and then fixed.
+    /// The checksum of the whole result. It is null until the job is finalized, and never changes after that.
     #[schema(value_type = Option<String>)]
     pub root: Option<Hash>,
+    /// Why the job failed, if it did.
     pub failure: Option<String>,
     /// Whether the job's data and receipt have been deleted, by request or by age. The rest of its status stays.
     #[serde(default)]
     pub deleted: bool,
+    /// The name of the program that it runs.
     pub program: String,
     /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
     #[serde(default)]
     pub params: BTreeMap<String, u64>,
+    /// A summary of its input files.
     #[serde(default)]
     pub input: JobInput,
-    /// Unix time.
+    /// When it was accepted, in Unix time.
     pub submitted_at: u64,
+    /// Counts for the whole job.
     pub progress: Progress,
+    /// Counts for each stage, in pipeline order.
     pub stages: Vec<StageStatus>,
     /// The workers convicted of a lie in this job, in the order of their convictions.
     #[schema(value_type = Vec<String>)]
     pub convicted: Vec<NodeId>,
+    /// What is happening now. Unlike the rest, these figures can fall.
     pub activity: Activity,
 }
 
@@ -63,22 +72,29 @@ pub fn numeric_params(program: &ProgramRef) -> BTreeMap<String, u64> {
     all.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
 }
 
-/// A job only moves down this list, and stops at either of the last two.
+/// How far a job has come. It only moves down this list, and stops at either of the last two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Phase {
+    /// The job is recorded, and no task has a commitment yet.
     Accepted,
+    /// Its tasks are being computed.
     Running,
+    /// Every task has had a commitment, and some of the result is still to be proven or stored.
     Verifying,
+    /// The whole result is proven and stored.
     Finalized,
+    /// The job has ended without a result, or was cancelled.
     Failed,
 }
 
 impl Phase {
+    /// Whether the job has ended, with or without a result.
     pub fn is_final(self) -> bool {
         self >= Self::Finalized
     }
 
+    /// The phase as it is written in JSON.
     pub fn name(self) -> &'static str {
         match self {
             Self::Accepted => "accepted",
@@ -90,34 +106,41 @@ impl Phase {
     }
 }
 
-/// None of these ever falls.
+/// Counts for a whole job. None of them ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
+    /// The tasks of all stages.
     pub tasks: u64,
     /// Tasks that have ever had a commitment.
     pub committed: u64,
     /// Runs of any kind whose answer was recorded.
     pub runs: u64,
+    /// Audits that were answered.
     pub audits: u64,
     /// Tasks run again because a lie tainted them.
     pub recomputed: u64,
     /// Tasks run again because their output was lost.
     pub regenerated: u64,
+    /// Tasks that a notary ran itself, to settle a dispute or to prove them.
     pub notary_runs: u64,
 }
 
-/// None of these ever falls, either.
+/// Counts for one stage. None of them ever falls.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StageStatus {
+    /// The stage's name.
     pub name: String,
+    /// How many tasks it has.
     pub tasks: u32,
     /// Tasks that have ever had a commitment.
     pub committed: u32,
+    /// Tasks run again because a lie tainted them.
     pub recomputed: u32,
+    /// Convictions for a lie about one of its tasks.
     pub convictions: u32,
 }
 
-/// Figures that rise and fall.
+/// What is happening in a job now. These figures rise and fall.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
     /// The notaries say that no copy is left of some file of this job's input or result. A backup may bring it back.
@@ -129,12 +152,13 @@ pub struct Activity {
     /// Set while workers or notaries are online, and none of them has the version of the program that the job needs.
     #[serde(default)]
     pub missing_program: Option<MissingProgram>,
-    /// By the leader's latest word, like the figures for attempts.
+    /// Workers that are connected. Like the counts of attempts, it is from the leader's latest report.
     pub workers_online: u64,
     /// Attempts at this job's tasks that are under way.
     pub running: u64,
-    /// Attempts that wait for a free worker, or for a free notary.
+    /// Attempts that wait for a free worker.
     pub queued_for_workers: u32,
+    /// Attempts that wait for a free notary.
     pub queued_for_notaries: u32,
     /// An estimate of the seconds until the job is finalized. It is null once the job has ended, and while it makes no progress.
     #[serde(default)]
@@ -143,6 +167,7 @@ pub struct Activity {
     /// and null if the job failed or a new leader has yet to measure it.
     #[serde(default)]
     pub work_done_percent: Option<u8>,
+    /// The state of each stage's tasks, in pipeline order.
     pub stages: Vec<StageActivity>,
     /// What the job counts for in its owner's quota.
     #[serde(default)]
@@ -197,22 +222,27 @@ impl Activity {
 pub struct StageActivity {
     /// Attempts under way, of every kind.
     pub running: u32,
-    /// Committed, and not tainted.
+    /// Tasks whose output is committed, and not tainted.
     #[serde(rename = "standing")]
     pub current: u32,
+    /// Tasks whose output is known to be right.
     pub proven: u32,
-    /// Its result files are in the store.
+    /// Tasks whose result files are in the store.
     pub stored: u32,
+    /// Tasks that wait for an audit's answer.
     pub auditing: u32,
+    /// Tasks whose output is in doubt, and that wait for a notary to run them.
     pub disputed: u32,
+    /// Tasks whose seal failed, while a notary looks for the cause.
     pub broken_seals: u32,
     /// The size of the current outputs.
     pub bytes: u64,
 }
 
+/// The query string of a request for a job's status.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct StatusQuery {
-    /// Hold the reply until the job ends, but no longer than this (at most 30,000).
+    /// Hold the reply until the job ends, but no longer than this many milliseconds (at most 30,000).
     #[serde(default)]
     pub wait_ms: u64,
 }

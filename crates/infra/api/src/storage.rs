@@ -9,19 +9,21 @@ use utoipa::ToSchema;
 pub struct Quota {
     /// The tokens' name.
     pub owner: String,
-    /// One copy of all their uploads, running jobs and results.
+    /// The most that they may store: one copy of all their uploads, running jobs and results.
     pub bytes_max: Option<u64>,
-    /// Running jobs and unfinished uploads together.
+    /// The most running jobs and unfinished uploads that they may have together.
     pub jobs_max: Option<u32>,
 }
 
 /// A submitter's limits, and what counts against them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct QuotaUsage {
+    /// The limits.
     #[serde(flatten)]
     pub quota: Quota,
-    /// Unfinished uploads are in this figure only if there is a limit on bytes.
+    /// What counts against `bytes_max`. Unfinished uploads are included only if that limit is set.
     pub bytes: u64,
+    /// What counts against `jobs_max`.
     pub jobs: u32,
     /// The unfinished uploads among `jobs`. No other list shows them.
     #[schema(value_type = Vec<String>)]
@@ -38,9 +40,9 @@ pub struct Retention {
 /// A new retention period.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewRetention {
-    /// Null turns retention off.
+    /// How long to keep a result after its job is finalized. Null keeps results until somebody deletes them.
     pub seconds: Option<u64>,
-    /// Without this, a period is refused if some results are already older.
+    /// Confirms that results which are already older may be deleted. Without it, such a period is refused.
     #[serde(default)]
     pub delete_older: bool,
 }

@@ -7,15 +7,16 @@ use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// A request to open an upload, which is the first step of submitting a job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewUpload {
-    /// The same key names the same upload, and later the same job.
+    /// An idempotency key: the same key names the same upload, and later the same job.
     pub key: String,
     /// Any hash of the request. The same key with another fingerprint, or another program, is refused.
     #[schema(value_type = String)]
     pub fingerprint: Hash,
-    /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width. The rest may
-    /// change at submission.
+    /// The pipeline as planned so far. Its program is final, and its first sealed stage can only be narrowed to a
+    /// divisor of its width. The rest may change at submission.
     #[schema(value_type = Object)]
     pub draft: Pipeline,
     /// The least that the upload will store, if that is known. It is refused at once if this does not fit in the quota.
@@ -23,7 +24,7 @@ pub struct NewUpload {
     pub expected_bytes: u64,
 }
 
-/// An upload is not a job: it has no status, and no list shows it.
+/// An open upload. It is not a job yet: it has no status, and no list of jobs shows it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Upload {
     /// The id that the job will have.
@@ -35,24 +36,30 @@ pub struct Upload {
     /// If the key already made a job: the root of the table of its input parts.
     #[schema(value_type = Option<String>)]
     pub submitted_input: Option<Hash>,
+    /// Where to send the parts, and the capability to show there.
     pub admission: Admission,
 }
 
-/// Where the notaries are, and a short-lived pass that they accept for one job.
+/// Where the notaries are, and a short-lived capability that they accept for one job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Admission {
+    /// The base URLs of the notaries.
     pub notaries: Vec<String>,
     /// Their ids, in the same order, from which a client can tell which of them will hold a part.
     #[schema(value_type = Vec<String>)]
     pub notary_ids: Vec<NodeId>,
+    /// The client capability, to send to a notary as `Authorization: Bearer`.
     #[serde(rename = "pass")]
     pub capability: String,
 }
 
+/// A request to turn a finished upload into a job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Submission {
+    /// The upload's id, which becomes the job's.
     #[schema(value_type = String)]
     pub id: JobId,
+    /// The final pipeline.
     #[schema(value_type = Object)]
     pub pipeline: Pipeline,
     /// A notary's storage acknowledgement for each input part, in order.
@@ -74,9 +81,11 @@ impl Submission {
     pub const NAME_BYTES_MAX: usize = 100;
 }
 
-/// The job and its input now outlive the client, and any minority of the grid's own machines.
+/// The reply to a submission. The job and its input now outlive the client, and any minority of the grid's own
+/// machines.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledged {
+    /// The job's id.
     #[schema(value_type = String)]
     pub id: JobId,
 }
