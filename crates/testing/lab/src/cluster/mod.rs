@@ -85,6 +85,8 @@ pub struct Cluster {
     /// Every process that was ever started, oldest first, by node name. The dead still account for their CPU.
     processes: BTreeMap<String, Vec<(Role, Process)>>,
     workers_started: usize,
+    /// Given to every worker: see [`volunteers::headless_flags`].
+    headless_flags: String,
     random: StdRng,
     /// Which of the workers run on this machine.
     share: Share,
@@ -146,6 +148,7 @@ impl Cluster {
             manifest,
             processes: BTreeMap::new(),
             workers_started: 0,
+            headless_flags: volunteers::headless_flags(assay)?,
             random: StdRng::seed_from_u64(part.spec.seed),
             spec: part.spec,
             share: part.workers.unwrap_or(Share::WHOLE),

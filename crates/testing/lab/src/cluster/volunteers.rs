@@ -7,7 +7,18 @@ use assay_commitment::{Hash, SecretKey};
 use rand::seq::SliceRandom;
 
 use super::{Census, Cluster, Link, Node, Role, bytes_per_second, founding};
-use crate::{Liar, waiting::block_on};
+use crate::{Assay, Liar, Run, waiting::block_on};
+
+/// A lab's workers must keep working on an unplugged laptop, and hundreds of them must not each serve a web page.
+const HEADLESS_FLAGS: [&str; 2] = ["--pause-on-battery=no", "--no-page"];
+
+/// Those of [`HEADLESS_FLAGS`] that this binary accepts. A benchmark may compare with an older build, which has
+/// neither the features nor the flags.
+pub(super) fn headless_flags(assay: &Assay) -> Result<String> {
+    let help = assay.command(["worker", "run", "--help"]).succeed()?;
+    let is_listed = |flag: &&str| flag.split('=').next().is_some_and(|name| help.contains(name));
+    Ok(HEADLESS_FLAGS.into_iter().filter(is_listed).collect::<Vec<_>>().join(" "))
+}
 
 impl Cluster {
     /// Starts a worker for each entry, honest or not. It does not wait for them to join.
@@ -68,7 +79,7 @@ impl Cluster {
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
         let flags = [
             Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
-            Some("--pause-on-battery no --no-page".into()),
+            Some(self.headless_flags.clone()),
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
             if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },
