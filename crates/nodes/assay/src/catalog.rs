@@ -8,11 +8,11 @@ use assay_program::{Catalog, Fault, Program};
 use assay_sandbox::Sandbox;
 
 #[derive(Default)]
-pub struct Programs {
+pub struct BuiltInCatalog {
     sandbox: Sandbox,
 }
 
-impl Catalog for Programs {
+impl Catalog for BuiltInCatalog {
     fn programs(&self) -> Vec<(&'static str, u32)> {
         [vec![(assay_tidewater::NAME, assay_tidewater::VERSION)], self.sandbox.programs()].concat()
     }
@@ -60,10 +60,10 @@ mod tests {
     #[test]
     fn a_tidewater_job_cannot_trade_its_seals_for_audits() {
         let mut job = plan::draft(Params::default(), 0, Default::default(), Default::default()).pipeline;
-        Programs::default().vet(&job, &[]).unwrap();
+        BuiltInCatalog::default().vet(&job, &[]).unwrap();
         job.risk = Risk { accepted: 0.5, hostile_share: 1e-9 };
         job.stages.iter_mut().for_each(|stage| stage.proof_method = ProofMethod::FullAudit(1));
         assert!(job.validate().is_ok() && job.collusion_risk() < job.risk.accepted);
-        assert!(Programs::default().vet(&job, &[]).is_err());
+        assert!(BuiltInCatalog::default().vet(&job, &[]).is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps glibc from holding on to memory that has been freed. Other systems' allocators are left as they are.
 //!
-//! Either habit below looks like a leak from outside. `journal/memory.md` has the measurements.
+//! Without the two settings below, a node looks from outside as if it leaked. `journal/memory.md` has the measurements.
 
 use std::{ffi::c_int, thread::available_parallelism, time::Duration};
 
@@ -20,7 +20,7 @@ unsafe extern "C" {
 /// Allows one arena for every two cores, and at least two. Call it before any thread is started.
 ///
 /// glibc would make eight for each core, and what is freed in one arena cannot be used by another. A notary's
-/// short-lived threads wander through all of them, so for thousands of jobs each arena in turn sets a new record.
+/// short-lived threads use all of them in turn, so its memory grew for thousands of jobs as each arena reached a new peak.
 pub fn limit_arenas() {
     let cores = available_parallelism().map_or(1, usize::from);
     mallopt(M_ARENA_MAX, (cores / 2).max(2).try_into().unwrap_or(c_int::MAX));

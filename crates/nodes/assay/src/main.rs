@@ -24,7 +24,7 @@ struct Cli {
     command: Command,
     /// How to write logs. ASSAY_LOG says which, as in `debug` or `assay_notary=trace`
     #[arg(long, global = true, env = "ASSAY_LOG_FORMAT", default_value = "text", hide_short_help = true)]
-    log_format: logging::Format,
+    log_format: logging::LogFormat,
     /// Where a lab's process leaves its pid, so that `lab down` finds it whoever started it
     #[cfg(feature = "lab")]
     #[arg(long, global = true, hide = true)]
@@ -56,7 +56,7 @@ enum Command {
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
-    let catalog = catalog::Programs::default();
+    let catalog = catalog::BuiltInCatalog::default();
     #[cfg(feature = "lab")]
     let catalog = assay_lab::WithEmpty(catalog);
     let catalog: Arc<dyn Catalog> = Arc::new(catalog);

@@ -64,10 +64,10 @@ mod tests {
     use assay_worker::SelfTestError;
 
     use super::*;
-    use crate::catalog::Programs;
+    use crate::catalog::BuiltInCatalog;
 
     async fn check(known: KnownAnswer) -> Result<(), SelfTestError> {
-        known.check(Arc::new(Programs::default()), std::env::temp_dir()).await
+        known.check(Arc::new(BuiltInCatalog::default()), std::env::temp_dir()).await
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use assay_lab::{Assay, Run};
+use assay_lab::{Assay, RunToEnd};
 use walkdir::WalkDir;
 
 const REPO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");

@@ -18,7 +18,7 @@ use assay_api::{JobStatus, Receipt};
 use assay_commitment::Signed;
 use assay_dataflow::Listing;
 use assay_deploy::Node;
-use assay_lab::{Assay, Process, Run, waiting::until};
+use assay_lab::{Assay, Process, RunToEnd, waiting::until};
 use assay_protocol::{
     Ask, ClientCapability, Invitation, RELEASE, Reply, Roster, StorageAck, ToCoordinator, ToRunner,
 };
@@ -26,7 +26,7 @@ use assay_schema::{FIXTURES, Schema, VersionedBy, is_recording, recorded_release
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 /// Addresses are part of what is recorded, so they are fixed. No other test uses this one.
 const HOST: [u8; 4] = [127, 0, 0, 77];
 const COORDINATOR_PORT: u16 = 7400;
@@ -97,7 +97,7 @@ fn resume(archive: &Path) -> Result<()> {
     grid.run("job wait second --timeout 5m")?;
     let second = grid.status("second")?;
     assert_eq!((second.root, second.convicted), (first.root, vec![]));
-    until("both workers to join", PATIENCE, || {
+    until("both workers to join", TIMEOUT, || {
         Ok((grid.json::<assay_api::Cluster>("cluster status")?.fleet.workers == 2).then_some(()))
     })
 }
@@ -131,9 +131,9 @@ fn record(archive: &Path) -> Result<()> {
 
     // The first job goes into the snapshot, and the second stays in the log.
     let snapshot = grid.dir.path().join("coordinator/snapshot");
-    until("a snapshot", PATIENCE, || Ok(snapshot.exists().then_some(())))?;
+    until("a snapshot", TIMEOUT, || Ok(snapshot.exists().then_some(())))?;
     grid.run(&format!("{SUBMIT} --name second reads.fq"))?;
-    until("a commitment", PATIENCE, || Ok((grid.status("second")?.progress.committed > 4).then_some(())))?;
+    until("a commitment", TIMEOUT, || Ok((grid.status("second")?.progress.committed > 4).then_some(())))?;
     grid.nodes.clear();
     let mut tar = Command::new("tar");
     tar.args(["--owner=0", "--group=0", "-czf"])
@@ -179,14 +179,14 @@ impl Grid {
     fn empty() -> Result<Self> {
         let address = std::net::SocketAddr::from((HOST, LOCK_PORT));
         let _lock =
-            until("another run of this test to end", PATIENCE, || Ok(TcpListener::bind(address).ok()))?;
+            until("another run of this test to end", TIMEOUT, || Ok(TcpListener::bind(address).ok()))?;
         Ok(Self { nodes: Vec::new(), dir: tempfile::tempdir()?, _lock })
     }
 
     fn start_trusted_nodes(&mut self) -> Result<()> {
         self.start("coordinator run --config coordinator.toml")?;
         self.start("notary run --config notary.toml")?;
-        until("the grid to be ready", PATIENCE, || {
+        until("the grid to be ready", TIMEOUT, || {
             anyhow::ensure!(self.nodes.iter_mut().all(|node| node.poll().is_none()), "a node has stopped");
             let cluster = self.json::<assay_api::Cluster>("cluster status").ok();
             Ok(cluster

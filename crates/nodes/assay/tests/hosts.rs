@@ -1,4 +1,4 @@
-//! The operator's and the volunteers' own commands, on make-believe machines: see `hosts/world.sh`.
+//! The operator's and the volunteers' own commands, on machines made of Linux namespaces: see `hosts/world.sh`.
 
 #![cfg(target_os = "linux")]
 

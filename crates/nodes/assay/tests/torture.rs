@@ -21,7 +21,7 @@ fn the_promises_hold_under_random_faults() {
     }
 }
 
-/// With no seconds for storms, this is one change of each kind, under load and the faults that come with changes.
+/// With no seconds for periods of faults, this is one change of each kind, under load and the faults that come with changes.
 #[test]
 fn the_promises_hold_while_the_grid_is_changed() {
     let mut torture = Command::new(env!("CARGO_BIN_EXE_assay"));

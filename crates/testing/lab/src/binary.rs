@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use assay_commitment::Hash;
 use serde::{Deserialize, de::DeserializeOwned};
 
+/// The path of an `assay` executable. It may be another build than the one that is running.
 #[derive(Clone, Debug)]
 pub struct Assay(PathBuf);
 
@@ -20,14 +21,17 @@ impl Assay {
         Self(path.into())
     }
 
+    /// The executable of this process.
     pub fn current() -> Result<Self> {
         Ok(Self(env::current_exe()?))
     }
 
+    /// Where the executable is.
     pub fn path(&self) -> &Path {
         &self.0
     }
 
+    /// A command that runs it with `args`. It is not yet pointed at any grid: see [`Cluster::command`](crate::Cluster::command).
     pub fn command(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = Command::new(&self.0);
         // Otherwise a lab on an unplugged laptop would have no workers.
@@ -55,17 +59,18 @@ impl Assay {
 }
 
 /// Running a command to its end. A failure becomes an error that holds what the command said.
-pub trait Run {
-    /// Its standard output.
+pub trait RunToEnd {
+    /// Returns its standard output, if it exits with 0.
     fn succeed(&mut self) -> Result<String>;
 
+    /// The same, with the output parsed as JSON.
     fn json<T: DeserializeOwned>(&mut self) -> Result<T> {
         let printed = self.succeed()?;
         serde_json::from_str(&printed).with_context(|| format!("unexpected output: {printed}"))
     }
 }
 
-impl Run for Command {
+impl RunToEnd for Command {
     fn succeed(&mut self) -> Result<String> {
         let words = [self.get_program()].into_iter().chain(self.get_args().take(2));
         let name = words.map(OsStr::to_string_lossy).collect::<Vec<_>>().join(" ");

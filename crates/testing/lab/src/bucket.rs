@@ -21,13 +21,13 @@ use tower_http::services::ServeDir;
 
 use crate::waiting::block_on;
 
-/// Serves until it is dropped.
-pub struct Bucket {
+/// A minimal S3 server with one bucket. It serves until it is dropped.
+pub struct BucketServer {
     address: SocketAddr,
     server: JoinHandle<()>,
 }
 
-impl Bucket {
+impl BucketServer {
     /// Its name, as in `s3://lab/reads.fq`.
     pub const NAME: &str = "lab";
 
@@ -52,7 +52,7 @@ impl Bucket {
     }
 }
 
-impl Drop for Bucket {
+impl Drop for BucketServer {
     fn drop(&mut self) {
         self.server.abort();
     }

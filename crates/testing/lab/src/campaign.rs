@@ -1,7 +1,7 @@
-//! `lab liars`: many real jobs, each with a lie really told, across every kind of liar and every stage.
+//! `lab liars`: runs many real jobs against every kind of liar in every stage, and checks each root and conviction.
 //!
 //! A conviction suspends an account for good, so each trial gets a cluster of its own. A job in which the liars
-//! never got their chance is checked like the others, but does not count.
+//! were given no task to lie about is checked like the others, but does not count.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use assay_api::JobStatus;
 use clap::ValueEnum;
 use serde::Serialize;
 
-use crate::{Assay, Cluster, Kind, Liar, Lie, Spec, waiting::pause};
+use crate::{Assay, Cluster, Liar, LiarKind, LoggedLie, Spec, waiting::pause};
 
 const STAGES: [&str; 4] = ["count", "shuffle", "graph", "summarize"];
 const WORKERS: usize = 8;
@@ -38,22 +38,24 @@ pub struct Args {
     parallel: Option<usize>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Print the tally on one line
+    /// Print the summary on one line
     #[arg(long)]
     json: bool,
 }
 
 /// One job with liars in it, which finalized with the reference's root and convicted no honest worker.
-pub struct Trial {
+pub struct LiarTrial {
+    /// The final status of the last job.
     pub status: JobStatus,
-    /// None, if the liars never got their chance.
-    pub lies: Vec<Lie>,
+    /// The lies told in that job. Empty if the liars were never given a task to lie about.
+    pub lies: Vec<LoggedLie>,
+    /// How many jobs it took to get one with a lie in it, that one included.
     pub jobs_run: usize,
 }
 
-impl Trial {
+impl LiarTrial {
     /// Runs jobs on a new cluster until a lie is told in one. A broken promise is an error.
-    fn run(assay: &Assay, spec: &Spec, kind: Kind) -> Result<Self> {
+    fn run(assay: &Assay, spec: &Spec, kind: LiarKind) -> Result<Self> {
         let cluster = Cluster::start(assay, spec)?;
         let reads = cluster.dir().join("reads.fq");
         assay.reads(BASES, "genome", spec.seed, &reads)?;
@@ -65,11 +67,11 @@ impl Trial {
             jobs_run += 1;
             ensure!(status.failure.is_none(), "job {job} failed: {}", status.failure.unwrap_or_default());
             ensure!(status.root == Some(reference), "job {job} finalized with a wrong root");
-            let framed = cluster.wrongly_convicted()?;
-            ensure!(framed.is_empty(), "honest workers were convicted: {framed:?}");
+            let wrongly_convicted = cluster.wrongly_convicted()?;
+            ensure!(wrongly_convicted.is_empty(), "honest workers were convicted: {wrongly_convicted:?}");
             ensure!(cluster.panicked().is_empty(), "these nodes panicked: {:?}", cluster.panicked());
 
-            let counts = |lie: &Lie| lie.job == job && lie.signed == kind.is_provable();
+            let counts = |lie: &LoggedLie| lie.job == job && lie.signed == kind.is_provable();
             let lies: Vec<_> = cluster.lies()?.into_iter().filter(counts).collect();
             if !lies.is_empty() || jobs_run == JOBS_PER_TRIAL_MAX {
                 return Ok(Self { status, lies, jobs_run });
@@ -77,29 +79,30 @@ impl Trial {
         }
     }
 
-    /// Sets liars of one kind on a job, with whatever company they need.
+    /// Runs a trial with liars of one kind. Kinds that lie only as auditors get every task audited, and a voucher also
+    /// gets forgers to vouch for.
     pub fn of(assay: &Assay, liar: &Liar, seed: u64) -> Result<Self> {
         let stage = liar.stage.as_deref().unwrap_or_default();
         let count = if stage == "summarize" { 3 } else { 1 + seed as usize % 2 };
-        let company = match liar.kind {
-            Kind::Voucher => format!("--liars {liar}=3,always@{stage}=2 --audit-rate 1"),
-            Kind::Lazy | Kind::Accuser => format!("--liars {liar}={count} --audit-rate 1"),
+        let liar_flags = match liar.kind {
+            LiarKind::Voucher => format!("--liars {liar}=3,always@{stage}=2 --audit-rate 1"),
+            LiarKind::Lazy | LiarKind::Accuser => format!("--liars {liar}={count} --audit-rate 1"),
             _ if seed.is_multiple_of(3) => format!("--liars {liar}={count} --audit-rate 0"),
             _ => format!("--liars {liar}={count}"),
         };
-        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {company}").parse()?, liar.kind)
+        Self::run(assay, &format!("--workers {WORKERS} --seed {seed} {liar_flags}").parse()?, liar.kind)
     }
 }
 
 #[derive(Default, Serialize)]
-struct Tally {
-    /// Those in which a lie was told.
+struct CampaignSummary {
+    /// The jobs in which a lie was told.
     jobs: usize,
     jobs_without_a_lie: usize,
     lies: usize,
     convictions: usize,
     jobs_by_liar: BTreeMap<String, usize>,
-    /// Liars that never got their chance, and were not tried again.
+    /// Liars that were given no task to lie about in a whole trial, and were not tried again.
     never_lied: BTreeSet<String>,
     violations: Vec<String>,
 }
@@ -107,19 +110,19 @@ struct Tally {
 pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     let in_stage = |stage: &str| {
         let stage = Some(stage.to_owned());
-        Kind::value_variants().iter().map(move |&kind| Liar::new(kind, stage.clone()))
+        LiarKind::value_variants().iter().map(move |&kind| Liar::new(kind, stage.clone()))
     };
     let liars: Vec<_> = STAGES.into_iter().flat_map(in_stage).collect();
-    let (tally, trials) = (Mutex::new(Tally::default()), AtomicU64::new(0));
+    let (summary, trials) = (Mutex::new(CampaignSummary::default()), AtomicU64::new(0));
     let keep_trying = || {
-        while pause(Duration::ZERO).is_ok() && !tally.lock().unwrap().is_enough(args.jobs, liars.len()) {
+        while pause(Duration::ZERO).is_ok() && !summary.lock().unwrap().is_enough(args.jobs, liars.len()) {
             let number = trials.fetch_add(1, Relaxed);
             let (liar, seed) = (&liars[number as usize % liars.len()], args.seed.wrapping_add(number));
-            // The seed's small factors vary a trial, and must not march in step with the list of liars.
+            // The seed modulo 2 and 3 varies a trial. Without this offset, each liar could get the same variant every time.
             let seed = seed.wrapping_add(number / liars.len() as u64 * 1_000_003);
-            if !tally.lock().unwrap().never_lied.contains(&liar.to_string()) {
-                let trial = Trial::of(assay, liar, seed);
-                tally.lock().unwrap().add(liar, seed, trial);
+            if !summary.lock().unwrap().never_lied.contains(&liar.to_string()) {
+                let trial = LiarTrial::of(assay, liar, seed);
+                summary.lock().unwrap().add(liar, seed, trial);
             }
         }
     };
@@ -128,32 +131,32 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
         (0..args.parallel.unwrap_or(cores / 4).max(1)).for_each(|_| drop(scope.spawn(keep_trying)))
     });
 
-    let tally = tally.into_inner().unwrap();
+    let summary = summary.into_inner().unwrap();
     println!(
         "{}",
-        if args.json { serde_json::to_string(&tally) } else { serde_json::to_string_pretty(&tally) }?
+        if args.json { serde_json::to_string(&summary) } else { serde_json::to_string_pretty(&summary) }?
     );
-    ensure!(tally.violations.is_empty(), "{} trials broke a promise", tally.violations.len());
-    ensure!(tally.jobs >= args.jobs, "only {} jobs had a lie told in them", tally.jobs);
+    ensure!(summary.violations.is_empty(), "{} trials broke a promise", summary.violations.len());
+    ensure!(summary.jobs >= args.jobs, "only {} jobs had a lie told in them", summary.jobs);
     Ok(())
 }
 
-impl Tally {
+impl CampaignSummary {
     fn is_enough(&self, jobs: usize, liars: usize) -> bool {
         self.jobs + self.violations.len() >= jobs || self.never_lied.len() == liars
     }
 
-    fn add(&mut self, liar: &Liar, seed: u64, trial: Result<Trial>) {
+    fn add(&mut self, liar: &Liar, seed: u64, trial: Result<LiarTrial>) {
         match trial {
             Err(error) => {
                 eprintln!("VIOLATION {liar}, seed {seed}: {error:#}");
                 self.violations.push(format!("{liar}, seed {seed}: {error:#}"));
             }
-            Ok(Trial { lies, jobs_run, .. }) if lies.is_empty() => {
+            Ok(LiarTrial { lies, jobs_run, .. }) if lies.is_empty() => {
                 self.jobs_without_a_lie += jobs_run;
                 self.never_lied.insert(liar.to_string());
             }
-            Ok(Trial { status, lies, jobs_run }) => {
+            Ok(LiarTrial { status, lies, jobs_run }) => {
                 self.jobs += 1;
                 self.jobs_without_a_lie += jobs_run - 1;
                 self.lies += lies.len();

@@ -8,10 +8,11 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Assay, Cluster, Spec, bench, campaign, check,
-    cluster::{Change, Ports, scratch, supervisor},
+    cluster::{GridChange, Ports, scratch, supervisor},
     demo, hosts, reads, waiting, worker,
 };
 
+/// The top-level commands that a build with the lab adds.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Watch a grid on this machine catch liars and reach the right result
@@ -21,6 +22,7 @@ pub enum Command {
     Lab(Lab),
 }
 
+/// The subcommands of `assay lab`.
 #[derive(clap::Subcommand)]
 pub enum Lab {
     /// Write synthetic reads of 150 bases, with 0.5% errors. Nothing is stored, so any size can be streamed
@@ -29,19 +31,25 @@ pub enum Lab {
     Up {
         /// Where the nodes keep their configuration, data and logs
         dir: PathBuf,
+        /// What the grid is made of
         #[command(flatten)]
         spec: Box<Spec>,
+        /// Be the background process that `lab up` starts, and that is the nodes' parent
         #[arg(long, hide = true)]
         supervise: bool,
     },
     /// Stop every process of a lab. Its files stay
-    Down { dir: PathBuf },
+    Down {
+        /// The folder of `lab up`
+        dir: PathBuf,
+    },
     /// Add or drain a lab's nodes, or rotate a secret. Each node learns of it when its `argv` is next run
     Change {
         /// The folder of `lab up`
         dir: PathBuf,
+        /// The step to take
         #[command(subcommand)]
-        change: Change,
+        change: GridChange,
     },
     /// Run a grid on many machines, a job of any size on it, and draw its timeline
     #[command(subcommand)]
@@ -57,10 +65,20 @@ pub enum Lab {
     Torture(Box<assay_torture::cli::Args>),
     /// Run a worker that lies
     Worker(Box<worker::Args>),
+    /// Run many workers in one process, for `lab bench swarm`
     #[command(hide = true)]
-    Host { dir: PathBuf, turns: usize },
+    Host {
+        /// The lab's folder
+        dir: PathBuf,
+        /// How many attempts of one stage all these workers may have under way at once
+        attempts_at_once: usize,
+    },
+    /// When standard input closes, stop a temporary lab's processes and delete its folder
     #[command(hide = true)]
-    Guard { dir: PathBuf },
+    Guard {
+        /// The lab's folder
+        dir: PathBuf,
+    },
 }
 
 impl Command {
@@ -70,6 +88,7 @@ impl Command {
     }
 }
 
+/// Runs a command to its end. Only the lab's workers use `catalog`, to load the programs of their tasks.
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
     let assay = Assay::current()?;
     let lab = match command {
@@ -94,7 +113,7 @@ pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> Result<()> {
         Lab::Liars(args) => interruptible(move || campaign::run(&assay, &args)).await,
         Lab::Torture(args) => assay_torture::cli::run(*args).await,
         Lab::Worker(args) => worker::run(&args, catalog).await,
-        Lab::Host { dir, turns } => bench::host::run(&dir, turns, catalog).await,
+        Lab::Host { dir, attempts_at_once } => bench::host::run(&dir, attempts_at_once, catalog).await,
         Lab::Guard { dir } => scratch::guard(&dir),
     }
 }

@@ -13,7 +13,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 
 use crate::{
-    Assay, Cluster, Lie, Role, Run,
+    Assay, Cluster, LoggedLie, Role, RunToEnd,
     waiting::{POLL, block_on, pause},
 };
 
@@ -108,11 +108,11 @@ impl Story<'_> {
         status.phase.is_final()
     }
 
-    fn describe(&self, lie: &Lie) -> String {
-        let Lie { worker, stage, task, .. } = lie;
+    fn describe(&self, lie: &LoggedLie) -> String {
+        let LoggedLie { worker, stage, task, .. } = lie;
         let lies = self.cluster.lies().unwrap_or_default();
         let first = lies.iter().find(|other| (&other.stage, other.task) == (stage, *task));
-        let deed = if first == Some(lie) { "forges" } else { "vouches for its friend's forgery of" };
+        let deed = if first == Some(lie) { "forges" } else { "vouches for its accomplice's forgery of" };
         format!("(in secret) {} {deed} {stage} task {task}", self.name(*worker))
     }
 

@@ -1,4 +1,4 @@
-//! Where the grid is put to the test: local clusters, liars, the demo and the benchmarks.
+//! Local clusters of real processes, workers that lie, the demo and the benchmarks: all that is behind `assay lab`.
 //!
 //! Everything here drives real processes of the `assay` binary, on Linux. Shipped builds leave the crate out. A
 //! test needs only [`Cluster`], which leaves no process or file behind, however the test ends:
@@ -11,6 +11,8 @@
 //! assert_eq!(cluster.wait(job)?.root, Some(assay.reference(["reads.fq"])?));
 //! # Ok(()) }
 //! ```
+
+#![warn(missing_docs)]
 
 mod bench;
 mod binary;
@@ -29,11 +31,11 @@ mod worker;
 
 pub use assay_deploy::Secret;
 pub use bench::empty::WithEmpty;
-pub use binary::{Assay, Run};
-pub use bucket::Bucket;
-pub use campaign::Trial;
+pub use binary::{Assay, RunToEnd};
+pub use bucket::BucketServer;
+pub use campaign::LiarTrial;
 pub use cluster::{
-    Change, Churn, ChurnRate, Cluster, Link, Manifest, Metrics, Node, Process, Role, Scratch, Spec, Troubles,
-    census::register,
+    Churn, ChurnRate, Cluster, GridChange, LinkRates, Manifest, Metrics, Node, Process, Role, ScratchDir,
+    Spec, WorkerFaults, pid_registry::register,
 };
-pub use liar::{Kind, Liar, Liars, Lie};
+pub use liar::{Liar, LiarGroup, LiarKind, LoggedLie};

@@ -20,7 +20,7 @@ use assay_tidewater::lab::{Encoding, Reads, Shape};
 pub struct Recipe {
     /// How many, as in 450M or 1.5G
     #[arg(long)]
-    pub bases: Bases,
+    pub bases: BaseCount,
     /// Decides the genomes and the reads
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -42,16 +42,16 @@ pub struct Args {
     fasta: bool,
     /// Write only the Ith of N even shares of the reads, counting from 0
     #[arg(long, value_name = "I/N", default_value = "0/1")]
-    share: Share,
+    share: WorkShare,
 }
 
 /// A number of bases, written as in `450M` or `1.5G`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bases(pub u64);
+pub struct BaseCount(pub u64);
 
 /// `I/N`: one of N even shares of some work, counting from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Share {
+pub struct WorkShare {
     pub index: u64,
     pub of: u64,
 }
@@ -69,7 +69,7 @@ impl Recipe {
 
     /// Splits a share of the reads evenly among `files`. Each has its own writer, so a pipe that is not read yet
     /// holds up no other.
-    pub fn write(self, share: Share, files: &[PathBuf], fasta: bool) -> Result<()> {
+    pub fn write(self, share: WorkShare, files: &[PathBuf], fasta: bool) -> Result<()> {
         let (reads, count) = (&self.reads(), files.len() as u64);
         let threads = thread::available_parallelism()?.get().div_ceil(files.len());
         let threads = NonZero::new(threads).expect("there is at least one core");
@@ -95,17 +95,17 @@ fn write_file(
     if path == Path::new("-") {
         return Ok(reads.write(numbers, encoding, threads, &mut io::stdout().lock())?);
     }
-    // Half of the reads would pass for all of them.
+    // A file that was cut short is deleted, since it would look like a valid, smaller input.
     let discard = |_: &_| _ = path.is_file().then(|| fs::remove_file(path));
     let write = |mut file| reads.write(numbers, encoding, threads, &mut file).inspect_err(discard);
     File::create(path).and_then(write).with_context(|| format!("cannot write {}", path.display()))
 }
 
-impl Share {
+impl WorkShare {
     pub const WHOLE: Self = Self { index: 0, of: 1 };
 }
 
-impl FromStr for Share {
+impl FromStr for WorkShare {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -117,7 +117,7 @@ impl FromStr for Share {
     }
 }
 
-impl FromStr for Bases {
+impl FromStr for BaseCount {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -132,7 +132,7 @@ impl FromStr for Bases {
     }
 }
 
-impl fmt::Display for Bases {
+impl fmt::Display for BaseCount {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(f)
     }

@@ -15,16 +15,17 @@ use assay_runner::TransferDirection;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cluster::{Link, Manifest, Role, bytes_per_second},
+    cluster::{LinkRates, Manifest, Role, bytes_per_second},
     waiting::pause,
 };
 
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 
+/// What some workers have moved. Each process keeps its own in a file of the lab's `traffic` folder.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Traffic {
+pub struct WorkerTraffic {
     /// Payload bytes, by the stage of the task that they were fetched for.
-    pub stages: BTreeMap<u8, StageTraffic>,
+    pub stages: BTreeMap<u8, StageBytes>,
     pub dials: Dials,
 }
 
@@ -35,17 +36,18 @@ pub struct Dials {
     pub with_notaries: u64,
 }
 
+/// The payload bytes that were moved for one stage's tasks, by who sent and who received them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StageTraffic {
+pub struct StageBytes {
     pub from_notaries: u64,
     pub between_workers: u64,
     pub to_notaries: u64,
     pub pieces_fetched: u64,
 }
 
-impl StageTraffic {
+impl StageBytes {
     /// The seconds that these bytes need on the fleet's links or on the notaries', whichever is longer.
-    pub fn floor_seconds(self, workers: usize, link: Link, notary_mbit: f64) -> f64 {
+    pub fn floor_seconds(self, workers: usize, link: LinkRates, notary_mbit: f64) -> f64 {
         let seconds = |bytes: u64, mbit| bytes as f64 / bytes_per_second(mbit);
         let up = seconds(self.between_workers + self.to_notaries, link.up_mbit * workers as f64);
         let down = seconds(self.between_workers + self.from_notaries, link.down_mbit * workers as f64);
@@ -53,8 +55,8 @@ impl StageTraffic {
     }
 }
 
-impl Traffic {
-    /// The sum of what the workers of a hooked cluster have moved, once they are idle.
+impl WorkerTraffic {
+    /// The sum of what the workers have moved. Call it once they are idle, in a cluster whose workers have hooks.
     pub fn read(lab: &Path) -> Result<Self> {
         pause(3 * SAVE_EVERY)?;
         let mut sum = Self::default();
@@ -82,13 +84,13 @@ impl Traffic {
     }
 }
 
-/// One process's count.
-pub struct Meter {
+/// Counts the traffic of the workers in one process.
+pub struct TrafficCounter {
     notaries: BTreeSet<NodeId>,
-    moved: Mutex<Traffic>,
+    moved: Mutex<WorkerTraffic>,
 }
 
-impl Meter {
+impl TrafficCounter {
     /// Writes the count down as it changes, for as long as the runtime lives.
     pub fn start(lab: &Path) -> Result<Arc<Self>> {
         fs::create_dir_all(lab.join("traffic"))?;
@@ -130,7 +132,7 @@ impl Meter {
     }
 
     async fn keep_saving(self: Arc<Self>, file: PathBuf) -> io::Result<()> {
-        let (mut saved, draft) = (Traffic::default(), file.with_extension("draft"));
+        let (mut saved, draft) = (WorkerTraffic::default(), file.with_extension("draft"));
         loop {
             tokio::time::sleep(SAVE_EVERY).await;
             let moved = self.moved.lock().unwrap().clone();
@@ -153,8 +155,8 @@ mod tests {
         let floor = |from_notaries: u64, between_workers: u64, to_notaries: u64| {
             let [from_notaries, between_workers, to_notaries] =
                 [from_notaries, between_workers, to_notaries].map(|mb| mb * 1_000_000);
-            let link = Link { down_mbit: 10.0, up_mbit: 2.0 };
-            StageTraffic { from_notaries, between_workers, to_notaries, pieces_fetched: 0 }
+            let link = LinkRates { down_mbit: 10.0, up_mbit: 2.0 };
+            StageBytes { from_notaries, between_workers, to_notaries, pieces_fetched: 0 }
                 .floor_seconds(200, link, 200.0)
         };
         assert_eq!(floor(250, 0, 0), 10.0);

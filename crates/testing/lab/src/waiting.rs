@@ -1,4 +1,5 @@
-//! The lab is plain blocking code. All its waits pass through here, so that Ctrl-C unwinds it in good order.
+//! Sleeping and polling. The lab is blocking code, and all its waits pass through here. After Ctrl-C they fail, so the
+//! caller unwinds and stops the processes that it started.
 
 use std::{
     sync::{
@@ -12,7 +13,7 @@ use std::{
 use anyhow::{Result, ensure};
 use tokio::runtime::{Builder, Runtime};
 
-/// Fine enough to time a job of a few seconds.
+/// The interval between polls. It is short enough to time a job of a few seconds.
 pub const POLL: Duration = Duration::from_millis(20);
 
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
@@ -22,25 +23,26 @@ pub fn interrupt() {
     INTERRUPTED.store(true, Ordering::Relaxed);
 }
 
+/// Sleeps, and then fails if the process has been interrupted.
 pub fn pause(time: Duration) -> Result<()> {
     thread::sleep(time);
     ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
     Ok(())
 }
 
-/// Asks `look` until it has something. `patience` turns a hang into an error; it is no measure of speed.
-pub fn until<T>(what: &str, patience: Duration, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+/// Polls `look` until it returns a value. `timeout` only turns a hang into an error, so make it generous.
+pub fn until<T>(what: &str, timeout: Duration, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     let began = Instant::now();
     loop {
         if let Some(found) = look()? {
             return Ok(found);
         }
-        ensure!(began.elapsed() < patience, "waited {} s for {what}", patience.as_secs());
+        ensure!(began.elapsed() < timeout, "waited {} s for {what}", timeout.as_secs());
         pause(POLL)?;
     }
 }
 
-/// Runs a call of the client's to its end.
+/// Runs a future, such as a call of the client library, on a runtime that the whole lab shares.
 pub fn block_on<F: Future>(call: F) -> F::Output {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();

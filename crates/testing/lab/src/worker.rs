@@ -1,5 +1,5 @@
-//! `lab worker`: `worker run` with the lab's hooks in it, to lie, to count its traffic, to hold audits back, to
-//! suffer a congested line, or to overeat.
+//! `lab worker`: the real worker, with fault hooks. They can make it lie, count its traffic, hold its audits back,
+//! halve its link's rate, or exceed its memory limit.
 
 use std::{
     future::pending,
@@ -22,22 +22,22 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::{
-    Kind, Liar,
-    liar::{Cabal, Conduct},
-    traffic::Meter,
+    Liar, LiarKind,
+    liar::{Collusion, LiarBehaviour},
+    traffic::TrafficCounter,
     waiting::POLL,
 };
 
-/// Long enough for a last answer to get out.
-const PARTING: Duration = Duration::from_millis(200);
-const SYBIL_RETURNS: usize = 10;
-const SYBIL_REST: Duration = Duration::from_millis(500);
+/// How long a liar that leaves waits before it exits, so that its last answer is sent.
+const EXIT_DELAY: Duration = Duration::from_millis(200);
+const SYBIL_REJOINS: usize = 10;
+const SYBIL_REJOIN_DELAY: Duration = Duration::from_millis(500);
 /// Longer than the gap between two slow writes, so that a liar does not hang up on a reader that it is delaying.
-const REST_BEFORE_RECONNECTING: Duration = Duration::from_millis(400);
+const IDLE_BEFORE_RECONNECTING: Duration = Duration::from_millis(400);
 const CONGESTION_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
-#[command(after_help = Kind::help())]
+#[command(after_help = LiarKind::help())]
 pub struct Args {
     /// The lab's folder, where liars meet and log their lies
     #[arg(long)]
@@ -46,39 +46,40 @@ pub struct Args {
     liar: Option<Liar>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Write down the bytes that it moves
+    /// Count the bytes that it moves, in the lab's folder
     #[arg(long)]
     metered: bool,
     /// Take 2 GB of memory in the first task of this stage, whatever the limit
     #[arg(long, value_name = "STAGE")]
-    glutton: Option<String>,
+    exhaust_memory: Option<String>,
     #[command(flatten)]
     pub run: Run,
 }
 
+/// All the faults and instruments of one lab worker.
 #[derive(Clone)]
 pub struct Hooks {
-    pub conduct: Option<Arc<Conduct>>,
-    pub meter: Option<Arc<Meter>>,
+    pub behaviour: Option<Arc<LiarBehaviour>>,
+    pub meter: Option<Arc<TrafficCounter>>,
     /// Audits wait for as long as this file exists.
     pub audit_hold: Option<PathBuf>,
-    pub glutton: Option<String>,
+    pub exhaust_memory: Option<String>,
     /// The worker's line halves when this file appears.
-    pub congestion_note: Option<PathBuf>,
+    pub congestion_file: Option<PathBuf>,
 }
 
 pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
-    let meter = args.metered.then(|| Meter::start(&args.lab)).transpose()?;
-    let (config, conduct) = args.hooked(args.run.config()?, meter.clone())?;
-    if let Some(conduct) = conduct.as_ref().filter(|_| args.liar.as_ref().is_some_and(Liar::reconnects)) {
-        return args.keep_reconnecting(config, conduct, &catalog).await;
+    let meter = args.metered.then(|| TrafficCounter::start(&args.lab)).transpose()?;
+    let (config, behaviour) = args.with_lab_hooks(args.run.config()?, meter.clone())?;
+    if let Some(behaviour) = behaviour.as_ref().filter(|_| args.liar.as_ref().is_some_and(Liar::reconnects)) {
+        return args.keep_reconnecting(config, behaviour, &catalog).await;
     }
     let extra = 1..args.liar.as_ref().map_or(1, |liar| liar.kind.identities());
-    let sybils = try_join_all(extra.map(|slot| args.keep_returning(slot, &catalog, &meter)));
+    let sybils = try_join_all(extra.map(|slot| args.keep_rejoining(slot, &catalog, &meter)));
     let leaves = async {
-        let Some(conduct) = conduct else { return pending().await };
-        conduct.wants_to_leave().await;
-        sleep(PARTING).await;
+        let Some(behaviour) = behaviour else { return pending().await };
+        behaviour.wants_to_leave().await;
+        sleep(EXIT_DELAY).await;
     };
     let with_hooks = |plain| Config { fault_hooks: config.fault_hooks.clone(), ..plain };
     tokio::select! {
@@ -91,67 +92,73 @@ pub fn audit_hold(lab: &Path) -> PathBuf {
     lab.join("hold-audits")
 }
 
-pub fn congestion_note(worker_dir: &Path) -> PathBuf {
+pub fn congestion_file(worker_dir: &Path) -> PathBuf {
     worker_dir.join("congested")
 }
 
-fn gorge() {
-    let meals: Vec<_> = (0..2000).map(|_| black_box(vec![1u8; 1_000_000])).collect();
-    tracing::warn!("the glutton has had its fill of {} MB", meals.len());
+fn exhaust_memory() {
+    let blocks: Vec<_> = (0..2000).map(|_| black_box(vec![1u8; 1_000_000])).collect();
+    tracing::warn!("allocated {} MB without being stopped", blocks.len());
 }
 
 impl Args {
-    fn hooked(&self, config: Config, meter: Option<Arc<Meter>>) -> Result<(Config, Option<Arc<Conduct>>)> {
+    fn with_lab_hooks(
+        &self,
+        config: Config,
+        meter: Option<Arc<TrafficCounter>>,
+    ) -> Result<(Config, Option<Arc<LiarBehaviour>>)> {
         let id = config.key.as_ref().context("a lab's worker needs --key-file")?.id();
-        let conduct = |liar| Arc::new(Conduct::new(liar, id, self.seed, Cabal::of(&self.lab)));
-        let conduct = self.liar.clone().map(conduct);
+        let behaviour = |liar| Arc::new(LiarBehaviour::new(liar, id, self.seed, Collusion::of(&self.lab)));
+        let behaviour = self.liar.clone().map(behaviour);
         let hooks = Hooks {
-            conduct: conduct.clone(),
+            behaviour: behaviour.clone(),
             meter,
             audit_hold: Some(audit_hold(&self.lab)),
-            glutton: self.glutton.clone(),
-            congestion_note: Some(congestion_note(&config.dir)),
+            exhaust_memory: self.exhaust_memory.clone(),
+            congestion_file: Some(congestion_file(&config.dir)),
         };
-        Ok((Config { fault_hooks: Some(Arc::new(hooks)), ..config }, conduct))
+        Ok((Config { fault_hooks: Some(Arc::new(hooks)), ..config }, behaviour))
     }
 
     /// Leaves the grid whenever it has had work and is idle, and joins again at once with the same key and disk.
     async fn keep_reconnecting(
         &self,
         first: Config,
-        conduct: &Conduct,
+        behaviour: &LiarBehaviour,
         catalog: &Arc<dyn Catalog>,
     ) -> Result<()> {
         loop {
             let config = Config { fault_hooks: first.fault_hooks.clone(), ..self.run.config()? };
             let worker = Worker::start(config, catalog.clone()).await?;
-            let rested = async {
-                while !(worker.status().attempts.is_empty() && conduct.has_rested(REST_BEFORE_RECONNECTING)) {
+            let idle = async {
+                while !(worker.status().attempts.is_empty()
+                    && behaviour.has_been_idle(IDLE_BEFORE_RECONNECTING))
+                {
                     sleep(POLL).await;
                 }
             };
             tokio::select! {
                 refusal = worker.runner().stopped() => return Err(refusal.into()),
-                () = rested => {}
+                () = idle => {}
             }
             worker.close().await;
         }
     }
 
-    /// One more identity under the same account. Whenever it is turned away, it comes back as somebody else.
-    async fn keep_returning(
+    /// Runs one more worker under the same account. Whenever the grid refuses it, it joins again with a new key.
+    async fn keep_rejoining(
         &self,
         slot: usize,
         catalog: &Arc<dyn Catalog>,
-        meter: &Option<Arc<Meter>>,
+        meter: &Option<Arc<TrafficCounter>>,
     ) -> Result<()> {
-        for life in 0..SYBIL_RETURNS {
+        for life in 0..SYBIL_REJOINS {
             let config = self.run.config()?;
             let (dir, key) =
                 (config.dir.join(format!("sybil-{slot}-{life}")), SecretKey::from_bytes(rand::random()));
-            let (config, _) = self.hooked(Config { dir, key: Some(key), ..config }, meter.clone())?;
+            let (config, _) = self.with_lab_hooks(Config { dir, key: Some(key), ..config }, meter.clone())?;
             Worker::start(config, catalog.clone()).await?.runner().stopped().await;
-            sleep(SYBIL_REST).await;
+            sleep(SYBIL_REJOIN_DELAY).await;
         }
         Ok(())
     }
@@ -165,25 +172,27 @@ impl FaultHooks for Hooks {
             sleep(POLL).await;
         }
         let Assignment { task, pipeline, .. } = attempt.assignment();
-        if task.index == 0 && self.glutton.as_ref() == Some(&pipeline.stage(task.stage).name) {
-            attempt.compute(|_| gorge()).await.ok()?;
+        if task.index == 0 && self.exhaust_memory.as_ref() == Some(&pipeline.stage(task.stage).name) {
+            attempt.compute(|_| exhaust_memory()).await.ok()?;
         }
-        self.conduct.as_ref()?.perform(attempt).await
+        self.behaviour.as_ref()?.perform(attempt).await
     }
 
     fn serve(&self, job: JobId, task: TaskId, piece: u32) -> ServingBehaviour {
-        self.conduct.as_ref().map_or(ServingBehaviour::Honest, |conduct| conduct.serve(job, task, piece))
+        self.behaviour
+            .as_ref()
+            .map_or(ServingBehaviour::Honest, |behaviour| behaviour.serve(job, task, piece))
     }
 
     fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
-        self.conduct.as_ref()?.bytes_per_second(job, task)
+        self.behaviour.as_ref()?.bytes_per_second(job, task)
     }
 
     fn started(&self, up: &Limiter, down: &Limiter) {
-        let Some(note) = self.congestion_note.clone() else { return };
+        let Some(file) = self.congestion_file.clone() else { return };
         let limiters = [up.clone(), down.clone()];
         tokio::spawn(async move {
-            while !note.exists() {
+            while !file.exists() {
                 sleep(CONGESTION_POLL).await;
             }
             for limiter in limiters {

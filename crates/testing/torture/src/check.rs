@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::record::{Entry, Event, Recovery, Reply, SECOND, Time};
+use crate::record::{RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time};
 
 /// What a client can hold the grid to. `docs/promises.md` has them in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -67,9 +67,9 @@ pub struct Violation {
 
 const REFUSAL_MAX: Time = 10 * SECOND;
 
-pub fn check(record: &[Entry]) -> Vec<Violation> {
+pub fn check(record: &[RecordEntry]) -> Vec<Violation> {
     let mut found = Findings::default();
-    let history = jobs::History::of(record);
+    let history = jobs::RecordIndex::of(record);
     history.check(&mut found);
     status::check(&history, &mut found);
     convictions(record, &history, &mut found);
@@ -79,7 +79,7 @@ pub fn check(record: &[Entry]) -> Vec<Violation> {
     found.violations
 }
 
-/// Violations, one for each promise and subject: a lost job is lost in every later poll as well.
+/// The violations found so far. Only one is kept for each promise and subject: a lost job is lost in every later poll as well.
 #[derive(Default)]
 struct Findings {
     violations: Vec<Violation>,
@@ -98,7 +98,10 @@ impl Findings {
 ///
 /// A pair can be left out when a third call lies wholly between the two. That leaves, for each call, those that
 /// ended before it started but not before the latest start among them: about as many as there are clients.
-fn for_ordered_pairs<T>(calls: &[(&Entry, T)], mut compare: impl FnMut(&(&Entry, T), &(&Entry, T))) {
+fn for_ordered_pairs<T>(
+    calls: &[(&RecordEntry, T)],
+    mut compare: impl FnMut(&(&RecordEntry, T), &(&RecordEntry, T)),
+) {
     let mut by_end: Vec<_> = calls.iter().collect();
     by_end.sort_by_key(|(entry, _)| entry.end);
     for later in calls {
@@ -114,13 +117,13 @@ fn for_ordered_pairs<T>(calls: &[(&Entry, T)], mut compare: impl FnMut(&(&Entry,
     }
 }
 
-fn convictions(record: &[Entry], history: &jobs::History, found: &mut Findings) {
+fn convictions(record: &[RecordEntry], history: &jobs::RecordIndex, found: &mut Findings) {
     let mut liars = BTreeSet::new();
     let mut lists = Vec::new();
     for entry in record {
         match &entry.event {
-            Event::Lied { worker } => _ = liars.insert(worker),
-            Event::Convictions { reply: Reply::Ok(workers), .. } => lists.push((entry, workers)),
+            RecordedEvent::Lied { worker } => _ = liars.insert(worker),
+            RecordedEvent::Convictions { reply: Reply::Ok(workers), .. } => lists.push((entry, workers)),
             _ => {}
         }
     }
@@ -137,17 +140,17 @@ fn convictions(record: &[Entry], history: &jobs::History, found: &mut Findings) 
     });
 }
 
-fn outages(record: &[Entry], found: &mut Findings) {
+fn outages(record: &[RecordEntry], found: &mut Findings) {
     let mut first_tries = BTreeMap::new();
     let mut tries = Vec::new();
     for entry in record {
-        if let Event::Submit { key, reply } = &entry.event {
+        if let RecordedEvent::Submit { key, reply } = &entry.event {
             let first = first_tries.entry(key).or_insert(entry.start);
             *first = entry.start.min(*first);
             tries.push((entry, key, reply));
         }
     }
-    for outage in record.iter().filter(|entry| matches!(entry.event, Event::NoMajority)) {
+    for outage in record.iter().filter(|entry| matches!(entry.event, RecordedEvent::NoMajority)) {
         for (entry, key, reply) in tries.iter().filter(|(entry, ..)| entry.start > outage.start) {
             // An earlier try may have made the job while there still was a majority.
             if reply.ok().is_some() && entry.end < outage.end && first_tries[key] > outage.start {
@@ -167,21 +170,21 @@ fn outages(record: &[Entry], found: &mut Findings) {
 }
 
 /// What a single entry can show.
-fn on_its_own(entry: &Entry, found: &mut Findings) {
+fn on_its_own(entry: &RecordEntry, found: &mut Findings) {
     let at = entry.start;
     match &entry.event {
-        Event::Awaited { what, done: false } => {
+        RecordedEvent::Awaited { what, done: false } => {
             let promise = if *what == Recovery::Drain { Promise::Finishes } else { Promise::HealsItself };
             let seconds = (entry.end - entry.start) / SECOND;
             found.add(promise, at, &format!("{what:?} at {at}"), format!("not done after {seconds} s"));
         }
-        Event::Exited { node, status } => found.add(Promise::StaysUp, at, node, status),
+        RecordedEvent::Exited { node, status } => found.add(Promise::StaysUp, at, node, status),
         // A coordinator that cannot read the ledger cannot tell a token from a stranger's.
-        Event::Trespass { via, code } if ![401, 503].contains(code) => {
+        RecordedEvent::BadToken { via, code } if ![401, 503].contains(code) => {
             found.add(Promise::NeedsToken, at, &format!("coordinator {via}"), format!("answered {code}"));
         }
         // One that worked but got no answer shows as a job that failed though its owner never cancelled it.
-        Event::Sabotage { via, job, code } if ![403, 503].contains(code) => {
+        RecordedEvent::ForeignCancel { via, job, code } if ![403, 503].contains(code) => {
             found.add(
                 Promise::OwnerOnly,
                 at,
@@ -189,12 +192,12 @@ fn on_its_own(entry: &Entry, found: &mut Findings) {
                 format!("coordinator {via} answered another owner {code}"),
             );
         }
-        Event::Submit { reply: Reply::Garbled(why), .. }
-        | Event::Status { reply: Reply::Garbled(why), .. }
-        | Event::Cancel { reply: Reply::Garbled(why), .. }
-        | Event::List { reply: Reply::Garbled(why), .. }
-        | Event::Convictions { reply: Reply::Garbled(why), .. }
-        | Event::Fetch { reply: Reply::Garbled(why), .. } => {
+        RecordedEvent::Submit { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::Status { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::Cancel { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::List { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::Convictions { reply: Reply::Garbled(why), .. }
+        | RecordedEvent::Fetch { reply: Reply::Garbled(why), .. } => {
             found.add(Promise::WellFormed, at, "an answer", why)
         }
         _ => {}

@@ -9,36 +9,37 @@ use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    grid::{Access, Grid},
+    grid::{GridAccess, GridClient},
     network::Network,
-    options::{Cluster, Load},
+    options::{ClusterOptions, LoadOptions},
     record::{self, Recorder},
     run,
-    summary::Summary,
+    summary::TortureSummary,
 };
 
+/// The arguments of `assay lab torture`.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
     #[command(subcommand)]
-    part: Option<Part>,
+    step: Option<Step>,
     #[command(flatten)]
-    load: Load,
+    load: LoadOptions,
     #[command(flatten)]
-    cluster: Cluster,
+    cluster: ClusterOptions,
     /// Print one JSON value
     #[arg(long, global = true)]
     json: bool,
 }
 
 #[derive(clap::Subcommand)]
-enum Part {
+enum Step {
     /// Only be the clients, of a grid that runs and fails elsewhere, and record what they see
     Record {
         #[command(flatten)]
-        access: Access,
+        access: GridAccess,
         #[command(flatten)]
-        load: Load,
+        load: LoadOptions,
         /// The most accounts that lie at any one time. Pipelines ask for more auditors than that
         #[arg(long, default_value_t = 6)]
         liars: usize,
@@ -57,13 +58,19 @@ enum Part {
     },
 }
 
+/// Runs the command. It fails if the grid broke a promise.
 pub async fn run(args: Args) -> Result<()> {
-    match &args.part {
+    match &args.step {
         None => torture(&args).await,
-        Some(Part::Check { records, lies }) => judge(records, lies, args.json),
-        Some(Part::Record { access, load, liars, out }) => {
+        Some(Step::Check { records, lies }) => check_records(records, lies, args.json),
+        Some(Step::Record { access, load, liars, out }) => {
             let scratch = tempfile::tempdir()?;
-            let grid = Grid::new(access.clone(), Recorder::create(out)?, scratch.path(), load.patience())?;
+            let grid = GridClient::new(
+                access.clone(),
+                Recorder::create(out)?,
+                scratch.path(),
+                load.recovery_timeout(),
+            )?;
             interruptible(run::observe(&grid, load, *liars)).await
         }
     }
@@ -81,15 +88,15 @@ async fn torture(args: &Args) -> Result<()> {
         folder.path().display()
     );
     let outcome = interruptible(run::torture(&lab, &record, &args.cluster, &args.load, network)).await;
-    let outcome = outcome.and_then(|()| judge(&[record], &[lab.join("lies.jsonl")], args.json));
+    let outcome = outcome.and_then(|()| check_records(&[record], &[lab.join("lies.jsonl")], args.json));
     folder.disable_cleanup(outcome.is_err() || env::var_os("ASSAY_LAB_KEEP").is_some());
     outcome
 }
 
-fn judge(records: &[impl AsRef<Path>], lies: &[PathBuf], json: bool) -> Result<()> {
+fn check_records(records: &[impl AsRef<Path>], lies: &[PathBuf], json: bool) -> Result<()> {
     let records = records.iter().map(|path| record::read(path.as_ref()));
     let parts = records.chain(lies.iter().map(|path| record::read_lies(path))).collect::<Result<Vec<_>>>()?;
-    let summary = Summary::of(&parts.into_iter().flatten().collect::<Vec<_>>());
+    let summary = TortureSummary::of(&parts.into_iter().flatten().collect::<Vec<_>>());
     println!("{}", if json { serde_json::to_string(&summary)? } else { summary.to_string() });
     ensure!(summary.violations.is_empty(), "the grid broke a promise");
     Ok(())

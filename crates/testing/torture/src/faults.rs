@@ -1,7 +1,7 @@
-//! Harms nodes at random, and heals them.
+//! Injects random faults into nodes, and heals them.
 //!
-//! Coordinators, notaries and workers suffer at the same time, each within what the grid says it can bear: see the
-//! three modules. So does an operator's [`Change`]. This one has the harms that they share.
+//! Coordinators, notaries and workers fail at the same time, each within what the grid promises to tolerate: see their
+//! three modules. Nodes also fail during an operator's [`ScheduledChange`]. This module has the faults that all share.
 
 mod changes;
 mod coordinators;
@@ -20,55 +20,61 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::changes::Change;
+pub use self::changes::ScheduledChange;
 use crate::{
-    clients::{Clients, Order},
-    grid::Grid,
+    clients::{Clients, JobOrder},
+    grid::GridClient,
     lab::Node,
-    network::{Cut, Network, Rule, udp_ports},
-    record::Event,
+    network::{DropRule, Network, PacketFilter, udp_ports},
+    record::RecordedEvent,
 };
 
+/// The fault injector. It owns the processes of all nodes.
 pub struct Faults<'a> {
-    grid: &'a Grid,
+    grid: &'a GridClient,
     clients: &'a Clients<'a>,
     network: Option<Network>,
     coordinators: Mutex<Vec<Node>>,
-    notaries: Mutex<notaries::Notaries>,
-    /// Each under its own lock, because several faults roam the fleet at once.
+    notaries: Mutex<notaries::NotaryNodes>,
+    /// Each under its own lock, because several workers can have faults at once.
     workers: Vec<Mutex<Node>>,
     invitations: RefCell<Vec<String>>,
-    /// Submissions that were tried during an outage, and are still to be seen through.
-    pub refused: RefCell<Vec<Order>>,
+    /// Submissions that were tried during an outage, and are still to be retried and run to their end.
+    pub refused: RefCell<Vec<JobOrder>>,
 }
 
+/// A fault of one node. The record names each by its variant, in lower case.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Harm {
+enum FaultKind {
+    /// Killed, and back with its folder as it was.
     Kill,
     /// Killed, and back with an empty folder.
     Wipe,
     /// Killed, and back with the folder of some earlier time.
     Restore,
+    /// Stopped with SIGSTOP, and later continued.
     Pause,
-    /// Hears nobody and is heard by nobody.
+    /// All its packets are dropped, both ways.
     Isolate,
+    /// Only the packets sent to it are dropped.
     Deafen,
+    /// Only the packets that it sends are dropped.
     Mute,
     /// Loses a third of its packets.
     Lossy,
 }
 
-/// What it takes to heal a harm.
+/// A fault that is in force, with what it takes to heal it.
 #[must_use]
-enum Wound {
+enum ActiveFault {
     Dead,
     Paused,
-    Cut(Cut),
+    Filtered(PacketFilter),
 }
 
-impl Harm {
+impl FaultKind {
     const ALL: [Self; 9] = {
-        use Harm::*;
+        use FaultKind::*;
         [Kill, Kill, Wipe, Restore, Pause, Isolate, Deafen, Mute, Lossy]
     };
 
@@ -93,7 +99,7 @@ impl Harm {
 impl<'a> Faults<'a> {
     pub async fn new(
         clients: &'a Clients<'a>,
-        grid: &'a Grid,
+        grid: &'a GridClient,
         nodes: Vec<Node>,
         network: Option<Network>,
     ) -> Result<Self> {
@@ -104,7 +110,7 @@ impl<'a> Faults<'a> {
             clients,
             network,
             coordinators: Mutex::new(coordinators),
-            notaries: Mutex::new(notaries::Notaries::new(notaries)),
+            notaries: Mutex::new(notaries::NotaryNodes::new(notaries)),
             workers: workers.into_iter().map(Mutex::new).collect(),
             invitations: RefCell::new(workers::invitations(grid, "newcomer").await?),
             refused: RefCell::default(),
@@ -112,40 +118,45 @@ impl<'a> Faults<'a> {
     }
 
     /// Starts faults until `end`, and returns when all are healed: true, unless the grid failed to recover from one.
-    pub async fn storm(&self, end: Instant, rng: &mut StdRng) -> Result<bool> {
+    pub async fn inject_until(&self, end: Instant, rng: &mut StdRng) -> Result<bool> {
         let mut fork = || StdRng::from_rng(rng);
         let (recovered, ..) = tokio::try_join!(
-            self.harm_coordinators(end, fork()),
-            self.harm_notaries(end, fork()),
-            self.harm_fleet(end, fork()),
+            self.fail_coordinators(end, fork()),
+            self.fail_notaries(end, fork()),
+            self.replace_fleets(end, fork()),
             self.recruit_liars(end, fork()),
-            try_join_all([fork(), fork()].map(|rng| self.harm_workers(end, rng))),
+            try_join_all([fork(), fork()].map(|rng| self.fail_workers(end, rng))),
         )?;
         Ok(recovered)
     }
 
     /// The faults of the workers alone, until `end`.
-    pub async fn harm_only_workers(&self, end: Instant, rng: &mut StdRng) -> Result<()> {
+    pub async fn fail_only_workers(&self, end: Instant, rng: &mut StdRng) -> Result<()> {
         let mut fork = || StdRng::from_rng(rng);
-        tokio::try_join!(self.harm_workers(end, fork()), self.recruit_liars(end, fork())).map(drop)
+        tokio::try_join!(self.fail_workers(end, fork()), self.recruit_liars(end, fork())).map(drop)
     }
 
     /// Records and restarts whoever has crashed since a fault last looked.
-    pub async fn roll_call(&self) -> Result<()> {
+    pub async fn restart_crashed_nodes(&self) -> Result<()> {
         let (mut coordinators, mut notaries) = (self.coordinators.lock().await, self.notaries.lock().await);
-        coordinators.iter_mut().chain(&mut notaries.nodes).try_for_each(|node| self.revive(node))?;
+        coordinators
+            .iter_mut()
+            .chain(&mut notaries.nodes)
+            .try_for_each(|node| self.restart_if_crashed(node))?;
         for worker in &self.workers {
-            self.revive(&mut *worker.lock().await)?;
+            self.restart_if_crashed(&mut *worker.lock().await)?;
         }
         Ok(())
     }
 
-    fn revive(&self, node: &mut Node) -> Result<()> {
+    fn restart_if_crashed(&self, node: &mut Node) -> Result<()> {
         // A liar ends when its account is suspended, and some leave of their own accord.
         if node.liar.is_none()
             && let Some(status) = node.exited()
         {
-            self.grid.record.note(Event::Exited { node: node.name.clone(), status: status.to_string() });
+            self.grid
+                .record
+                .note(RecordedEvent::Exited { node: node.name.clone(), status: status.to_string() });
             node.start()?;
         }
         Ok(())
@@ -153,43 +164,45 @@ impl<'a> Faults<'a> {
 
     fn note<'n>(&self, kind: &str, nodes: impl IntoIterator<Item = &'n Node>) {
         let nodes = nodes.into_iter().map(|node| node.name.clone()).collect();
-        self.grid.record.note(Event::Fault { kind: kind.to_lowercase(), nodes });
+        self.grid.record.note(RecordedEvent::Fault { kind: kind.to_lowercase(), nodes });
     }
 
-    fn any_harm(&self, rng: &mut StdRng, allowed: impl Fn(Harm) -> bool) -> Harm {
-        let possible = |harm: &Harm| allowed(*harm) && (self.network.is_some() || !harm.needs_network());
-        let harms: Vec<_> = Harm::ALL.into_iter().filter(possible).collect();
-        *harms.choose(rng).expect("a kill is always allowed")
+    fn any_fault(&self, rng: &mut StdRng, allowed: impl Fn(FaultKind) -> bool) -> FaultKind {
+        let possible =
+            |fault: &FaultKind| allowed(*fault) && (self.network.is_some() || !fault.needs_network());
+        let faults: Vec<_> = FaultKind::ALL.into_iter().filter(possible).collect();
+        *faults.choose(rng).expect("a kill is always allowed")
     }
 
-    async fn inflict(&self, node: &mut Node, harm: Harm, rng: &mut StdRng) -> Result<Wound> {
-        self.revive(node)?;
-        if harm == Harm::Pause {
+    async fn inject(&self, node: &mut Node, fault: FaultKind, rng: &mut StdRng) -> Result<ActiveFault> {
+        self.restart_if_crashed(node)?;
+        if fault == FaultKind::Pause {
             node.signal(Signal::SIGSTOP)?;
-            return Ok(Wound::Paused);
+            return Ok(ActiveFault::Paused);
         }
-        if let Some(network) = self.network.as_ref().filter(|_| harm.needs_network()) {
-            let mut rules = rules(harm, &ports([&*node]));
-            rules.extend((node.role == "notary").then(|| Rule::Tunnels { percent: harm.percent_lost() }));
-            return Ok(Wound::Cut(network.cut(&rules).await?));
+        if let Some(network) = self.network.as_ref().filter(|_| fault.needs_network()) {
+            let mut rules = rules(fault, &ports([&*node]));
+            rules
+                .extend((node.role == "notary").then(|| DropRule::Tunnels { percent: fault.percent_lost() }));
+            return Ok(ActiveFault::Filtered(network.cut(&rules).await?));
         }
         node.kill().await?;
-        match harm {
-            Harm::Wipe => node.wipe()?,
-            Harm::Restore => node.restore()?,
+        match fault {
+            FaultKind::Wipe => node.wipe()?,
+            FaultKind::Restore => node.restore()?,
             _ if rng.random_bool(0.5) => node.back_up()?,
             _ => {}
         }
-        Ok(Wound::Dead)
+        Ok(ActiveFault::Dead)
     }
 }
 
-impl Wound {
+impl ActiveFault {
     async fn heal(self, node: &mut Node) -> Result<()> {
         match self {
             Self::Dead => node.start(),
             Self::Paused => node.signal(Signal::SIGCONT),
-            Self::Cut(cut) => cut.heal().await,
+            Self::Filtered(cut) => cut.heal().await,
         }
     }
 }
@@ -198,19 +211,19 @@ fn ports<'n>(nodes: impl IntoIterator<Item = &'n Node>) -> Vec<u16> {
     nodes.into_iter().filter_map(Node::pid).flat_map(udp_ports).collect()
 }
 
-/// The rules that do a network's `harm` between `ports` and all others.
-fn rules(harm: Harm, ports: &[u16]) -> Vec<Rule> {
-    let percent = harm.percent_lost();
-    let outward = Rule::Datagrams { from: ports.to_vec(), to: Vec::new(), percent };
-    let inward = Rule::Datagrams { from: Vec::new(), to: ports.to_vec(), percent };
-    match harm {
-        Harm::Mute => vec![outward],
-        Harm::Deafen => vec![inward],
+/// The rules that make the network fault `fault` between `ports` and all others.
+fn rules(fault: FaultKind, ports: &[u16]) -> Vec<DropRule> {
+    let percent = fault.percent_lost();
+    let outward = DropRule::Datagrams { from: ports.to_vec(), to: Vec::new(), percent };
+    let inward = DropRule::Datagrams { from: Vec::new(), to: ports.to_vec(), percent };
+    match fault {
+        FaultKind::Mute => vec![outward],
+        FaultKind::Deafen => vec![inward],
         _ => vec![outward, inward],
     }
 }
 
 /// Waits from 50 ms to `seconds_max`, evenly on a log scale: races want short faults, and timeouts long ones.
-async fn linger(rng: &mut StdRng, seconds_max: f64) {
+async fn random_delay(rng: &mut StdRng, seconds_max: f64) {
     sleep(Duration::from_secs_f64(rng.random_range(0.05_f64.ln()..seconds_max.ln()).exp())).await;
 }

@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     inputs::Files,
-    record::{Event, Fetched, Recorder, Recovery, Reply, Status},
+    record::{Fetched, RecordedEvent, Recorder, Recovery, Reply, Status},
 };
 
 /// Longer than a pause, so that a paused coordinator gets to give whatever stale answer it has.
@@ -28,8 +28,9 @@ const HTTP_WAIT_MAX: Duration = Duration::from_secs(15);
 pub const COMMAND_WAIT_MAX: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// Where the grid is, and how to be let in.
 #[derive(Clone, clap::Args)]
-pub struct Access {
+pub struct GridAccess {
     /// The coordinators' URLs, comma-separated
     #[arg(long, env = "ASSAY_API", value_delimiter = ',', required = true)]
     pub api: Vec<String>,
@@ -41,8 +42,9 @@ pub struct Access {
     pub ca: Option<PathBuf>,
 }
 
-pub struct Grid {
-    access: Access,
+/// A client of the grid that records each call.
+pub struct GridClient {
+    access: GridAccess,
     /// The coordinators' URLs as they are now.
     api: RefCell<Vec<String>>,
     /// The grid key that receipts must follow from.
@@ -51,8 +53,8 @@ pub struct Grid {
     pub record: Recorder,
     /// Folder for inputs and fetched results.
     pub scratch: PathBuf,
-    /// How long the grid gets for what it must do by itself. It tells a stall from slowness, and no more.
-    pub patience: Duration,
+    /// How long the grid gets for what it must do by itself. It only detects a stall, and is no promise of speed.
+    pub recovery_timeout: Duration,
 }
 
 /// A command of the executable that we are part of.
@@ -104,13 +106,26 @@ async fn send<T: DeserializeOwned>(request: RequestBuilder) -> Reply<T> {
     }
 }
 
-impl Grid {
-    pub fn new(access: Access, record: Recorder, scratch: &Path, patience: Duration) -> Result<Self> {
+impl GridClient {
+    pub fn new(
+        access: GridAccess,
+        record: Recorder,
+        scratch: &Path,
+        recovery_timeout: Duration,
+    ) -> Result<Self> {
         let pem = access.ca.as_ref().map(fs::read).transpose().context("cannot read the authority")?;
         let authorities = reqwest::Certificate::from_pem_bundle(&pem.unwrap_or_default())?;
         let http = reqwest::Client::builder().no_proxy().timeout(HTTP_WAIT_MAX).tls_certs_only(authorities);
         let (api, pinned) = (RefCell::new(access.api.clone()), OnceCell::new());
-        Ok(Self { access, api, pinned, http: http.build()?, record, scratch: scratch.to_owned(), patience })
+        Ok(Self {
+            access,
+            api,
+            pinned,
+            http: http.build()?,
+            record,
+            scratch: scratch.to_owned(),
+            recovery_timeout,
+        })
     }
 
     pub fn coordinators(&self) -> usize {
@@ -119,7 +134,7 @@ impl Grid {
 
     /// The coordinators have changed. A client that was using one whose place is gone gets another.
     pub fn move_to(&self, api: Vec<String>) {
-        self.record.note(Event::Resized { coordinators: api.len() });
+        self.record.note(RecordedEvent::Resized { coordinators: api.len() });
         self.api.replace(api);
     }
 
@@ -162,7 +177,7 @@ impl Grid {
     async fn recorded<T: Clone>(
         &self,
         call: impl Future<Output = Reply<T>>,
-        event: impl FnOnce(Reply<T>) -> Event,
+        event: impl FnOnce(Reply<T>) -> RecordedEvent,
     ) -> Reply<T> {
         let start = self.record.now();
         let reply = call.await;
@@ -181,34 +196,36 @@ impl Grid {
     ) -> Reply<String> {
         let mut command = self.command(token, via, "job submit --json --key");
         let call = field(command.arg(key).args(args), "id", wait_max);
-        self.recorded(call, |reply| Event::Submit { key: key.into(), reply }).await
+        self.recorded(call, |reply| RecordedEvent::Submit { key: key.into(), reply }).await
     }
 
     pub async fn status(&self, via: usize, job: &str) -> Reply<Status> {
         let call = send(self.request(Method::GET, via, &format!("/v1/jobs/{job}")));
-        self.recorded(call, |reply| Event::Status { via, job: job.into(), reply }).await
+        self.recorded(call, |reply| RecordedEvent::Status { via, job: job.into(), reply }).await
     }
 
     pub async fn cancel(&self, token: &str, via: usize, job: &str) {
         // A cancel may work even if we never see it end, so the record learns of it beforehand too.
-        self.record.note(Event::Cancel { via, job: job.into(), reply: Reply::Abandoned });
+        self.record.note(RecordedEvent::Cancel { via, job: job.into(), reply: Reply::Abandoned });
         let call = send(self.request_as(token, Method::POST, via, &format!("/v1/jobs/{job}/cancel")));
-        self.recorded(call, |reply| Event::Cancel { via, job: job.into(), reply }).await;
+        self.recorded(call, |reply| RecordedEvent::Cancel { via, job: job.into(), reply }).await;
     }
 
     /// Tries to cancel a job with a token that does not own it.
-    pub async fn sabotage(&self, token: &str, via: usize, job: &str) {
+    pub async fn cancel_as_stranger(&self, token: &str, via: usize, job: &str) {
         let start = self.record.now();
         let request = self.request_as(token, Method::POST, via, &format!("/v1/jobs/{job}/cancel"));
         if let Ok(response) = request.send().await {
-            self.record
-                .since(start, Event::Sabotage { via, job: job.into(), code: response.status().as_u16() });
+            self.record.since(
+                start,
+                RecordedEvent::ForeignCancel { via, job: job.into(), code: response.status().as_u16() },
+            );
         }
     }
 
     pub async fn list(&self, via: usize) -> Reply<Vec<Status>> {
         let call = send(self.request(Method::GET, via, "/v1/jobs"));
-        self.recorded(call, |reply| Event::List { via, reply }).await
+        self.recorded(call, |reply| RecordedEvent::List { via, reply }).await
     }
 
     pub async fn convictions(&self, via: usize) -> Reply<Vec<String>> {
@@ -216,13 +233,13 @@ impl Grid {
             let list = send::<Vec<Value>>(self.request(Method::GET, via, "/v1/convictions")).await;
             list.and_then(|list| Reply::Ok(texts(&list, "worker")))
         };
-        self.recorded(call, |reply| Event::Convictions { via, reply }).await
+        self.recorded(call, |reply| RecordedEvent::Convictions { via, reply }).await
     }
 
-    pub async fn trespass(&self, via: usize) {
+    pub async fn list_with_bad_token(&self, via: usize) {
         let request = self.request_as(&"0".repeat(64), Method::GET, via, "/v1/jobs");
         if let Ok(response) = request.send().await {
-            self.record.note(Event::Trespass { via, code: response.status().as_u16() });
+            self.record.note(RecordedEvent::BadToken { via, code: response.status().as_u16() });
         }
     }
 
@@ -233,7 +250,8 @@ impl Grid {
             let dir = folder.path().join("result");
             let mut fetch = self.command(self.token(), via, "job fetch --json --out");
             let fetched = field(fetch.arg(&dir).arg(job), "root", COMMAND_WAIT_MAX).await;
-            let verified = field(assay("result verify --json").arg(&dir), "root", self.patience).await;
+            let verified =
+                field(assay("result verify --json").arg(&dir), "root", self.recovery_timeout).await;
             let receipt =
                 fetched.and_then(|_| parse(&fs::read(dir.join("receipt.json")).unwrap_or_default()));
             receipt.and_then(|receipt: Value| {
@@ -247,7 +265,7 @@ impl Grid {
                 })
             })
         };
-        self.recorded(call, |reply| Event::Fetch { job: job.into(), reply }).await
+        self.recorded(call, |reply| RecordedEvent::Fetch { job: job.into(), reply }).await
     }
 
     /// An invitation for each account. It is also the smallest write that the ledger takes.
@@ -291,8 +309,8 @@ impl Grid {
     /// Waits for the grid to recover, and records whether it did.
     pub async fn expect(&self, what: Recovery, recovery: impl Future) -> bool {
         let start = self.record.now();
-        let done = timeout(self.patience, recovery).await.is_ok();
-        self.record.since(start, Event::Awaited { what, done });
+        let done = timeout(self.recovery_timeout, recovery).await.is_ok();
+        self.record.since(start, RecordedEvent::Awaited { what, done });
         done
     }
 }

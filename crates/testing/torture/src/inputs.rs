@@ -9,7 +9,7 @@ pub use self::{pipeline::pipelines, reads::reads};
 use crate::record::Terms;
 
 /// A job's arguments, and what one honest machine makes of them.
-pub struct Input {
+pub struct JobInput {
     pub args: Vec<String>,
     /// `None` if a kernel traps, so that the job must fail.
     pub root: Option<String>,

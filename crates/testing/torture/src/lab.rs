@@ -1,6 +1,6 @@
 //! The processes and folders of a local grid.
 //!
-//! `lab up` founds it. Then it is stopped, and every node is started again from its `argv` as a child of ours, so
+//! `lab up` initialises it. Then it is stopped, and every node is started again from its `argv` as a child of ours, so
 //! that we learn of each exit and leave no process behind.
 
 use std::{
@@ -26,11 +26,11 @@ use crate::{
 
 /// The room on a small disk before it is filled, and the file that fills it.
 const SPARE_BYTES: u64 = 64 << 20;
-const BALLAST: &str = "ballast";
+const FILLER_FILE: &str = "ballast";
 
 /// `cluster.json`.
 #[derive(Deserialize)]
-pub struct Lab {
+pub struct LabManifest {
     pub api: Vec<String>,
     pub token: String,
     pub nodes: Vec<Node>,
@@ -52,7 +52,7 @@ pub struct Node {
     pub disk: Option<LoopDisk>,
 }
 
-impl Lab {
+impl LabManifest {
     pub async fn start(dir: &Path, options: &str) -> Result<Self> {
         output(assay(&format!("lab up {options}")).arg(dir)).await.context("lab up failed")?;
         output(assay("lab down").arg(dir)).await.context("lab down failed")?;
@@ -98,7 +98,7 @@ impl Node {
         Ok(())
     }
 
-    /// How the process ended, if it did so by itself. It is told once.
+    /// How the process ended, if it did so by itself. Each exit is returned once.
     pub fn exited(&mut self) -> Option<ExitStatus> {
         let status = self.child.as_mut()?.try_wait().ok()??;
         self.child = None;
@@ -170,7 +170,7 @@ impl Node {
     pub fn fill_disk(&self) -> Result<()> {
         let mut zeros = io::repeat(0).take(u32::MAX.into());
         let filled =
-            File::create(self.dir.join(BALLAST)).and_then(|mut file| io::copy(&mut zeros, &mut file));
+            File::create(self.dir.join(FILLER_FILE)).and_then(|mut file| io::copy(&mut zeros, &mut file));
         ensure!(
             filled.is_err_and(|error| error.kind() == io::ErrorKind::StorageFull),
             "the disk did not fill"
@@ -179,7 +179,7 @@ impl Node {
     }
 
     pub fn free_disk(&self) -> Result<()> {
-        Ok(fs::remove_file(self.dir.join(BALLAST))?)
+        Ok(fs::remove_file(self.dir.join(FILLER_FILE))?)
     }
 }
 

@@ -4,11 +4,13 @@
 //! crate of the grid. It knows the executable's commands, the HTTP API, `cluster.json` and `lies.jsonl`. So it
 //! cannot inherit a mistake from what it checks.
 //!
-//! Its three parts meet only in the [`record`]: `clients` use the grid and write down all that they send and get
-//! back, `faults` harm it and write down how, and [`check`] holds the record against each promise. The first and the
+//! Its three parts meet only in the `record`: `clients` use the grid and write down all that they send and get
+//! back, `faults` injects failures and writes them down, and `check` holds the record against each promise. The first and the
 //! last also work alone, against a grid on other machines.
 
-pub mod check;
+#![warn(missing_docs)]
+
+mod check;
 pub mod cli;
 mod clients;
 pub mod disk;
@@ -18,6 +20,6 @@ mod inputs;
 mod lab;
 mod network;
 mod options;
-pub mod record;
+mod record;
 mod run;
 mod summary;

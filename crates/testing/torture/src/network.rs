@@ -31,7 +31,7 @@ pub struct Network {
 }
 
 /// Which packets to drop, and what `percent` of them.
-pub enum Rule {
+pub enum DropRule {
     /// From some UDP ports to others. No ports means all that the other side does not name.
     Datagrams { from: Vec<u16>, to: Vec<u16>, percent: u32 },
     /// Of every tunnel, both ways, since a packet on loopback does not show which notary dialled.
@@ -40,7 +40,7 @@ pub enum Rule {
 
 /// Rules that are in force.
 #[must_use]
-pub struct Cut(String);
+pub struct PacketFilter(String);
 
 impl Network {
     /// Starts this program again in namespaces of its own, if the system lets it and it is not there yet.
@@ -67,26 +67,26 @@ impl Network {
         None
     }
 
-    pub async fn cut(&self, rules: &[Rule]) -> Result<Cut> {
+    pub async fn cut(&self, rules: &[DropRule]) -> Result<PacketFilter> {
         let chain = format!("inet torture cut{}", self.cuts.replace(self.cuts.get() + 1));
         // On the way in, because a drop on the way out would tell the sender.
         let mut script = format!("add chain {chain} {{ type filter hook input priority 0; }}");
         for rule in rules {
             let (packets, percent) = match rule {
-                Rule::Datagrams { from, to, .. } if from.is_empty() && to.is_empty() => continue,
-                Rule::Datagrams { from, to, percent } => {
+                DropRule::Datagrams { from, to, .. } if from.is_empty() && to.is_empty() => continue,
+                DropRule::Datagrams { from, to, percent } => {
                     (format!("udp sport {} udp dport {}", ports(from, to), ports(to, from)), percent)
                 }
-                Rule::Tunnels { percent } => (format!("ct mark {TUNNEL_MAGIC_BYTE}"), percent),
+                DropRule::Tunnels { percent } => (format!("ct mark {TUNNEL_MAGIC_BYTE}"), percent),
             };
             script += &format!("; add rule {chain} {packets} numgen random mod 100 <= {} drop", percent - 1);
         }
         output(Command::new("nft").arg(script)).await?;
-        Ok(Cut(chain))
+        Ok(PacketFilter(chain))
     }
 }
 
-impl Cut {
+impl PacketFilter {
     pub async fn heal(self) -> Result<()> {
         output(Command::new("nft").arg(format!("flush chain {0}; delete chain {0}", self.0))).await.map(drop)
     }

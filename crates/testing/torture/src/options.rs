@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 #[derive(clap::Args)]
-pub(crate) struct Load {
+pub(crate) struct LoadOptions {
     /// How long faults and new jobs keep coming. Waiting for jobs to end comes on top
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
@@ -20,17 +20,17 @@ pub(crate) struct Load {
     #[arg(long, value_name = "SECONDS")]
     outage: Option<u64>,
     /// Seconds without recovery that count as a stall
-    #[arg(long, default_value_t = 180)]
-    patience: u64,
+    #[arg(long, alias = "patience", value_name = "SECONDS", default_value_t = 180)]
+    recovery_timeout: u64,
 }
 
 /// Passed on to `lab up`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The grid, as for `lab up`")]
-pub(crate) struct Cluster {
+pub(crate) struct ClusterOptions {
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     coordinators: u8,
-    /// Start with one host instead. Between storms, grow, retire hosts and rotate secrets, each at least once
+    /// Start with one host instead. Between periods of faults, grow, retire hosts and rotate secrets, each at least once
     #[arg(long, conflicts_with = "coordinators")]
     pub changes: bool,
     #[arg(long, default_value_t = 16)]
@@ -48,17 +48,17 @@ pub(crate) struct Cluster {
     failures_max: u8,
 }
 
-impl Load {
+impl LoadOptions {
     pub fn outage(&self) -> Duration {
         Duration::from_secs(self.outage.unwrap_or(self.seconds / 4))
     }
 
-    pub fn patience(&self) -> Duration {
-        Duration::from_secs(self.patience)
+    pub fn recovery_timeout(&self) -> Duration {
+        Duration::from_secs(self.recovery_timeout)
     }
 }
 
-impl Cluster {
+impl ClusterOptions {
     pub fn options(&self, seed: u64) -> String {
         let Self { coordinators, changes, workers, liars, link, assurance, failures_max } = self;
         let trusted = if *changes { "1 --notaries 1".to_owned() } else { coordinators.to_string() };

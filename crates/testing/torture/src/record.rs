@@ -21,16 +21,17 @@ pub const SECOND: Time = 1_000_000;
 
 /// Something that began no earlier than `start` and was over by `end`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
+pub struct RecordEntry {
     pub start: Time,
     pub end: Time,
     #[serde(flatten)]
-    pub event: Event,
+    pub event: RecordedEvent,
 }
 
+/// One line of the record. `via` is the index of the coordinator that was asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-pub enum Event {
+pub enum RecordedEvent {
     /// A client means to run a job under `key`. One honest machine gets `root` for it, or none if a kernel traps.
     Intent {
         key: String,
@@ -65,12 +66,14 @@ pub enum Event {
         reply: Reply<Fetched>,
     },
     /// The HTTP status that a request with a made-up token got.
-    Trespass {
+    #[serde(rename = "trespass")]
+    BadToken {
         via: usize,
         code: u16,
     },
     /// The HTTP status that a submitter got for cancelling somebody else's job.
-    Sabotage {
+    #[serde(rename = "sabotage")]
+    ForeignCancel {
         via: usize,
         job: String,
         code: u16,
@@ -84,7 +87,7 @@ pub enum Event {
     Resized {
         coordinators: usize,
     },
-    /// All faults are healed, for good, and the last look at every job follows.
+    /// All faults are healed, for good, and the final check of every job follows.
     Settled,
     Fault {
         kind: String,
@@ -119,6 +122,7 @@ pub struct Terms {
     pub risk: f64,
 }
 
+/// Something that the grid must do by itself, and that the run waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Recovery {
@@ -136,6 +140,7 @@ pub enum Recovery {
     Change,
 }
 
+/// What came of one call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reply<T> {
@@ -166,6 +171,7 @@ impl<T> Reply<T> {
     }
 }
 
+/// The fields of a job's status that the checker reads. They are declared again here, so that a change to the API shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub id: String,
@@ -251,30 +257,30 @@ impl Recorder {
     }
 
     /// Records something that lasted from `start` until now.
-    pub fn since(&self, start: Time, event: Event) {
+    pub fn since(&self, start: Time, event: RecordedEvent) {
         let mut line =
-            serde_json::to_vec(&Entry { start, end: self.now(), event }).expect("entries are JSON");
+            serde_json::to_vec(&RecordEntry { start, end: self.now(), event }).expect("entries are JSON");
         line.push(b'\n');
         // A record with a hole would prove nothing, so there is no going on.
         self.file.lock().expect("no writer panicked").write_all(&line).expect("the record can be written");
     }
 
-    pub fn note(&self, event: Event) {
+    pub fn note(&self, event: RecordedEvent) {
         self.since(self.now(), event);
     }
 }
 
-pub fn read(path: &Path) -> Result<Vec<Entry>> {
+pub fn read(path: &Path) -> Result<Vec<RecordEntry>> {
     json_lines(path)
 }
 
 /// Reads a lab's `lies.jsonl`, which has no times.
-pub fn read_lies(path: &Path) -> Result<Vec<Entry>> {
+pub fn read_lies(path: &Path) -> Result<Vec<RecordEntry>> {
     #[derive(Deserialize)]
     struct Lie {
         worker: String,
     }
-    let entry = |Lie { worker }| Entry { start: 0, end: 0, event: Event::Lied { worker } };
+    let entry = |Lie { worker }| RecordEntry { start: 0, end: 0, event: RecordedEvent::Lied { worker } };
     Ok(json_lines(path)?.into_iter().map(entry).collect())
 }
 

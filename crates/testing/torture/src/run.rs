@@ -1,7 +1,7 @@
 //! The course of a run.
 //!
-//! Storms of faults alternate with calms, in which every job must end. Without the calms a stuck job would go
-//! unnoticed, because the next failover or restart would shake it loose.
+//! Periods of faults alternate with quiet periods, in which every job must end. Without those a stuck job would go
+//! unnoticed, because the next failover or restart would get it moving again.
 
 use std::{cell::Cell, fs, path::Path, time::Duration};
 
@@ -12,40 +12,45 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     clients::Clients,
-    faults::{Change, Faults},
-    grid::{Access, Grid, until},
-    lab::Lab,
+    faults::{Faults, ScheduledChange},
+    grid::{GridAccess, GridClient, until},
+    lab::LabManifest,
     network::Network,
-    options::{Cluster, Load},
+    options::{ClusterOptions, LoadOptions},
     record::{Recorder, Recovery},
 };
 
-const STORM: Duration = Duration::from_secs(30);
+const FAULT_PERIOD: Duration = Duration::from_secs(30);
 /// While a change is under way, clients and faults are told to go on for this long at a time.
-const STINT: Duration = Duration::from_secs(2);
+const INTERVAL: Duration = Duration::from_secs(2);
 
 /// Runs a local grid in `dir` under faults, and writes `record`.
 pub async fn torture(
     dir: &Path,
     record: &Path,
-    cluster: &Cluster,
-    load: &Load,
+    cluster: &ClusterOptions,
+    load: &LoadOptions,
     network: Option<Network>,
 ) -> Result<()> {
     let rng = &mut StdRng::seed_from_u64(load.seed);
-    let Lab { api, token, nodes } = Lab::start(dir, &cluster.options(load.seed)).await?;
+    let LabManifest { api, token, nodes } = LabManifest::start(dir, &cluster.options(load.seed)).await?;
     let scratch = dir.join("clients");
     fs::create_dir(&scratch)?;
-    let grid =
-        &Grid::new(Access { api, token, ca: None }, Recorder::create(record)?, &scratch, load.patience())?;
+    let grid = &GridClient::new(
+        GridAccess { api, token, ca: None },
+        Recorder::create(record)?,
+        &scratch,
+        load.recovery_timeout(),
+    )?;
     let liars = nodes.iter().filter(|node| node.liar.is_some()).count();
     let clients = &begin(grid, load, liars, rng).await?;
     let faults = Faults::new(clients, grid, nodes, network).await?;
 
     let mut left = Duration::from_secs(load.seconds);
     let mut healthy = true;
-    let mut changes = Change::TOUR.into_iter().chain(Change::TOUR.into_iter().skip(1).cycle());
-    let mut changes_owed = if cluster.changes { Change::TOUR.len() } else { 0 };
+    let mut changes =
+        ScheduledChange::SEQUENCE.into_iter().chain(ScheduledChange::SEQUENCE.into_iter().skip(1).cycle());
+    let mut changes_owed = if cluster.changes { ScheduledChange::SEQUENCE.len() } else { 0 };
     if cluster.changes {
         grid.pin_key().await?;
     }
@@ -60,14 +65,14 @@ pub async fn torture(
                 continue;
             }
         }
-        let length = left.min(STORM);
+        let length = left.min(FAULT_PERIOD);
         left -= length;
-        let (end, mut storm_rng) = (Instant::now() + length, StdRng::from_rng(rng));
-        healthy = round(grid, clients, load, end, rng, faults.storm(end, &mut storm_rng)).await?;
+        let (end, mut fault_rng) = (Instant::now() + length, StdRng::from_rng(rng));
+        healthy = round(grid, clients, load, end, rng, faults.inject_until(end, &mut fault_rng)).await?;
         for order in faults.refused.take() {
-            healthy = healthy && grid.expect(Recovery::Drain, clients.see_through(order, rng)).await;
+            healthy = healthy && grid.expect(Recovery::Drain, clients.run_to_end(order, rng)).await;
         }
-        faults.roll_call().await?;
+        faults.restart_crashed_nodes().await?;
         eprintln!("{} of {} s of faults are done", load.seconds - left.as_secs(), load.seconds);
     }
     if healthy && !load.outage().is_zero() {
@@ -75,41 +80,46 @@ pub async fn torture(
         round(grid, clients, load, end, rng, faults.outages(load.outage())).await?;
     }
     faults.expect_repair().await;
-    clients.last_look().await;
-    faults.roll_call().await
+    clients.final_check().await;
+    faults.restart_crashed_nodes().await
 }
 
-/// Loads a grid that somebody else harms. They must have healed it soon after the load's time is up.
-pub async fn observe(grid: &Grid, load: &Load, liars: usize) -> Result<()> {
+/// Loads a grid whose faults somebody else injects. They must have healed them soon after the load's time is up.
+pub async fn observe(grid: &GridClient, load: &LoadOptions, liars: usize) -> Result<()> {
     let rng = &mut StdRng::seed_from_u64(load.seed);
     let clients = begin(grid, load, liars, rng).await?;
     let end = Instant::now() + Duration::from_secs(load.seconds);
-    let storm = async {
+    let faulting = async {
         sleep_until(end).await;
         Ok(grid.expect(Recovery::Rejoin, all_ready(grid)).await)
     };
-    round(grid, &clients, load, end, rng, storm).await?;
-    clients.last_look().await;
+    round(grid, &clients, load, end, rng, faulting).await?;
+    clients.final_check().await;
     Ok(())
 }
 
-async fn all_ready(grid: &Grid) {
+async fn all_ready(grid: &GridClient) {
     join_all((0..grid.coordinators()).map(|via| until(move || grid.is_ready(via)))).await;
 }
 
-async fn begin<'a>(grid: &'a Grid, load: &Load, liars: usize, rng: &mut StdRng) -> Result<Clients<'a>> {
-    ensure!(timeout(grid.patience, all_ready(grid)).await.is_ok(), "not every coordinator is ready");
+async fn begin<'a>(
+    grid: &'a GridClient,
+    load: &LoadOptions,
+    liars: usize,
+    rng: &mut StdRng,
+) -> Result<Clients<'a>> {
+    ensure!(timeout(grid.recovery_timeout, all_ready(grid)).await.is_ok(), "not every coordinator is ready");
     Clients::prepare(grid, load, liars, rng).await
 }
 
-/// Clients start jobs until `end`, and must be done some time after the storm is. Returns whether all went well.
+/// Clients start jobs until `end`, and must be done some time after `faulting` is. Returns whether all went well.
 async fn round(
-    grid: &Grid,
+    grid: &GridClient,
     clients: &Clients<'_>,
-    load: &Load,
+    load: &LoadOptions,
     end: Instant,
     rng: &mut StdRng,
-    storm: impl Future<Output = Result<bool>>,
+    faulting: impl Future<Output = Result<bool>>,
 ) -> Result<bool> {
     let (done, drained) = tokio::sync::oneshot::channel();
     let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
@@ -118,29 +128,29 @@ async fn round(
         done.send(())
     };
     tokio::select! {
-        healthy = async { Ok(storm.await? && grid.expect(Recovery::Drain, drained).await) } => healthy,
-        _ = async { tokio::join!(work, clients.browse()) } => unreachable!("onlookers never tire"),
+        healthy = async { Ok(faulting.await? && grid.expect(Recovery::Drain, drained).await) } => healthy,
+        _ = async { tokio::join!(work, clients.keep_polling()) } => unreachable!("polling never ends"),
     }
 }
 
 /// Like [`round`], for a change, whose length is not known beforehand. Workers fail throughout.
 async fn under_load(
-    grid: &Grid,
+    grid: &GridClient,
     clients: &Clients<'_>,
     faults: &Faults<'_>,
-    load: &Load,
+    load: &LoadOptions,
     rng: &mut StdRng,
     change: impl Future<Output = Result<bool>>,
 ) -> Result<bool> {
     let (is_over, (done, drained)) = (&Cell::new(false), tokio::sync::oneshot::channel());
-    let stints = || std::iter::from_fn(|| (!is_over.get()).then(|| Instant::now() + STINT));
+    let intervals = || std::iter::from_fn(|| (!is_over.get()).then(|| Instant::now() + INTERVAL));
     let client = async |mut rng: StdRng| {
-        for end in stints() {
+        for end in intervals() {
             clients.work(end, StdRng::from_rng(&mut rng)).await;
         }
     };
     let owners = async {
-        for end in stints() {
+        for end in intervals() {
             clients.run_pipelines(end).await;
         }
     };
@@ -149,15 +159,15 @@ async fn under_load(
         tokio::join!(work, owners);
         done.send(())
     };
-    let harm = async {
-        for end in stints() {
-            faults.harm_only_workers(end, rng).await?;
+    let worker_faults = async {
+        for end in intervals() {
+            faults.fail_only_workers(end, rng).await?;
         }
         Ok(())
     };
-    let storm = async { tokio::try_join!(change.inspect(|_| is_over.set(true)), harm) };
+    let faulting = async { tokio::try_join!(change.inspect(|_| is_over.set(true)), worker_faults) };
     tokio::select! {
-        healthy = async { Ok(storm.await?.0 && grid.expect(Recovery::Drain, drained).await) } => healthy,
-        _ = async { tokio::join!(work, clients.browse()) } => unreachable!("onlookers never tire"),
+        healthy = async { Ok(faulting.await?.0 && grid.expect(Recovery::Drain, drained).await) } => healthy,
+        _ = async { tokio::join!(work, clients.keep_polling()) } => unreachable!("polling never ends"),
     }
 }

@@ -9,11 +9,11 @@ use serde::Serialize;
 
 use crate::{
     check::{Violation, check},
-    record::{Entry, Event, Phase, Recovery, Reply, SECOND, Time},
+    record::{Phase, RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time},
 };
 
 #[derive(Default, Serialize)]
-pub struct Summary {
+pub struct TortureSummary {
     jobs: usize,
     faults: usize,
     pub violations: Vec<Violation>,
@@ -34,25 +34,31 @@ struct Times {
     max_s: f64,
 }
 
-impl Summary {
-    pub fn of(record: &[Entry]) -> Self {
+impl TortureSummary {
+    pub fn of(record: &[RecordEntry]) -> Self {
         let mut summary = Self { violations: check(record), ..Self::default() };
         let (mut jobs, mut finalized) = (BTreeSet::new(), BTreeSet::new());
         let mut waits = BTreeMap::<_, Vec<_>>::new();
         for entry in record {
             match &entry.event {
-                Event::Submit { reply: Reply::Ok(job), .. } => _ = jobs.insert(job),
-                Event::Status { job, reply: Reply::Ok(status), .. } if status.phase == Phase::Finalized => {
+                RecordedEvent::Submit { reply: Reply::Ok(job), .. } => _ = jobs.insert(job),
+                RecordedEvent::Status { job, reply: Reply::Ok(status), .. }
+                    if status.phase == Phase::Finalized =>
+                {
                     finalized.insert(job);
                 }
-                Event::Convictions { reply: Reply::Ok(workers), .. } => {
+                RecordedEvent::Convictions { reply: Reply::Ok(workers), .. } => {
                     summary.convictions = summary.convictions.max(workers.len());
                 }
-                Event::Fault { kind, .. } => *summary.faults_by_kind.entry(kind.clone()).or_default() += 1,
-                Event::Awaited { what, .. } => waits.entry(*what).or_default().push(entry.end - entry.start),
-                Event::Intent { terms: Some(_), .. } => summary.pipelines += 1,
-                Event::Sabotage { code: 403, .. } => summary.sabotage_refused += 1,
-                Event::Lied { .. } => summary.lies += 1,
+                RecordedEvent::Fault { kind, .. } => {
+                    *summary.faults_by_kind.entry(kind.clone()).or_default() += 1
+                }
+                RecordedEvent::Awaited { what, .. } => {
+                    waits.entry(*what).or_default().push(entry.end - entry.start)
+                }
+                RecordedEvent::Intent { terms: Some(_), .. } => summary.pipelines += 1,
+                RecordedEvent::ForeignCancel { code: 403, .. } => summary.sabotage_refused += 1,
+                RecordedEvent::Lied { .. } => summary.lies += 1,
                 _ => {}
             }
             summary.calls += usize::from(is_call(&entry.event));
@@ -64,8 +70,8 @@ impl Summary {
     }
 }
 
-fn is_call(event: &Event) -> bool {
-    use Event::*;
+fn is_call(event: &RecordedEvent) -> bool {
+    use RecordedEvent::*;
     matches!(event, Submit { .. } | Status { .. } | List { .. } | Convictions { .. } | Fetch { .. })
 }
 
@@ -77,7 +83,7 @@ impl Times {
     }
 }
 
-impl fmt::Display for Summary {
+impl fmt::Display for TortureSummary {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { jobs, finalized, calls, faults, lies, convictions, .. } = self;
         writeln!(

@@ -1,4 +1,4 @@
-//! The public page's certificate, from a real ACME server (Debian's `pebble`), on a grid that `assay init` founded.
+//! The public page's certificate, from a real ACME server (Debian's `pebble`), on a grid that `assay init` made.
 //!
 //! The three hosts are loopback addresses. The page's domain is `localhost`, where a forwarder sends each connection
 //! to the next host, as a name with three address records would.
@@ -13,7 +13,7 @@ use std::{
 };
 
 use assay_lab::{
-    Process, Run,
+    Process, RunToEnd,
     waiting::{block_on, until},
 };
 use reqwest::{Certificate, redirect::Policy, tls::TlsInfo};
@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 
 use crate::{Reads, assay};
 
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const HTTPS_PORT: u16 = 7443;
 const HTTP_PORT: u16 = 7480;
 const ACME_PORT: u16 = 7414;
@@ -35,7 +35,7 @@ struct Grid {
 }
 
 impl Grid {
-    fn found() -> Self {
+    fn initialise() -> Self {
         let [high, low] = (std::process::id() as u16).to_be_bytes();
         let grid =
             Self { dir: tempfile::tempdir().unwrap(), hosts: [2, 3, 4].map(|n| [127, high, low, n].into()) };
@@ -108,7 +108,7 @@ impl Grid {
         let root = async || {
             client.get(format!("https://{host}:{ACME_MANAGEMENT_PORT}/roots/0")).send().await?.bytes().await
         };
-        let root = until("pebble to start", PATIENCE, || Ok(block_on(root()).ok())).unwrap();
+        let root = until("pebble to start", TIMEOUT, || Ok(block_on(root()).ok())).unwrap();
         (pebble, Certificate::from_pem(&root).unwrap())
     }
 
@@ -119,7 +119,7 @@ impl Grid {
             let reply = block_on(async { request.send().await }).ok()?.error_for_status().ok()?;
             Some(reply.extensions().get::<TlsInfo>()?.peer_certificate()?.to_vec())
         };
-        let agreed = until("every host to present a new certificate", PATIENCE, || {
+        let agreed = until("every host to present a new certificate", TIMEOUT, || {
             let mut all = BTreeSet::from(self.hosts.map(presented));
             Ok(all.pop_first().flatten().filter(|first| all.is_empty() && first != old))
         });
@@ -157,14 +157,14 @@ fn forward_in_turn(hosts: [IpAddr; 3]) -> u16 {
 fn three_hosts_share_a_public_certificate_that_is_renewed_and_outlives_restarts_and_a_lost_disk() {
     #[expect(deprecated, reason = "it is the provider that the program uses")]
     let _already_chosen = rustls::crypto::ring::default_provider().install_default();
-    let (grid, reads) = (Grid::found(), Reads::new("100k", 1));
+    let (grid, reads) = (Grid::initialise(), Reads::new("100k", 1));
     let challenge_port = forward_in_turn(grid.hosts);
     let (pebble, root) = grid.start_pebble(challenge_port, 20);
     let (coordinators, _notaries) = (grid.start("coordinator"), grid.start("notary"));
     let first = grid.await_certificate(&root, &[]);
 
     // A client that pins the private authority still reaches coordinators and notaries.
-    until("the grid to be ready", PATIENCE, || Ok(grid.assay("cluster status").succeed().ok())).unwrap();
+    until("the grid to be ready", TIMEOUT, || Ok(grid.assay("cluster status").succeed().ok())).unwrap();
     let invitation = grid.assay("invitation create ada").succeed().unwrap();
     let invitation = invitation.trim();
     let _worker =

@@ -12,12 +12,12 @@ use std::{
 use assay_api::{Acknowledged, SignedReceipt};
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_lab::{Change, Cluster, Role, Run, Secret, waiting::until};
+use assay_lab::{Cluster, GridChange, Role, RunToEnd, Secret, waiting::until};
 use assay_store::{Kind, inventory};
 
 use crate::{Reads, assay, cluster, fetch};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 const TASKS: &str = "--mappers 4 --reducers 4 --graph-tasks 4";
 
 /// Restarts every trusted node with its new configuration, the oldest first, and waits until the grid has settled.
@@ -28,13 +28,13 @@ fn install(cluster: &mut Cluster) {
     cluster.await_trusted().unwrap();
 }
 
-fn change(cluster: &mut Cluster, change: Change) {
+fn change(cluster: &mut Cluster, change: GridChange) {
     cluster.change(&change).unwrap();
     install(cluster);
 }
 
 #[track_caller]
-fn assert_refused(cluster: &mut Cluster, change: Change, words: &str) {
+fn assert_refused(cluster: &mut Cluster, change: GridChange, words: &str) {
     let why = cluster.change(&change).unwrap_err().to_string();
     assert!(why.contains(words), "{why}");
 }
@@ -73,24 +73,26 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
     reads.expect_result(&cluster, old_job);
 
     let running = reads.submit(&cluster, TASKS);
-    change(&mut cluster, Change::Add { coordinators: 2, notaries: 2 });
+    change(&mut cluster, GridChange::Add { coordinators: 2, notaries: 2 });
     reads.expect_result(&cluster, running);
     assert_every_notary_holds(&cluster, &[old_job]);
 
     let running = reads.submit(&cluster, TASKS);
-    change(&mut cluster, Change::Add { coordinators: 2, notaries: 2 });
+    change(&mut cluster, GridChange::Add { coordinators: 2, notaries: 2 });
     first_days_client(&cluster).unwrap();
-    cluster.change(&Change::Drain { names: names("coordinator-0 notary-0 coordinator-1 notary-1") }).unwrap();
-    assert_refused(&mut cluster, Change::Remove, "does not run the newest settings");
+    cluster
+        .change(&GridChange::Drain { names: names("coordinator-0 notary-0 coordinator-1 notary-1") })
+        .unwrap();
+    assert_refused(&mut cluster, GridChange::Remove, "does not run the newest settings");
     install(&mut cluster);
     reads.expect_result(&cluster, running);
     let retired = cluster.roster().coordinators[0].peer.id;
-    until("the drain to end", PATIENCE, || Ok(cluster.change(&Change::Remove).ok())).unwrap();
+    until("the drain to end", TIMEOUT, || Ok(cluster.change(&GridChange::Remove).ok())).unwrap();
     let relay_settings = fs::read_to_string(cluster.dir().join("config/relay-0.toml")).unwrap();
     assert!(relay_settings.contains(&format!("former_coordinators = [\"{retired}\"")), "{relay_settings}");
     assert_every_notary_holds(&cluster, &[old_job, running]);
     install(&mut cluster);
-    assert_refused(&mut cluster, Change::Drain { names: names("notary-2") }, "at least 3 must stay");
+    assert_refused(&mut cluster, GridChange::Drain { names: names("notary-2") }, "at least 3 must stay");
 
     // Every invitation names only the first coordinator. A worker that has lost its folder must ask the relay.
     let workers = cluster.names(Role::Worker);
@@ -119,14 +121,14 @@ fn a_backup_from_the_days_of_one_host_waits_for_the_other_two() {
     let copy = |from: &Path, to: &Path| Command::new("cp").arg("-r").args([from, to]).succeed().unwrap();
     cluster.kill("coordinator-0");
     copy(&disk, &backup);
-    change(&mut cluster, Change::Add { coordinators: 2, notaries: 2 });
+    change(&mut cluster, GridChange::Add { coordinators: 2, notaries: 2 });
     let job = reads.submit(&cluster, TASKS);
 
     cluster.names(Role::Coordinator).iter().for_each(|name| cluster.kill(name));
     cluster.destroy("coordinator-0").unwrap();
     copy(&backup, &disk);
     cluster.restart("coordinator-0").unwrap();
-    until("the restored coordinator to say that it waits", PATIENCE, || {
+    until("the restored coordinator to say that it waits", TIMEOUT, || {
         let status = cluster.command(["cluster", "status"]).output()?;
         Ok(String::from_utf8_lossy(&status.stdout).contains("members [1, 2]").then_some(()))
     })
@@ -136,10 +138,10 @@ fn a_backup_from_the_days_of_one_host_waits_for_the_other_two() {
 }
 
 fn rotate(cluster: &mut Cluster, secret: Secret) {
-    cluster.change(&Change::Rotate { secret }).unwrap();
-    assert_refused(cluster, Change::FinishRotation, "does not run the newest settings");
+    cluster.change(&GridChange::Rotate { secret }).unwrap();
+    assert_refused(cluster, GridChange::FinishRotation, "does not run the newest settings");
     install(cluster);
-    change(cluster, Change::FinishRotation);
+    change(cluster, GridChange::FinishRotation);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{fs, process::Command, thread};
 
 use assay_api::{JobStatus, SignedReceipt};
 use assay_commitment::SecretKey;
-use assay_lab::{Cluster, Role, Run, waiting::block_on};
+use assay_lab::{Cluster, Role, RunToEnd, waiting::block_on};
 
 use crate::{Reads, assay, cluster, fetch};
 
@@ -55,8 +55,8 @@ fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
     says(&cluster, &format!("account pardon {}", convictions[0].account));
     assert!(!says(&cluster, "account list").contains("suspended"));
     assert!(says(&cluster, "conviction list").contains(&format!("{liar:.12}")));
-    for (seat, url) in cluster.manifest().api.iter().enumerate() {
-        let again = cluster.dir().join(format!("from-{seat}"));
+    for (index, url) in cluster.manifest().api.iter().enumerate() {
+        let again = cluster.dir().join(format!("from-{index}"));
         assay_at(&cluster, &format!("job fetch {job} --api {url} --out")).arg(&again).succeed().unwrap();
         assert_eq!(fs::read(again.join("receipt.json")).unwrap(), receipt);
     }

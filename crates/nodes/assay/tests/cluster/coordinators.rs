@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 use crate::{Reads, cluster, files_in};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Several times what coordinators need to give up a leader and elect another.
 const TIME_TO_ELECT: Duration = Duration::from_secs(10);
 
@@ -53,7 +53,7 @@ fn restore(cluster: &mut Cluster, name: &str, backup: &TempDir) {
 }
 
 /// Why a coordinator is not ready, as `cluster status` shows it.
-fn complaint(cluster: &Cluster, name: &str) -> Option<String> {
+fn why_not_ready(cluster: &Cluster, name: &str) -> Option<String> {
     let node =
         block_on(cluster.client().cluster()).ok()?.coordinators.into_iter().find(|node| node.name == name)?;
     node.detail.filter(|_| node.state == NodeState::NotReady)
@@ -78,8 +78,8 @@ fn two_old_disks_and_two_that_missed_a_job_wait_for_the_fifth() {
     let seen = cluster.status(job).map(|status| status.phase).map_err(|error| error.to_string());
     assert!(seen.as_ref().is_err_and(|error| !error.contains("no job")), "{seen:?}");
     for name in [&old_a, &behind_a] {
-        let offer = || Ok(complaint(&cluster, name).filter(|why| why.contains("force recovery")));
-        until("the override to be offered", PATIENCE, offer).unwrap();
+        let offer = || Ok(why_not_ready(&cluster, name).filter(|why| why.contains("force recovery")));
+        until("the override to be offered", TIMEOUT, offer).unwrap();
     }
 
     cluster.resume(&leader).unwrap();
@@ -95,7 +95,7 @@ fn five_restart_without_one_that_has_long_been_dead() {
     cluster.kill(&dead);
     let job = reads.submit(&cluster, "");
     reads.expect_result(&cluster, job);
-    until("the demotion", PATIENCE, || {
+    until("the demotion", TIMEOUT, || {
         let mut coordinators =
             block_on(cluster.client().cluster()).into_iter().flat_map(|grid| grid.coordinators);
         Ok(coordinators.any(|node| node.name == dead && node.votes == Some(false)).then_some(()))
@@ -133,8 +133,8 @@ fn a_hung_disk_shows_in_the_status_and_jobs_go_on_whether_it_is_the_leaders_or_n
         let (name, disk) = disks.iter_mut().find(|(name, _)| (*name == leader) == is_leader).unwrap();
         disk.freeze().unwrap();
         reads.expect_result(&cluster, reads.submit(&cluster, &format!("--key before-{name}")));
-        let shown = || Ok(complaint(&cluster, name).filter(|why| why.contains("disk does not answer")));
-        until("the status to show it", PATIENCE, shown).unwrap();
+        let shown = || Ok(why_not_ready(&cluster, name).filter(|why| why.contains("disk does not answer")));
+        until("the status to show it", TIMEOUT, shown).unwrap();
         reads.expect_result(&cluster, reads.submit(&cluster, &format!("--key after-{name}")));
         disk.thaw().unwrap();
         cluster.await_trusted().unwrap();

@@ -9,11 +9,11 @@ use std::{
 };
 
 use assay_api::Acknowledged;
-use assay_lab::{Bucket, Cluster, Metrics, Run, waiting::until};
+use assay_lab::{BucketServer, Cluster, Metrics, RunToEnd, waiting::until};
 
 use crate::{Reads, cluster};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A counter of each notary.
 fn counters(cluster: &Cluster, name: &str) -> Vec<u64> {
@@ -81,11 +81,11 @@ fn a_killed_upload_resumes_on_other_cores_and_sends_no_saved_part_again() {
     };
     let mut first = submit("--key once --threads 1").spawn().unwrap();
     let saved_bytes = || counters(&cluster, "assay_notary_input_bytes_total")[0];
-    until("some parts", PATIENCE, || Ok((saved_bytes() > 1 << 20).then_some(()))).unwrap();
+    until("some parts", TIMEOUT, || Ok((saved_bytes() > 1 << 20).then_some(()))).unwrap();
     first.kill().unwrap();
     first.wait().unwrap();
     // Parts that the notary had received may be saved yet.
-    until("the notary to rest", PATIENCE, || {
+    until("the notary to rest", TIMEOUT, || {
         let before = saved_bytes();
         std::thread::sleep(Duration::from_secs(1));
         Ok((saved_bytes() == before).then_some(()))
@@ -107,7 +107,7 @@ fn an_import_is_shared_among_the_notaries_and_a_dead_ones_share_is_taken_over() 
     let (reads, dir) = (Reads::new("12M", 3), tempfile::tempdir().unwrap());
     write_files(&reads, dir.path());
     fs::write(dir.path().join("notes.txt"), "not reads").unwrap();
-    let bucket = Bucket::serve(dir.path()).unwrap();
+    let bucket = BucketServer::serve(dir.path()).unwrap();
     let mut cluster = cluster(&format!("--workers 2 --bucket {}", bucket.endpoint()));
 
     let job = cluster.submit(["s3://lab/*.fq*"]).unwrap();

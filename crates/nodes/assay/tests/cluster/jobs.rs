@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use assay_api::Phase;
-use assay_lab::{Role, Run};
+use assay_lab::{Role, RunToEnd};
 
 use crate::{Reads, assay, cluster, fetch, files_in};
 

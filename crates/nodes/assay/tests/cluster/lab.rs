@@ -10,12 +10,12 @@ use std::{
     time::Duration,
 };
 
-use assay_lab::{Manifest, Process, Role, Run, waiting::until};
+use assay_lab::{Manifest, Process, Role, RunToEnd, waiting::until};
 use tempfile::TempDir;
 
 use crate::{Reads, assay};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 struct Lab(TempDir);
 
@@ -62,7 +62,7 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
         let node = nodes.iter().find(|node| node.role == role).unwrap();
         signal("KILL", node.pid);
         let is_gone = || !Path::new(&format!("/proc/{}", node.pid)).exists();
-        until("the supervisor to reap it", PATIENCE, || Ok(is_gone().then_some(()))).unwrap();
+        until("the supervisor to reap it", TIMEOUT, || Ok(is_gone().then_some(()))).unwrap();
         fs::remove_dir_all(&node.dir).unwrap();
         restarted.push(
             Process::spawn(
@@ -83,10 +83,9 @@ fn any_node_restarts_from_its_argv_on_an_empty_disk_and_down_still_finds_it() {
         command
     };
     let submit = || client(&["job", "submit", "--key", "k", "--json"]).args(reads.args("--mappers 8")).json();
-    let acknowledged: serde_json::Value =
-        until("an acknowledgement", PATIENCE, || Ok(submit().ok())).unwrap();
+    let acknowledged: serde_json::Value = until("an acknowledgement", TIMEOUT, || Ok(submit().ok())).unwrap();
     let job = acknowledged["id"].as_str().unwrap();
-    until("the lie", PATIENCE, || Ok(fs::read(&lies).ok().filter(|lies| !lies.is_empty()))).unwrap();
+    until("the lie", TIMEOUT, || Ok(fs::read(&lies).ok().filter(|lies| !lies.is_empty()))).unwrap();
     signal("CONT", honest);
     client(&["job", "wait", job]).succeed().unwrap();
     let status: serde_json::Value = client(&["job", "status", job, "--json"]).json().unwrap();
@@ -108,7 +107,7 @@ fn churn_replaces_workers_disks_and_all() {
     let workers = || lab.manifest().nodes.into_iter().filter(|node| node.role == Role::Worker);
     let first: BTreeSet<_> = workers().map(|node| node.dir).collect();
     let is_new_fleet = || workers().count() == 3 && workers().all(|node| !first.contains(&node.dir));
-    until("a new fleet", PATIENCE, || Ok(is_new_fleet().then_some(()))).unwrap();
+    until("a new fleet", TIMEOUT, || Ok(is_new_fleet().then_some(()))).unwrap();
     assert!(first.iter().all(|dir| !dir.exists() && processes_in(&dir.join("")).is_empty()));
     lab.down().unwrap();
     assert_eq!(processes_in(lab.0.path()), [""; 0]);
@@ -157,7 +156,7 @@ fn a_cluster_does_not_outlive_an_owner_that_is_killed() {
     let mut demo = running_demo(tmp.path());
     signal("KILL", format!("-{}", demo.id()));
     demo.wait().unwrap();
-    until("the guard", PATIENCE, || Ok(processes_in(tmp.path()).is_empty().then_some(()))).unwrap();
+    until("the guard", TIMEOUT, || Ok(processes_in(tmp.path()).is_empty().then_some(()))).unwrap();
 }
 
 #[test]
@@ -167,10 +166,10 @@ fn lines_halve_and_pcs_sleep_and_wake() {
     let is_asleep =
         |pid: u32| fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tT");
 
-    let sleeper = until("a sleeper", PATIENCE, || Ok(workers().find(|node| is_asleep(node.pid)))).unwrap();
-    until("it to wake", PATIENCE, || Ok((!is_asleep(sleeper.pid)).then_some(()))).unwrap();
+    let sleeper = until("a sleeper", TIMEOUT, || Ok(workers().find(|node| is_asleep(node.pid)))).unwrap();
+    until("it to wake", TIMEOUT, || Ok((!is_asleep(sleeper.pid)).then_some(()))).unwrap();
     let is_halved = |node: assay_lab::Node| node.link.unwrap().up_mbit == 20.0;
-    until("halved lines", PATIENCE, || Ok(workers().all(is_halved).then_some(()))).unwrap();
+    until("halved lines", TIMEOUT, || Ok(workers().all(is_halved).then_some(()))).unwrap();
 }
 
 /// The commands of docs/measuring.md, with three loopback addresses for hosts.

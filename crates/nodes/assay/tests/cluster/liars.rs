@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use assay_api::Phase;
-use assay_lab::{Liar, Trial};
+use assay_lab::{Liar, LiarTrial};
 
 use crate::{Reads, assay, cluster};
 
@@ -15,7 +15,7 @@ macro_rules! trials {
         #[test]
         fn $name() {
             let liar: Liar = $liar.parse().unwrap();
-            let trial = Trial::of(&assay(), &liar, 2).unwrap();
+            let trial = LiarTrial::of(&assay(), &liar, 2).unwrap();
             assert!(!trial.lies.is_empty(), "no lie was told");
             assert_eq!(trial.status.convicted.is_empty(), !liar.kind.is_provable(), "{:?}", trial.lies);
         }

@@ -1,7 +1,7 @@
 //! A late conviction costs its tainted lineage, and nothing else.
 
 use assay_api::JobStatus;
-use assay_lab::{Cluster, Lie, Spec};
+use assay_lab::{Cluster, LoggedLie, Spec};
 
 use crate::{Reads, assay, cluster};
 
@@ -19,9 +19,9 @@ fn redone(status: &JobStatus) -> Vec<u32> {
 }
 
 /// With seals off and audits held back, the whole job runs on a mapper's lie before anybody checks it.
-fn convict_late(kind: &str) -> (Lie, JobStatus) {
+fn convict_late(kind: &str) -> (LoggedLie, JobStatus) {
     let spec: Spec = format!("--workers 6 --assurance audited:1 --liars {kind}@count=1").parse().unwrap();
-    let cluster = Cluster::start(&assay(), &Spec { hooked: true, ..spec }).unwrap();
+    let cluster = Cluster::start(&assay(), &Spec { has_hooks: true, ..spec }).unwrap();
     let reads = reads();
     cluster.hold_audits(true).unwrap();
     let job = reads.submit(&cluster, JOB);
@@ -37,7 +37,7 @@ fn convict_late(kind: &str) -> (Lie, JobStatus) {
 }
 
 /// The mapper, the reducer of each false piece, the graph task of each of those, and the summary.
-fn lineage(lie: &Lie) -> Vec<u32> {
+fn lineage(lie: &LoggedLie) -> Vec<u32> {
     vec![1, lie.pieces.len() as u32, lie.pieces.len() as u32, 1]
 }
 

@@ -23,7 +23,7 @@ use assay_torture::disk::LoopDisk;
 
 use crate::{Reads, cluster, fetch, files_in};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Five workers, each with about 700 kB to send at 125 kB/s.
 fn in_mid_shuffle(flags: &str) -> (Cluster, Reads, JobId) {
@@ -97,20 +97,20 @@ fn a_restarted_worker_offers_what_it_still_holds() {
 }
 
 #[test]
-fn rotten_files_are_never_used_and_convict_nobody() {
+fn corrupt_files_are_never_used_and_convict_nobody() {
     let (mut cluster, reads, job) = in_mid_shuffle("--audit-rate 0");
     for name in ["worker-0", "worker-1"] {
         cluster.kill(name);
-        let shelf = files_in(&cluster.node(name).unwrap().dir.join("shelf"));
-        assert!(!shelf.is_empty());
-        shelf.iter().for_each(rot);
+        let outputs = files_in(&cluster.node(name).unwrap().dir.join("shelf"));
+        assert!(!outputs.is_empty());
+        outputs.iter().for_each(corrupt);
         cluster.restart(name).unwrap();
     }
     assert!(reads.expect_result(&cluster, job).progress.regenerated > 0);
 }
 
 /// Changes a byte in every 4 KiB, but for the ends, where a file keeps its labels.
-fn rot(path: &PathBuf) {
+fn corrupt(path: &PathBuf) {
     let (bytes, file) = (fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
     for at in (4096..bytes.len().saturating_sub(4096)).step_by(4096) {
         file.write_all_at(&[!bytes[at]], at as u64).unwrap();
@@ -127,7 +127,7 @@ fn a_notary_is_lost_with_its_disk_during_an_upload() {
     let mut submit = cluster.command(["job", "submit", "--json"]);
     let submit =
         submit.args(reads.args("--mappers 500 --reducers 4")).stdout(Stdio::piped()).spawn().unwrap();
-    until("the first part", PATIENCE, || Ok(stored(&cluster, "notary-0").pop_first())).unwrap();
+    until("the first part", TIMEOUT, || Ok(stored(&cluster, "notary-0").pop_first())).unwrap();
     cluster.destroy("notary-0").unwrap();
 
     let job = serde_json::from_slice::<Acknowledged>(&submit.wait_with_output().unwrap().stdout).unwrap().id;
@@ -137,7 +137,7 @@ fn a_notary_is_lost_with_its_disk_during_an_upload() {
 
 #[test]
 fn a_notary_is_lost_with_its_disk_amid_seals_and_disputes() {
-    // Work is dealt by measured bandwidth, so the liars may get no task to lie about. Such a run must be right too.
+    // Work is assigned by measured bandwidth, so the liars may get no task to lie about. Such a run must be right too.
     let has_met_a_lie = |_| {
         let (mut cluster, reads, job) = in_mid_shuffle("--liars once@shuffle=1,once@graph=1");
         let status = cluster.wait_until(job, |status| status.stages[1].committed >= 5).unwrap();
@@ -166,8 +166,7 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
             Ok(disks.iter().flatten().next().filter(|_| disks.iter().flatten().all(has_all)).map(drop))
         };
         for name in &notaries {
-            until("two copies of the input, and three of all else", PATIENCE, || all_copies(cluster))
-                .unwrap();
+            until("two copies of the input, and three of all else", TIMEOUT, || all_copies(cluster)).unwrap();
             cluster.destroy(name).unwrap();
             cluster.restart(name).unwrap();
         }
@@ -196,12 +195,12 @@ fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
     cluster.wait_until(job, |status| status.stages[0].committed == 10).unwrap();
 
     disk.freeze().unwrap();
-    until("the status to show it, and the coordinators to count it out", PATIENCE, || {
+    until("the status to show it, and the coordinators to count it out", TIMEOUT, || {
         let grid = block_on(cluster.client().cluster())?;
         Ok((grid.notaries[0].state != NodeState::Ready && grid.fleet.notaries == 2).then_some(()))
     })
     .unwrap();
-    until("the dashboard's list to say why", PATIENCE, || {
+    until("the dashboard's list to say why", TIMEOUT, || {
         let mut list = std::net::TcpStream::connect(cluster.manifest().api[0].trim_start_matches("http://"))?;
         write!(
             list,

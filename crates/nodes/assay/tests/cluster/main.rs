@@ -46,7 +46,7 @@ use std::{
 use assay_api::{JobStatus, Phase};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_lab::{Assay, Cluster, Run};
+use assay_lab::{Assay, Cluster, RunToEnd};
 use tempfile::TempDir;
 
 fn assay() -> Assay {

@@ -8,11 +8,11 @@ use std::{
 };
 
 use assay_api::Acknowledged;
-use assay_lab::{Cluster, Metrics, Role, Run, waiting::until};
+use assay_lab::{Cluster, Metrics, Role, RunToEnd, waiting::until};
 
 use crate::{Reads, cluster};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Reads a command's stderr until it has said `words`.
 #[track_caller]
@@ -35,7 +35,7 @@ fn a_job_waits_out_the_loss_of_two_notaries_and_says_so() {
     victims.iter().for_each(|name| cluster.kill(name));
     cluster.add_workers(&[None, None]).unwrap();
 
-    until("a seal to fail twice", PATIENCE, || {
+    until("a seal to fail twice", TIMEOUT, || {
         assert_eq!(cluster.status(job)?.failure, None);
         let log = fs::read_to_string(cluster.log(survivor))?;
         let failures = log.lines().filter(|line| line.contains("gave up") && line.contains("task=1/0"));
@@ -54,7 +54,7 @@ fn a_job_waits_out_the_loss_of_two_notaries_and_says_so() {
 pub fn await_warning(cluster: &Cluster, job: &str, words: &str) {
     for verb in ["status", "explain"] {
         let says = || Ok(cluster.command(["job", verb, job]).succeed()?.contains(words).then_some(()));
-        until(&format!("`job {verb}` to say \"{words}\""), PATIENCE, says).unwrap();
+        until(&format!("`job {verb}` to say \"{words}\""), TIMEOUT, says).unwrap();
     }
     let mut wait = cluster.command(["job", "wait", job, "--timeout", "5m"]);
     let mut wait = wait.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
@@ -75,7 +75,7 @@ fn absent_notaries_are_named_before_any_attempt_fails() {
 
     victims.iter().for_each(|name| cluster.restart(name).unwrap());
     let is_over = || Ok(cluster.status(job)?.activity.warnings().is_empty().then_some(()));
-    until("the warning to end", PATIENCE, is_over).unwrap();
+    until("the warning to end", TIMEOUT, is_over).unwrap();
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn an_upload_outlasts_the_loss_of_every_notary() {
     let (most, rest) = text.split_at(text.len() - 1000);
     pipe.write_all(most).unwrap();
     let url = cluster.roster().notaries[0].url.clone();
-    until("a saved part", PATIENCE, || {
+    until("a saved part", TIMEOUT, || {
         Ok((Metrics::scrape(&url)?.get("assay_notary_input_bytes_total")? > 0.0).then_some(()))
     })
     .unwrap();

@@ -12,7 +12,7 @@ use assay_lab::{Metrics, Role, waiting::until};
 use super::*;
 use crate::pipelines::{BUILD, EXAMPLE};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A counter of bytes, summed over the notaries.
 fn notary_bytes(cluster: &Cluster, name: &str) -> u64 {
@@ -57,7 +57,7 @@ impl Drop for OpenUpload {
 
 /// Waits until the workers hold all that the notaries have saved, which is most of the reads.
 fn await_prefetch(cluster: &Cluster, bases: u64) -> u64 {
-    until("the workers to hold the input", PATIENCE, || {
+    until("the workers to hold the input", TIMEOUT, || {
         let (held, saved) = (fetched_bytes(cluster).iter().sum::<u64>(), notary_bytes(cluster, "input"));
         Ok((held >= saved && saved > bases / 4 * 3 / 4).then_some(held))
     })
@@ -76,13 +76,13 @@ fn the_input_leaves_the_notaries_during_the_upload_and_a_new_leader_finds_it() {
     reads.expect_result(&cluster, upload.finish());
     let sent = notary_bytes(&cluster, "to_workers") - before;
     assert!(sent < held / 2, "the notaries sent {sent} bytes, although the workers held {held}");
-    until("the workers to delete it", PATIENCE, || Ok((fetched_bytes(&cluster) == [0; 6]).then_some(())))
+    until("the workers to delete it", TIMEOUT, || Ok((fetched_bytes(&cluster) == [0; 6]).then_some(())))
         .unwrap();
 }
 
 /// There are more parts than workers, and only two mappers. So most of what the liars hold is read by others.
 #[test]
-fn holders_that_withhold_corrupt_stall_or_trickle_parts_cost_only_time() {
+fn holders_that_withhold_corrupt_stall_or_slowly_send_parts_cost_only_time() {
     let cluster = cluster("--workers 16 --liars withhold=1,corrupt=1,stall=1,slow=1");
     let reads = Reads::new("24M", 2);
     let upload = OpenUpload::begin(&cluster, &["--mappers", "2", "--reducers", "2"], &reads.file);
@@ -105,7 +105,7 @@ fn a_side_input_leaves_the_notaries_once_and_is_passed_from_worker_to_worker() {
 
     let upload = OpenUpload::begin(&cluster, &flags, &text);
     let have_it = || fetched_bytes(&cluster).iter().all(|&bytes| bytes >= SIDE_BYTES);
-    until("every worker to hold it", PATIENCE, || Ok(have_it().then_some(()))).unwrap();
+    until("every worker to hold it", TIMEOUT, || Ok(have_it().then_some(()))).unwrap();
     let status = cluster.wait(upload.finish()).unwrap();
     let reference = assay().reference(flags.into_iter().chain(text.to_str())).unwrap();
     assert_eq!((status.failure.as_deref(), status.root), (None, Some(reference)));

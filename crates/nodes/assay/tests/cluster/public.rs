@@ -8,7 +8,7 @@ use std::{
 
 use assay_api::{OnlineWorker, PendingRequest, PublicSummary};
 use assay_lab::{
-    Cluster, Metrics, Process, Role, Run,
+    Cluster, Metrics, Process, Role, RunToEnd,
     waiting::{block_on, until},
 };
 use serde::de::DeserializeOwned;
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::{Reads, assay, cluster};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn run(cluster: &Cluster, line: &str) -> String {
     cluster.command(line.split(' ')).succeed().unwrap().trim_end().to_owned()
@@ -40,7 +40,7 @@ fn stranger(host: u8) -> reqwest::Client {
 
 fn await_summary(api: &str, is_wanted: impl Fn(&PublicSummary) -> bool) -> PublicSummary {
     let fetch = async || stranger(1).get(format!("{api}/v1/public")).send().await?.json().await;
-    until("the public summary", PATIENCE, || Ok(block_on(fetch()).ok().filter(&is_wanted))).unwrap()
+    until("the public summary", TIMEOUT, || Ok(block_on(fetch()).ok().filter(&is_wanted))).unwrap()
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_flood_from_one_address_gains_one_account_at_most_and_keeps_nobody_out() {
     };
     let flooder = stranger(2);
     let (mut numbers, mut replies) = (100.., BTreeSet::new());
-    until("the flood to be rate limited", PATIENCE, || {
+    until("the flood to be rate limited", TIMEOUT, || {
         let flood = numbers.by_ref().take(150).map(|number| apply(&flooder, "Sybil", number));
         let job_list = flooder.get(format!("{api}/v1/jobs")).bearer_auth(&cluster.manifest().token);
         block_on(async {
@@ -152,14 +152,11 @@ fn a_flood_from_one_address_gains_one_account_at_most_and_keeps_nobody_out() {
 fn a_suspended_account_leaves_the_list_of_workers_but_not_the_leaderboard_and_can_come_back() {
     let (mut cluster, reads) = (cluster("--workers 3"), Reads::new("1M", 1));
     let api = cluster.manifest().api[0].clone();
-    let await_online =
-        |cluster: &Cluster, count: usize| {
-            let workers = || run_json::<Vec<OnlineWorker>>(cluster, "cluster workers");
-            until("the list of workers", PATIENCE, || {
-                Ok(Some(workers()).filter(|workers| workers.len() == count))
-            })
+    let await_online = |cluster: &Cluster, count: usize| {
+        let workers = || run_json::<Vec<OnlineWorker>>(cluster, "cluster workers");
+        until("the list of workers", TIMEOUT, || Ok(Some(workers()).filter(|workers| workers.len() == count)))
             .unwrap()
-        };
+    };
     let first = await_online(&cluster, 3).remove(0);
     let platform = format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH);
     assert_eq!((first.id, &*first.account), (cluster.node("worker-0").unwrap().id, "worker-0"));
@@ -173,7 +170,7 @@ fn a_suspended_account_leaves_the_list_of_workers_but_not_the_leaderboard_and_ca
     assert!(await_online(&cluster, 2).iter().all(|worker| worker.account != best));
     assert_eq!(await_summary(&api, |summary| summary.progress.workers_online == 2).leaderboard, before);
     let log = || std::fs::read_to_string(cluster.log(&best));
-    until("the worker to say why", PATIENCE, || Ok(log()?.contains("operator has suspended").then_some(())))
+    until("the worker to say why", TIMEOUT, || Ok(log()?.contains("operator has suspended").then_some(())))
         .unwrap();
 
     run(&cluster, &format!("account edit {best} --anonymous --team Otters"));

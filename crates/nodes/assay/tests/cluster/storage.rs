@@ -10,7 +10,7 @@ use assay_lab::{
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 fn command(cluster: &Cluster, words: &str) -> Command {
     cluster.command(words.split_whitespace())
@@ -33,7 +33,7 @@ fn store(cluster: &Cluster, notary: &str) -> PathBuf {
 /// Waits until these notaries have no trace of the job.
 fn await_freed(cluster: &Cluster, notaries: &[&str], job: JobId) {
     let is_freed = |notary: &&str| !store(cluster, notary).join(job.to_string()).exists();
-    until("the job's files to go", PATIENCE, || Ok(notaries.iter().all(is_freed).then_some(()))).unwrap();
+    until("the job's files to go", TIMEOUT, || Ok(notaries.iter().all(is_freed).then_some(()))).unwrap();
 }
 
 fn await_healthy_store(cluster: &Cluster) {
@@ -41,7 +41,7 @@ fn await_healthy_store(cluster: &Cluster) {
         let store = block_on(cluster.client().cluster())?.store;
         Ok(store.filter(|store| store.all_copies && store.lost_jobs == 0).map(drop))
     };
-    until("every copy, and no loss", PATIENCE, is_healthy).unwrap();
+    until("every copy, and no loss", TIMEOUT, is_healthy).unwrap();
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn deleting_frees_every_copy_even_on_an_old_disk_and_is_no_loss_and_spares_a_twi
     await_freed(&cluster, &["notary-0", "notary-1", "notary-2"], job);
     let on_workers =
         || cluster.nodes(Role::Worker).flat_map(|worker| files_in(&worker.dir.join("shelf"))).count();
-    until("the workers' copies to go", PATIENCE, || Ok((on_workers() == 0).then_some(()))).unwrap();
+    until("the workers' copies to go", TIMEOUT, || Ok((on_workers() == 0).then_some(()))).unwrap();
 
     // A download that began before the deletion.
     let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
@@ -127,7 +127,7 @@ fn deleting_a_lost_result_ends_the_alarm() {
     let job = reads.expect_result(&cluster, reads.submit(&cluster, "")).id;
     cluster.destroy("notary-0").unwrap();
     cluster.restart("notary-0").unwrap();
-    until("the alarm", PATIENCE, || Ok(cluster.status(job)?.activity.data_lost.then_some(()))).unwrap();
+    until("the alarm", TIMEOUT, || Ok(cluster.status(job)?.activity.data_lost.then_some(()))).unwrap();
     command(&cluster, &format!("job delete {job}")).succeed().unwrap();
     assert!(!cluster.status(job).unwrap().activity.data_lost);
     await_healthy_store(&cluster);
@@ -205,7 +205,7 @@ fn a_quota_refuses_a_file_before_its_upload_and_a_pipe_as_soon_as_it_is_over() {
     // A client that is killed leaves an upload, which holds its place until it is given up.
     let mut killed = as_ada(&cluster, "job submit -").stdin(std::process::Stdio::piped()).spawn().unwrap();
     std::io::Write::write_all(killed.stdin.as_mut().unwrap(), &fs::read(&small.file).unwrap()).unwrap();
-    let upload = until("the upload", PATIENCE, || Ok(usage(&cluster).uploads.pop())).unwrap();
+    let upload = until("the upload", TIMEOUT, || Ok(usage(&cluster).uploads.pop())).unwrap();
     killed.kill().and_then(|()| killed.wait()).unwrap();
     assert_refused(as_ada(&cluster, "job submit").arg(&small.file), "allows 1 running job");
     as_ada(&cluster, &format!("job delete {upload}")).succeed().unwrap();

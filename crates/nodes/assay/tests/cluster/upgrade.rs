@@ -11,7 +11,7 @@ use assay_protocol::{FORMATS, RELEASE, stamp};
 use super::*;
 use crate::{outages::await_warning, pipelines::Words};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 const NEXT_RELEASE: &str = "99.0.0";
 /// Few enough reducers that each piece has several frames, whose length is what the next kernel changes.
 const WIDTHS: &str = "--mappers 12 --reducers 6 --graph-tasks 6";
@@ -120,11 +120,11 @@ fn a_worker_that_is_too_old_waits_and_says_so_and_joins_when_it_may() {
     fs::write(&strict, script).unwrap();
     fs::set_permissions(&strict, fs::Permissions::from_mode(0o755)).unwrap();
     // Another test's new process may have the script open for a moment.
-    until("the script to start", PATIENCE, || Ok(cluster.install("coordinator-0", &Assay::at(&strict)).ok()))
+    until("the script to start", TIMEOUT, || Ok(cluster.install("coordinator-0", &Assay::at(&strict)).ok()))
         .unwrap();
 
     let says_so = || worker_status(&cluster, "worker-0").contains("the oldest supported is 7.0.0");
-    until("the worker to say that it is too old", PATIENCE, || Ok(says_so().then_some(()))).unwrap();
+    until("the worker to say that it is too old", TIMEOUT, || Ok(says_so().then_some(()))).unwrap();
     cluster.install("coordinator-0", &assay()).unwrap();
     cluster.await_workers(1).unwrap();
 }
@@ -181,7 +181,7 @@ impl Upgrade {
     }
 
     fn elect(&mut self, is_wanted: impl Fn(&str) -> bool) {
-        until("the wanted leader", PATIENCE, || {
+        until("the wanted leader", TIMEOUT, || {
             self.cluster.await_trusted()?;
             let leader = self.cluster.leader()?;
             if !is_wanted(&leader) {
@@ -195,7 +195,7 @@ impl Upgrade {
     /// An idle leader first drops its log for a snapshot, so that is what the empty disk is sent.
     fn replace_disk_of(&mut self, name: &str) {
         let snapshot = self.cluster.node(&self.cluster.leader().unwrap()).unwrap().dir.join("snapshot");
-        until("the leader's snapshot", PATIENCE, || Ok(snapshot.exists().then_some(()))).unwrap();
+        until("the leader's snapshot", TIMEOUT, || Ok(snapshot.exists().then_some(()))).unwrap();
         thread::sleep(Duration::from_secs(2));
         self.cluster.destroy(name).unwrap();
         self.cluster.restart(name).unwrap();
@@ -207,7 +207,7 @@ impl Upgrade {
         let done = format!("Format {} is active.\n", FORMATS.newest + 1);
         let is_done =
             || Ok(self.cluster.command(["cluster", "status"]).succeed()?.contains(&done).then_some(()));
-        until("the store to be migrated", PATIENCE, is_done).unwrap();
+        until("the store to be migrated", TIMEOUT, is_done).unwrap();
     }
 
     fn packs_of_the_old_format(&self) -> usize {
@@ -242,7 +242,7 @@ impl Upgrade {
 #[track_caller]
 fn expect_refusal(cluster: &mut Cluster, name: &str, why: &str) {
     cluster.restart(name).unwrap();
-    until(&format!("{name} to stop"), PATIENCE, || Ok((!cluster.is_running(name)).then_some(()))).unwrap();
+    until(&format!("{name} to stop"), TIMEOUT, || Ok((!cluster.is_running(name)).then_some(()))).unwrap();
     let log = fs::read_to_string(cluster.log(name)).unwrap();
     let last_words = log.rsplit_once("error: ").map_or("", |(_, words)| words);
     assert!(last_words.contains(why), "{name} stopped with: {last_words}");

@@ -156,7 +156,7 @@ fn checks_tallies_and_full_audits_follow_one_another_in_any_order() {
         fs::write(words.path("sealed.toml"), format!("{input}{}{last}", stages.collect::<String>())).unwrap();
         assert_eq!(words.flaw(), None);
 
-        // One liar cannot fill a full audit, so each must be caught by its stage's own cover.
+        // One liar cannot fill a full audit, so each must be caught by its stage's own proof method.
         let liars = (0..5).map(|at| format!("always@s{at}=1")).collect::<Vec<_>>().join(",");
         let cluster = cluster(&format!("--workers 14 --liars {liars} --audit-rate 0"));
         assert!((0..50).any(|_| !words.expect_result(&cluster).convicted.is_empty()));

@@ -8,12 +8,12 @@ use std::{
 };
 
 use assay_api::Phase;
-use assay_lab::{Cluster, Process, Run, waiting::until};
+use assay_lab::{Cluster, Process, RunToEnd, waiting::until};
 use serde_json::Value;
 
 use crate::{Reads, assay, cluster, files_in, lab::signal};
 
-pub const PATIENCE: Duration = Duration::from_secs(300);
+pub const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A worker that the test starts by hand, as its owner would.
 pub struct Pc {
@@ -42,7 +42,7 @@ impl Pc {
 
     pub fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         let status = || serde_json::from_str(&self.tell("status --json").ok()?).ok();
-        until("the worker's status", PATIENCE, || Ok(status().filter(&is_wanted))).unwrap()
+        until("the worker's status", TIMEOUT, || Ok(status().filter(&is_wanted))).unwrap()
     }
 
     pub fn await_state(&self, state: &str) -> Value {
@@ -57,15 +57,15 @@ impl Pc {
 #[test]
 fn a_task_that_outgrows_every_pc_restarts_them_and_is_done_elsewhere() {
     let (mut cluster, reads) = (cluster("--workers 0"), Reads::new("1M", 1));
-    let glutton = "lab worker --lab . --key-file key --glutton shuffle --memory 64MB";
-    let mut pcs = ["ann", "bob"].map(|name| Pc::join(&cluster, name, glutton));
+    let exhausts_memory = "lab worker --lab . --key-file key --exhaust-memory shuffle --memory 64MB";
+    let mut pcs = ["ann", "bob"].map(|name| Pc::join(&cluster, name, exhausts_memory));
     cluster.await_workers(2).unwrap();
     let status = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4 --reducers 4"));
 
     assert_eq!(status.convicted, []);
     assert!(pcs.iter().any(|pc| pc.log().contains("reached its 564.0 MB of memory")));
     for pc in &mut pcs {
-        assert!(!pc.log().contains("had its fill"));
+        assert!(!pc.log().contains("without being stopped"));
         pc.await_status(|status| status["offline"].is_null());
         assert!(pc.process.poll().is_none());
     }
@@ -90,7 +90,7 @@ fn only_finalized_work_earns_credit() {
 
     let reads = Reads::new("50K", 3);
     let status = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 2 --reducers 2"));
-    let earned = until("credit", PATIENCE, || Ok(Some(credit()).filter(|&tasks| tasks > 0))).unwrap();
+    let earned = until("credit", TIMEOUT, || Ok(Some(credit()).filter(|&tasks| tasks > 0))).unwrap();
     assert!(earned <= status.progress.tasks, "{earned} of {:?}", status.progress);
 }
 
@@ -109,7 +109,7 @@ fn a_pause_outlasts_a_restart_and_leaving_deletes_the_job_data() {
 
     pc.tell("resume").unwrap();
     let job_data = || [files_in(&pc.dir.join("shelf")), files_in(&pc.dir.join("scratch"))].concat();
-    until("an output on disk", PATIENCE, || Ok(job_data().pop())).unwrap();
+    until("an output on disk", TIMEOUT, || Ok(job_data().pop())).unwrap();
     pc.tell("leave").unwrap();
     assert_eq!(job_data().pop(), None);
     assert!(pc.process.wait().success(), "{}", pc.log());
@@ -123,14 +123,14 @@ fn number(value: &Value) -> u64 {
 fn await_cores(cluster: &Cluster, cores: u64) {
     let status = || cluster.command(["cluster", "status", "--json"]).succeed().ok();
     let counted = || serde_json::from_str::<Value>(&status()?).ok()?["fleet"]["cores"].as_u64();
-    until("the fleet's cores", PATIENCE, || Ok(counted().filter(|&counted| counted == cores))).unwrap();
+    until("the fleet's cores", TIMEOUT, || Ok(counted().filter(|&counted| counted == cores))).unwrap();
 }
 
 #[test]
 fn limits_and_credit_are_remembered_and_a_damaged_file_raises_no_limit() {
     let cluster = cluster("--workers 0");
     let mut pc = Pc::join(&cluster, "ann", "worker run --upload 5 --disk 1.25GB");
-    until("word of the project", PATIENCE, || Ok(fs::metadata(pc.dir.join("credit.json")).ok())).unwrap();
+    until("word of the project", TIMEOUT, || Ok(fs::metadata(pc.dir.join("credit.json")).ok())).unwrap();
     pc.process.kill();
     let stopped = pc.tell("status").unwrap();
     assert!(
@@ -145,7 +145,7 @@ fn limits_and_credit_are_remembered_and_a_damaged_file_raises_no_limit() {
     assert_eq!([&settings["upload"], &settings["disk"], &settings["download"]], ["5", "1250MB", "7"]);
 
     fs::write(pc.dir.join("settings.toml"), "uplaod = 1").unwrap();
-    until("a warning", PATIENCE, || Ok(pc.log().find("cannot understand"))).unwrap();
+    until("a warning", TIMEOUT, || Ok(pc.log().find("cannot understand"))).unwrap();
     assert_eq!(pc.await_state("running")["settings"], settings);
     pc.tell("stop").unwrap();
     assert_eq!(Pc::start(pc.dir, "worker run").process.wait().code(), Some(1));
@@ -177,7 +177,8 @@ fn limits_change_during_a_job_without_a_reconnection_or_lost_work() {
 #[test]
 fn a_restart_at_the_memory_limit_does_not_bring_back_the_flags_that_were_lowered_since() {
     let (cluster, reads) = (cluster("--workers 0"), Reads::new("200K", 9));
-    let pc = Pc::join(&cluster, "ann", "lab worker --lab . --key-file key --glutton count --memory 4GB");
+    let pc =
+        Pc::join(&cluster, "ann", "lab worker --lab . --key-file key --exhaust-memory count --memory 4GB");
     pc.await_state("running");
     pc.tell("set --memory 64MB").unwrap();
     pc.await_status(|status| status["settings"]["memory"] == "64MB");
@@ -273,7 +274,7 @@ fn one_ctrl_c_begins_the_hand_over_and_a_second_ends_it() {
     signal("INT", pc.process.pid());
     pc.await_status(|status| status["state"] == "leaving");
     signal("INT", pc.process.pid());
-    assert!(until("it to stop", PATIENCE, || Ok(pc.process.poll())).unwrap().success());
+    assert!(until("it to stop", TIMEOUT, || Ok(pc.process.poll())).unwrap().success());
     assert!(!pc.log().contains("nothing depends on this worker"), "{}", pc.log());
 }
 

@@ -7,11 +7,11 @@ use std::{
     process::Command,
 };
 
-use assay_lab::{Assay, Run, waiting::until};
+use assay_lab::{Assay, RunToEnd, waiting::until};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{Reads, assay, cluster, volunteer::PATIENCE, worker_page::drive};
+use crate::{Reads, assay, cluster, volunteer::TIMEOUT, worker_page::drive};
 
 /// Its name needs every kind of quoting.
 const FOLDER: &str = r#"Ann's "PC" 100% $HOME"#;
@@ -53,7 +53,7 @@ impl User {
 
     fn await_state(&self, state: &str) -> Value {
         let status = || serde_json::from_str::<Value>(&self.tells_worker("status --json")).ok();
-        until(state, PATIENCE, || Ok(status().filter(|status| status["state"] == state))).unwrap()
+        until(state, TIMEOUT, || Ok(status().filter(|status| status["state"] == state))).unwrap()
     }
 }
 
@@ -158,7 +158,7 @@ fn a_double_click_opens_the_page_and_puts_its_token_on_no_command_line() {
 
     let calls = || fs::read_to_string(user.path("xdg-open.calls")).ok();
     let opened =
-        until("the browser", PATIENCE, || Ok(calls().and_then(|it| it.lines().next().map(PathBuf::from))))
+        until("the browser", TIMEOUT, || Ok(calls().and_then(|it| it.lines().next().map(PathBuf::from))))
             .unwrap();
     assert!(fs::read_to_string(&opened).unwrap().contains(&link) && link.contains("#token="));
     assert_eq!(fs::metadata(opened).unwrap().permissions().mode() & 0o077, 0);

@@ -8,13 +8,13 @@ use std::{
     thread,
 };
 
-use assay_lab::{Run, waiting::until};
+use assay_lab::{RunToEnd, waiting::until};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     Reads, cluster,
-    volunteer::{PATIENCE, Pc},
+    volunteer::{Pc, TIMEOUT},
 };
 
 /// For scripts: `says(text)` waits for the page to show it, and `type(input, value)` edits a field as a person would.
@@ -202,7 +202,7 @@ fn idle_connections_to_the_page_cannot_use_up_the_workers_descriptors() {
     let descriptors = || fs::read_dir(format!("/proc/{}/fd", pc.process.pid())).unwrap().count();
     let before = descriptors();
     let _idle: Vec<_> = (0..150).map(|_| TcpStream::connect(&address).unwrap()).collect();
-    until("the page to accept some", PATIENCE, || Ok((descriptors() >= before + 60).then_some(()))).unwrap();
+    until("the page to accept some", TIMEOUT, || Ok((descriptors() >= before + 60).then_some(()))).unwrap();
     pc.await_state("needs-invitation");
     assert!(descriptors() < before + 70);
 }

@@ -3,7 +3,7 @@
 
 status_says() { assay cluster status "${@:2}" | grep "$1"; }
 
-found_grid
+init_grid
 assay worker run --dir worker --cores 2 --invitation "$(invitation pc)" >h1/worker.log 2>&1 &
 eventually workers_online 1
 reads first.fa 100000

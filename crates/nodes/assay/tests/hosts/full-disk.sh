@@ -12,7 +12,7 @@ free() { on "h$1" rm $DISK/ballast; }
 jobs_listed() { assay job list --json | grep -o '"phase"' | wc -l; }
 
 DISK=/var/lib/assay/notary
-found_grid
+init_grid
 for n in 1 2 3; do small_disk $n; done
 eventually all_ready
 public pc 101

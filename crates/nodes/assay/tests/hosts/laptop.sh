@@ -15,7 +15,7 @@ battery() {
         echo 20000000 >energy_now && echo 40000000 | tee energy_full >energy_full_design"
 }
 
-found_grid
+init_grid
 public pc 101
 ip link set to-101 gso_max_segs 1
 on pc ip link set wan gso_max_segs 1

@@ -41,7 +41,7 @@ count_job() {
     say "$direct bytes went directly, and $relayed through the relay"
 }
 
-found_grid
+init_grid
 reads reads.fa 1000000
 
 say "ordinary NATs: holes are punched, and pieces go straight from home to home"

@@ -25,7 +25,7 @@ pc() {
         assay worker run --cores 1 --upload 4 --invitation "$(invitation "pc$1")" "${@:2}" >"pc$1/worker.out" 2>&1 &
 }
 
-found_grid
+init_grid
 pc 101
 pc 102
 pc 103 --relay-only

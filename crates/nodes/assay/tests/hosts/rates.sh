@@ -38,7 +38,7 @@ keeps_to() {
     ((crossed - counted <= $4 * 125 * (SECONDS - began) * 3 / 100)) || fail "too much of pc$1's $2 goes uncounted"
 }
 
-found_grid
+init_grid
 began=$SECONDS
 pc 101 --upload 1 --download unlimited
 pc 102 --upload unlimited --download 1

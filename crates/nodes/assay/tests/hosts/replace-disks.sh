@@ -7,7 +7,7 @@ status_says() { assay cluster status "${@:2}" | grep "$1"; }
 job_says() { assay job status "$job" "${@:2}" | grep "$1"; }
 files_on() { (cd "h$1/$STORE/$job/result" && ls); }
 
-found_grid
+init_grid
 assay worker run --dir worker --cores 2 --upload unlimited --download unlimited --invitation "$(invitation pc)" >h1/worker.log 2>&1 &
 eventually workers_online 1
 reads reads.fa 1500000

@@ -11,8 +11,8 @@ still_works() {
 says() { { assay "${@:2}" 2>&1 || true; } | grep "$1"; }
 coordinators_ready() { [ "$(says '^coordinator-' cluster status | grep -cE ' (leader|ready)( \(old settings\))?$')" = 3 ]; }
 
-say "found a grid"
-found_grid
+say "initialise a grid"
+init_grid
 for n in 1 2 3; do
     assay worker run --dir "worker$n" --cores 1 --invitation "$(invitation "volunteer$n")" >"h1/worker$n.log" 2>&1 &
 done

@@ -59,7 +59,7 @@ public() {
 }
 
 # Hosts h1, h2 and h3, set up as docs/operating.md says.
-found_grid() {
+init_grid() {
     assay init 198.51.100.{1,2,3} >/dev/null
     for n in 1 2 3; do
         public "h$n" $n

@@ -11,10 +11,10 @@ use serde_json::{Map, Value, json};
 
 use super::{
     dataset::Dataset,
-    leg::{Leg, Outcome},
+    leg::{Leg, LegOutcome},
     volume::{Common, PILOT, Setup},
 };
-use crate::{Assay, Cluster, Liar, Link, reads::Bases};
+use crate::{Assay, Cluster, Liar, LinkRates, reads::BaseCount};
 
 /// 21 kB/s and 140 B/s were each just above a rate at which readers once gave up on a holder.
 const ATTACKS: &str = "reconnect,pad@shuffle:21000+reconnect,respell@count:21000+reconnect,confess+reconnect,\
@@ -31,10 +31,10 @@ const SHORT_JOBS_MAX: usize = 12;
 const SHORT: Setup = Setup {
     name: "short",
     workers: 100,
-    link: Link { down_mbit: 100.0, up_mbit: 20.0 },
+    link: LinkRates { down_mbit: 100.0, up_mbit: 20.0 },
     link_spread: 0.0,
     notary_mbit: None,
-    bases: Bases(8_000_000),
+    bases: BaseCount(8_000_000),
     ..PILOT
 };
 
@@ -42,8 +42,8 @@ const SHORT: Setup = Setup {
 const LONG: Setup = Setup {
     name: "long",
     workers: 50,
-    link: Link { down_mbit: 5.0, up_mbit: 0.5 },
-    bases: Bases(3_000_000_000),
+    link: LinkRates { down_mbit: 5.0, up_mbit: 0.5 },
+    bases: BaseCount(3_000_000_000),
     ..PILOT
 };
 
@@ -51,7 +51,7 @@ const LONG: Setup = Setup {
 pub struct Options {
     /// Which sizes of job
     #[arg(long, value_delimiter = ',', default_value = "short,long")]
-    jobs: Vec<Size>,
+    jobs: Vec<JobSize>,
     /// Each is what 2% of the workers do in one run. `assay lab worker --help` lists the kinds
     #[arg(long, value_name = "LIAR,...", value_delimiter = ',', default_value = ATTACKS)]
     attacks: Vec<Liar>,
@@ -69,7 +69,7 @@ pub struct Options {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-enum Size {
+enum JobSize {
     /// About a second: 8 Mbases, on 100 workers at 100/20 Mbit/s
     Short,
     /// About ten minutes: 3 Gbases, on 50 workers with uneven lines around 5/0.5 Mbit/s
@@ -80,7 +80,7 @@ enum Size {
 struct Trials<'a> {
     assay: &'a Assay,
     options: &'a Options,
-    size: Size,
+    size: JobSize,
     setup: Setup,
     dataset: Dataset,
     seed: u64,
@@ -89,7 +89,7 @@ struct Trials<'a> {
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let mut jobs = Map::new();
     for &size in &options.jobs {
-        let setup = if size == Size::Short { SHORT } else { LONG }.resized(&options.common);
+        let setup = if size == JobSize::Short { SHORT } else { LONG }.resized(&options.common);
         let dataset = Dataset::get(assay, setup.bases, seed, options.common.cache.as_deref())?;
         jobs.insert(setup.name.into(), Trials { assay, options, size, setup, dataset, seed }.run()?);
     }
@@ -159,12 +159,12 @@ impl Trials<'_> {
     }
 
     /// Runs jobs on one fresh fleet, until the liars have shown what they can do.
-    fn jobs(&self, liar: Option<&Liar>, limit: Option<Duration>) -> Result<Vec<Outcome>> {
+    fn jobs(&self, liar: Option<&Liar>, limit: Option<Duration>) -> Result<Vec<LegOutcome>> {
         let liars = (self.setup.workers * LIARS_PERCENT / 100).max(1);
         let flags = liar.map(|liar| format!("--liars {liar}={liars}")).unwrap_or_default();
         let leg = Leg {
             name: &format!("{}-{}", self.setup.name, liar.map_or("calm".into(), Liar::to_string)),
-            is_quiet: self.size == Size::Short,
+            is_quiet: self.size == JobSize::Short,
             assay: self.assay,
             spec: self.setup.spec(self.seed, &flags)?,
             dataset: &self.dataset,
@@ -173,13 +173,16 @@ impl Trials<'_> {
             limit,
             logs: self.options.common.logs.as_deref(),
         };
-        let (mut cluster, mut jobs) = (Cluster::start(self.assay, &leg.spec)?, Vec::<Outcome>::new());
+        let (mut cluster, mut jobs) = (Cluster::start(self.assay, &leg.spec)?, Vec::<LegOutcome>::new());
         loop {
             jobs.push(leg.run_on(&mut cluster)?);
             let telling = jobs.iter().filter(|job| liar.is_none() || job.lies > 0).count();
             let convicted: usize = jobs.iter().map(|job| job.timed.status.convicted.len()).sum();
             let is_settled = convicted >= liars || jobs.iter().any(|job| job.is_correct != Some(true));
-            if self.size == Size::Long || is_settled || telling == SHORT_JOBS || jobs.len() == SHORT_JOBS_MAX
+            if self.size == JobSize::Long
+                || is_settled
+                || telling == SHORT_JOBS
+                || jobs.len() == SHORT_JOBS_MAX
             {
                 return Ok(jobs);
             }

@@ -11,8 +11,8 @@ use assay_commitment::Hash;
 use assay_tidewater::lab::{Encoding, Shape};
 
 use crate::{
-    Assay, Scratch,
-    reads::{Bases, Recipe, Share},
+    Assay, ScratchDir,
+    reads::{BaseCount, Recipe, WorkShare},
 };
 
 /// As many as the lanes of a sequencer's run.
@@ -21,19 +21,19 @@ const FILES: usize = 8;
 /// Reads in several gzip files of FASTQ, and the root that they must give.
 pub struct Dataset {
     pub files: Vec<PathBuf>,
-    /// Whose `reference` is the judge.
+    /// The build whose `assay reference` gives the expected root.
     assay: Assay,
     dir: PathBuf,
-    _scratch: Option<Scratch>,
+    _scratch: Option<ScratchDir>,
 }
 
 impl Dataset {
     /// Makes the reads and their root, unless `cache` has them. Runs that share a cache may start at once.
-    pub fn get(assay: &Assay, bases: Bases, seed: u64, cache: Option<&Path>) -> Result<Self> {
+    pub fn get(assay: &Assay, bases: BaseCount, seed: u64, cache: Option<&Path>) -> Result<Self> {
         let recipe = Recipe { bases, seed, shape: Shape::Natural };
         let (dir, scratch) = match cache {
             Some(cache) => (cache.join(format!("natural-{bases}-{seed}-{}", fingerprint(recipe)?)), None),
-            None => Scratch::new(assay).map(|scratch| (scratch.path().to_owned(), Some(scratch)))?,
+            None => ScratchDir::new(assay).map(|scratch| (scratch.path().to_owned(), Some(scratch)))?,
         };
         fs::create_dir_all(&dir)?;
         let files: Vec<_> = (0..FILES).map(|number| dir.join(format!("reads-{number}.fq.gz"))).collect();
@@ -42,7 +42,7 @@ impl Dataset {
         // A root is written last, so it also says that the files are whole.
         if dataset.known_roots().is_empty() {
             eprintln!("making {bases} bases of natural reads, and their root");
-            recipe.write(Share::WHOLE, &dataset.files, false)?;
+            recipe.write(WorkShare::WHOLE, &dataset.files, false)?;
             dataset.run_reference()?;
         }
         Ok(dataset)

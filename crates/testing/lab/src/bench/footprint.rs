@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{
     Assay, Cluster, Role,
-    binary::Run,
-    cluster::{census::Census, process::memory_bytes},
+    binary::RunToEnd,
+    cluster::{pid_registry::PidRegistry, process::memory_bytes},
     waiting::pause,
 };
 
@@ -54,8 +54,8 @@ pub fn memory(assay: &Assay, seed: u64, options: &Memory) -> Result<Value> {
     }
     let (mut cluster, mut peak) = (start(assay, seed)?, 0);
     let timed = Timed::run(&mut cluster, &workload.reads, &Widths::default(), |cluster, _| {
-        // The census has the client too.
-        let everybody = Census::of(cluster.dir()).living();
+        // The registry has the client too.
+        let everybody = PidRegistry::of(cluster.dir()).running();
         peak = everybody.into_iter().filter_map(|pid| memory_bytes(pid, "VmHWM")).fold(peak, u64::max);
         Ok(())
     })?;

@@ -16,7 +16,7 @@ use crate::{
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
 /// Workers are asked for their status this long before it is read.
-const NOTICE: Duration = Duration::from_secs(1);
+const STATUS_LEAD_TIME: Duration = Duration::from_secs(1);
 /// A longer job's table shows only every second sample, or every third.
 const ROWS_MAX: usize = 40;
 
@@ -28,14 +28,14 @@ pub struct Gauges {
     sent_bytes: BTreeMap<String, u64>,
     notary_bytes: [f64; 2],
     ticks: Ticks,
-    pub samples: Vec<Sample>,
+    pub samples: Vec<GaugeSample>,
 }
 
 /// Counts are those at `seconds`. Shares are from 0 to 1, over the time since the sample before.
 #[derive(Serialize)]
-pub struct Sample {
+pub struct GaugeSample {
     pub seconds: f64,
-    /// For each stage: attempts under way, outputs that stand, and outputs that are proven.
+    /// For each stage: attempts under way, outputs that are current, and outputs that are proven.
     pub stages: Vec<[u32; 3]>,
     pub regenerated: u64,
     pub notary_runs: u64,
@@ -76,13 +76,13 @@ impl Gauges {
             self.has_asked_workers = false;
             let sample = self.sample(cluster, status, since.as_secs_f64());
             self.samples.push(sample);
-        } else if !self.has_asked_workers && since + NOTICE >= SAMPLE_EVERY {
+        } else if !self.has_asked_workers && since + STATUS_LEAD_TIME >= SAMPLE_EVERY {
             self.has_asked_workers = true;
             cluster.nodes(Role::Worker).for_each(Node::ask_for_status);
         }
     }
 
-    fn sample(&mut self, cluster: &Cluster, status: Option<&JobStatus>, interval: f64) -> Sample {
+    fn sample(&mut self, cluster: &Cluster, status: Option<&JobStatus>, interval: f64) -> GaugeSample {
         let (mut sent, mut fullest_worker_disk_bytes) = (0, 0);
         for node in cluster.nodes(Role::Worker) {
             let Some(worker) = node.last_status::<WorkerStatus>() else { continue };
@@ -99,7 +99,7 @@ impl Gauges {
         let ticks_before = std::mem::replace(&mut self.ticks, Ticks::now());
         let stages = status.iter().flat_map(|status| &status.activity.stages);
         let progress = status.map(|status| status.progress).unwrap_or_default();
-        Sample {
+        GaugeSample {
             seconds: self.began.elapsed().as_secs_f64(),
             stages: stages.map(|stage| [stage.running, stage.current, stage.proven]).collect(),
             regenerated: progress.regenerated,
@@ -114,7 +114,7 @@ impl Gauges {
     }
 
     /// The mean of a figure over the job, unless that was too short for a sample.
-    pub fn mean(&self, figure: impl Fn(&Sample) -> f64) -> Option<f64> {
+    pub fn mean(&self, figure: impl Fn(&GaugeSample) -> f64) -> Option<f64> {
         (!self.samples.is_empty())
             .then(|| self.samples.iter().map(figure).sum::<f64>() / self.samples.len() as f64)
     }
@@ -123,13 +123,14 @@ impl Gauges {
     pub fn table(&self, status: &JobStatus) -> String {
         let names: String = status.stages.iter().map(|stage| format!("{:>16}", stage.name)).collect();
         let mut table = format!(
-            "        running/standing/proven, and the share of each link that was in use\n     s{names}"
+            "        running/current/proven, and the share of each link that was in use\n     s{names}"
         );
         table += "  regenerated  notary runs  uplinks  notary out   in  cores  fullest disk\n";
         for rows in self.samples.chunks(self.samples.len().div_ceil(ROWS_MAX).max(1)) {
             let last = &rows[rows.len() - 1];
-            let percent =
-                |share: fn(&Sample) -> f64| 100.0 * rows.iter().map(share).sum::<f64>() / rows.len() as f64;
+            let percent = |share: fn(&GaugeSample) -> f64| {
+                100.0 * rows.iter().map(share).sum::<f64>() / rows.len() as f64
+            };
             let stage =
                 |at| last.stages.get(at).map_or("-".into(), |[a, b, c]: &[u32; 3]| format!("{a}/{b}/{c}"));
             let stages: String = (0..status.stages.len()).map(|at| format!("{:>16}", stage(at))).collect();

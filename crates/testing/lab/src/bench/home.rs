@@ -13,10 +13,10 @@ use super::{
     timed::{Timed, Widths},
     workload::Workload,
 };
-use crate::{Assay, Churn, ChurnRate, Cluster, Link, Metrics, Spec, traffic::Traffic};
+use crate::{Assay, Churn, ChurnRate, Cluster, LinkRates, Metrics, Spec, traffic::WorkerTraffic};
 
 pub const LIARS: &str = "always=1,once@count=1,once@shuffle=1,once@graph=1";
-const LINK: Link = Link { down_mbit: 10.0, up_mbit: 2.0 };
+const LINK: LinkRates = LinkRates { down_mbit: 10.0, up_mbit: 2.0 };
 /// The notaries have 1 Mbit/s each way for each worker: 200 in all.
 const NOTARY_MBIT_PER_WORKER: f64 = 1.0;
 
@@ -28,7 +28,7 @@ pub struct Options {
     #[arg(long, default_value_t = 200)]
     workers: usize,
     #[arg(long, value_delimiter = ',', default_value = "unchecked,sealed,twice")]
-    legs: Vec<Leg>,
+    legs: Vec<HomeLeg>,
     /// `T` from an earlier run, if the unchecked leg is left out
     #[arg(long, value_name = "SECONDS")]
     t: Option<f64>,
@@ -45,49 +45,50 @@ pub struct Options {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Leg {
+enum HomeLeg {
     Unchecked,
     Sealed,
     Twice,
 }
 
-struct Home<'a> {
+struct HomeBench<'a> {
     assay: &'a Assay,
     options: &'a Options,
     workload: Workload,
     seed: u64,
 }
 
-struct Outcome {
+struct HomeOutcome {
     timed: Timed,
     floor_seconds: f64,
     /// Between notaries and workers, both ways.
     trusted_bytes: f64,
     lies: usize,
     replaced: usize,
-    traffic: Traffic,
+    traffic: WorkerTraffic,
 }
 
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let workload = Workload::make(assay, &options.bases, "metagenome", seed)?;
     let fastq_bytes = fs::metadata(&workload.reads)?.len() as f64;
-    let home = Home { assay, options, workload, seed };
+    let home = HomeBench { assay, options, workload, seed };
     let wants = |leg| options.legs.contains(&leg);
 
-    let unchecked = wants(Leg::Unchecked).then(|| home.leg("none", None, false)).transpose()?;
+    let unchecked = wants(HomeLeg::Unchecked).then(|| home.leg("none", None, false)).transpose()?;
     let t = unchecked.as_ref().map(|leg| leg.timed.seconds).or(options.t);
     let t = t.context("the churn is set by T: run the unchecked leg, or give --t")?;
-    let sealed = wants(Leg::Sealed).then(|| home.leg("sealed", Some(t), false)).transpose()?;
-    let twice = wants(Leg::Twice).then(|| home.leg("audited:1", Some(t), false)).transpose()?;
-    let beheaded = options.kill_leader.then(|| home.leg("sealed", Some(t), true)).transpose()?;
+    let sealed = wants(HomeLeg::Sealed).then(|| home.leg("sealed", Some(t), false)).transpose()?;
+    let twice = wants(HomeLeg::Twice).then(|| home.leg("audited:1", Some(t), false)).transpose()?;
+    let leader_killed = options.kill_leader.then(|| home.leg("sealed", Some(t), true)).transpose()?;
 
-    let [unchecked, sealed, twice, beheaded] = [&unchecked, &sealed, &twice, &beheaded].map(Option::as_ref);
-    let is_right = |leg: &Outcome| leg.timed.gives(&home.workload);
-    let seconds = |leg: Option<&Outcome>| leg.map(|leg| leg.timed.seconds);
+    let [unchecked, sealed, twice, leader_killed] =
+        [&unchecked, &sealed, &twice, &leader_killed].map(Option::as_ref);
+    let is_right = |leg: &HomeOutcome| leg.timed.gives(&home.workload);
+    let seconds = |leg: Option<&HomeOutcome>| leg.map(|leg| leg.timed.seconds);
     let ratio = |over: Option<f64>, under: Option<f64>| Some(over? / under?);
-    let cpu = |leg: Option<&Outcome>| leg.map(|leg| leg.timed.cpu.total());
-    // Running twice is the rival, and colluders may well get through it. That is reported, and voids nothing.
-    let correct = [unchecked, sealed, beheaded].into_iter().flatten().all(is_right);
+    let cpu = |leg: Option<&HomeOutcome>| leg.map(|leg| leg.timed.cpu.total());
+    // Running twice is the design that we compare with, and colluders may defeat it. That is reported, and voids nothing.
+    let correct = [unchecked, sealed, leader_killed].into_iter().flatten().all(is_right);
     Ok(json!({
         "profile": "home",
         "correct": correct,
@@ -98,31 +99,31 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         "t_vs_floor": unchecked.map(|leg| t / leg.floor_seconds),
         "work_ratio": ratio(cpu(sealed), cpu(unchecked)),
         "trusted_bytes_per_fastq_byte": sealed.map(|leg| leg.trusted_bytes / fastq_bytes),
-        "leader_kill_added_time": ratio(seconds(beheaded), seconds(sealed)).map(|ratio| ratio - 1.0),
+        "leader_kill_added_time": ratio(seconds(leader_killed), seconds(sealed)).map(|ratio| ratio - 1.0),
         "lies": sealed.map(|leg| leg.lies),
         "seconds": seconds(sealed),
         "seconds_unchecked": t,
         "seconds_run_twice": seconds(twice),
         "workers": options.workers,
         "legs": {
-            "unchecked": unchecked.map(Outcome::figures),
-            "sealed": sealed.map(Outcome::figures),
-            "twice": twice.map(Outcome::figures),
-            "leader_killed": beheaded.map(Outcome::figures),
+            "unchecked": unchecked.map(HomeOutcome::figures),
+            "sealed": sealed.map(HomeOutcome::figures),
+            "twice": twice.map(HomeOutcome::figures),
+            "leader_killed": leader_killed.map(HomeOutcome::figures),
         },
     }))
 }
 
-impl Home<'_> {
+impl HomeBench<'_> {
     /// With `t`, there are liars and churn.
-    fn leg(&self, assurance: &str, t: Option<f64>, mut kill_leader: bool) -> Result<Outcome> {
+    fn leg(&self, assurance: &str, t: Option<f64>, mut kill_leader: bool) -> Result<HomeOutcome> {
         eprintln!("assurance {assurance}{}:", if kill_leader { ", leader killed" } else { "" });
         let Options { workers, liars, churn, widths, .. } = self.options;
         let notary_mbit = NOTARY_MBIT_PER_WORKER * *workers as f64;
         let liars = if t.is_some() { format!("--liars {liars}") } else { String::new() };
         let spec: Spec =
             format!("--workers {workers} --seed {} --assurance {assurance} {liars}", self.seed).parse()?;
-        let spec = Spec { link: Some(LINK), notary_link: Some(notary_mbit), hooked: true, ..spec };
+        let spec = Spec { link: Some(LINK), notary_link: Some(notary_mbit), has_hooks: true, ..spec };
         let mut cluster = Cluster::start(self.assay, &spec)?;
 
         let rate = t.map(|t| ChurnRate { percent: *churn, period: Duration::from_secs_f64(t) });
@@ -135,9 +136,9 @@ impl Home<'_> {
             churn.as_mut().map_or(Ok(()), |churn| churn.tick(cluster))
         })?;
 
-        let traffic = Traffic::read(cluster.dir())?;
+        let traffic = WorkerTraffic::read(cluster.dir())?;
         let floors = traffic.stages.values().map(|stage| stage.floor_seconds(*workers, LINK, notary_mbit));
-        Ok(Outcome {
+        Ok(HomeOutcome {
             timed,
             floor_seconds: floors.sum(),
             trusted_bytes: trusted_bytes(&cluster)?,
@@ -162,7 +163,7 @@ fn trusted_bytes(cluster: &Cluster) -> Result<f64> {
     cluster.roster().notaries.iter().map(|notary| Metrics::scrape(&notary.url).and_then(of)).sum()
 }
 
-impl Outcome {
+impl HomeOutcome {
     fn figures(&self) -> Value {
         let mut figures = self.timed.figures();
         figures["floor_seconds"] = self.floor_seconds.into();

@@ -29,9 +29,9 @@ use tokio::{
 
 use crate::{
     Cluster, Liar, Role,
-    cluster::census::Census,
-    liar::{Cabal, Conduct},
-    traffic::Meter,
+    cluster::pid_registry::PidRegistry,
+    liar::{Collusion, LiarBehaviour},
+    traffic::TrafficCounter,
     waiting::block_on,
     worker::Hooks,
 };
@@ -44,7 +44,7 @@ const THREADS_PER_HOST: &str = "4";
 const ARRIVALS_AT_ONCE: usize = 500;
 
 #[derive(Serialize, Deserialize)]
-enum Order {
+enum HostCommand {
     Start {
         number: usize,
         invitation: String,
@@ -65,12 +65,15 @@ pub(super) struct Swarm {
 
 impl Swarm {
     /// Returns when all have joined.
-    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>], turns: u32) -> Result<Self> {
+    pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>], attempts_at_once: u32) -> Result<Self> {
         let mut host = |number: usize| -> Result<_> {
-            let (orders, sender) = io::pipe()?;
+            let (commands, sender) = io::pipe()?;
             let mut command = cluster.assay().command(["lab", "host"]);
-            command.arg(cluster.dir()).arg(turns.to_string()).args(Census::of(cluster.dir()).flag());
-            command.env("TOKIO_WORKER_THREADS", THREADS_PER_HOST).stdin(orders);
+            command
+                .arg(cluster.dir())
+                .arg(attempts_at_once.to_string())
+                .args(PidRegistry::of(cluster.dir()).flag());
+            command.env("TOKIO_WORKER_THREADS", THREADS_PER_HOST).stdin(commands);
             cluster.spawn(&format!("host-{number}"), Role::Worker, &mut command)?;
             Ok(sender)
         };
@@ -92,7 +95,10 @@ impl Swarm {
         self.started = numbers.end;
         for ((number, liar), issued) in numbers.zip(liars).zip(invitations) {
             self.honest.extend(liar.is_none().then_some(number));
-            self.send(number, &Order::Start { number, invitation: issued.invitation, liar: liar.clone() })?;
+            self.send(
+                number,
+                &HostCommand::Start { number, invitation: issued.invitation, liar: liar.clone() },
+            )?;
         }
         Ok(())
     }
@@ -101,43 +107,45 @@ impl Swarm {
     pub fn drop_some(&mut self, count: usize) -> Result<()> {
         for _ in 0..count.min(self.honest.len()) {
             let number = self.honest.swap_remove(self.random.random_range(0..self.honest.len()));
-            self.send(number, &Order::Drop { number })?;
+            self.send(number, &HostCommand::Drop { number })?;
         }
         Ok(())
     }
 
-    fn send(&self, number: usize, order: &Order) -> Result<()> {
+    fn send(&self, number: usize, host_command: &HostCommand) -> Result<()> {
         let mut host = &self.hosts[number % self.hosts.len()];
-        Ok(host.write_all((serde_json::to_string(order)? + "\n").as_bytes())?)
+        Ok(host.write_all((serde_json::to_string(host_command)? + "\n").as_bytes())?)
     }
 }
 
-/// A host's whole life, which ends with its input.
-pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
-    forgo_netlink()?;
-    let (meter, mut workers) = (Meter::start(lab)?, BTreeMap::new());
-    let turns: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(turns)).collect();
+/// The main function of a `lab host` process. It returns when its standard input closes.
+pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
+    block_netlink()?;
+    let (meter, mut workers) = (TrafficCounter::start(lab)?, BTreeMap::new());
+    let attempts_at_once: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(attempts_at_once)).collect();
     let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
-    let mut orders = BufReader::new(tokio::io::stdin()).lines();
-    while let Some(order) = orders.next_line().await? {
-        match serde_json::from_str(&order)? {
-            Order::Start { number, invitation, liar } => {
+    let mut commands = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(host_command) = commands.next_line().await? {
+        match serde_json::from_str(&host_command)? {
+            HostCommand::Start { number, invitation, liar } => {
                 let key = SecretKey::from_bytes(rand::random());
-                let conduct =
-                    liar.map(|liar| Arc::new(Conduct::new(liar, key.id(), number as u64, Cabal::of(lab))));
+                let behaviour = liar.map(|liar| {
+                    Arc::new(LiarBehaviour::new(liar, key.id(), number as u64, Collusion::of(lab)))
+                });
                 let mut config = Config::new(invitation.parse()?, disk(number));
                 let hooks = Hooks {
-                    conduct,
+                    behaviour,
                     meter: Some(meter.clone()),
                     audit_hold: None,
-                    glutton: None,
-                    congestion_note: None,
+                    exhaust_memory: None,
+                    congestion_file: None,
                 };
-                config.fault_hooks = Some(Arc::new(Tenant { hooks, turns: turns.clone() }));
+                config.fault_hooks =
+                    Some(Arc::new(HostedWorkerHooks { hooks, attempts_at_once: attempts_at_once.clone() }));
                 config.key = Some(key);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
-            Order::Drop { number } => {
+            HostCommand::Drop { number } => {
                 workers.remove(&number);
                 tokio::spawn(tokio::fs::remove_dir_all(disk(number)));
             }
@@ -150,7 +158,7 @@ pub async fn run(lab: &Path, turns: usize, catalog: Arc<dyn Catalog>) -> Result<
 ///
 /// iroh subscribes each endpoint to their changes, and Linux walks all subscribers under one lock whenever one comes
 /// or goes. With 25,000 on one kernel, that was a minute to start them, and most of another to stop them.
-fn forgo_netlink() -> Result<()> {
+fn block_netlink() -> Result<()> {
     let is_netlink =
         SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AF_NETLINK as u64)?;
     let rules = [(libc::SYS_socket, vec![SeccompRule::new(vec![is_netlink])?])].into();
@@ -159,21 +167,21 @@ fn forgo_netlink() -> Result<()> {
     Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
 }
 
-/// One worker of a host. It takes turns with the others at starting attempts.
+/// The hooks of one worker of a host. They limit how many attempts all the host's workers have under way at once.
 ///
 /// They share a runtime, as separate PCs do not. With all their attempts under way at once, a session's heartbeat queued
-/// for seconds behind other workers' handshakes, and most of a calm fleet was taken for gone. Each stage has turns
+/// for seconds behind other workers' handshakes, and most of a calm fleet was taken for gone. Each stage has a limit
 /// of its own, so that readers who wait never keep their producers out.
-struct Tenant {
+struct HostedWorkerHooks {
     hooks: Hooks,
-    turns: Arc<[Semaphore]>,
+    attempts_at_once: Arc<[Semaphore]>,
 }
 
 #[async_trait]
-impl FaultHooks for Tenant {
+impl FaultHooks for HostedWorkerHooks {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let Assignment { task, kind, .. } = *attempt.assignment();
-        let _turn = self.turns[usize::from(task.stage)].acquire().await;
+        let _permit = self.attempts_at_once[usize::from(task.stage)].acquire().await;
         match self.hooks.perform(attempt).await {
             None if kind.runs_kernel() => Some(attempt.run_and_answer().await),
             outcome => outcome,

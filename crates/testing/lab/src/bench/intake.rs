@@ -1,6 +1,6 @@
 //! `intake`: how fast a job's input gets into the store, from many files, from one, and from a bucket.
 //!
-//! Each time runs from the start of `job submit` to the acknowledgement. Whatever is compared takes turns. The last
+//! Each time runs from the start of `job submit` to the acknowledgement. The variants are run alternately. The last
 //! job of each kind is run to its end and held against the reference, and the others are cancelled.
 
 use std::{
@@ -17,9 +17,9 @@ use serde_json::{Value, json};
 
 use super::workload::Cost;
 use crate::{
-    Assay, Bucket, Cluster, Role, Scratch, Spec,
+    Assay, BucketServer, Cluster, Role, ScratchDir, Spec,
     cluster::cores::{allowed, pin},
-    reads::{Bases, Recipe, Share},
+    reads::{BaseCount, Recipe, WorkShare},
     waiting::block_on,
 };
 
@@ -27,13 +27,13 @@ use crate::{
 pub struct Options {
     /// The size of the reads in many files
     #[arg(long, default_value = "4G")]
-    bases: Bases,
+    bases: BaseCount,
     /// How many gzip files they are in
     #[arg(long, default_value_t = 32)]
     files: usize,
     /// The size of the one large gzip file
     #[arg(long, default_value = "2G")]
-    one_file_bases: Bases,
+    one_file_bases: BaseCount,
     /// An import by this many notaries, on a core each, is held against an import by one
     #[arg(long, default_value_t = 8)]
     notaries: u8,
@@ -49,19 +49,20 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let other = options.against.as_deref().map(Path::canonicalize).transpose()?.map(Assay::at);
     let builds: Vec<_> = [assay].into_iter().chain(&other).collect();
     let upload =
-        |reads: &Reads| builds.iter().map(|&build| Contender::upload(build, reads)).collect::<Vec<_>>();
+        |reads: &ReadFiles| builds.iter().map(|&build| Variant::upload(build, reads)).collect::<Vec<_>>();
 
-    let many = Reads::write(assay, options.bases, seed, options.files)?;
+    let many = ReadFiles::write(assay, options.bases, seed, options.files)?;
     let gzip = Cost::of(Command::new("gzip").arg("-t").args(&many.files), many.scratch.path())?.0.wall;
-    let many_files = race(upload(&many), options.repeats)?;
-    let bucket = Bucket::serve(many.scratch.path())?;
-    let import = |notaries| Contender::import(assay, &many, &bucket, notaries);
-    let imports = race(vec![import(options.notaries), import(1)], options.repeats)?;
+    let many_files = run_alternately(upload(&many), options.repeats)?;
+    let bucket = BucketServer::serve(many.scratch.path())?;
+    let import = |notaries| Variant::import(assay, &many, &bucket, notaries);
+    let imports = run_alternately(vec![import(options.notaries), import(1)], options.repeats)?;
     drop(many);
-    let one_file = race(upload(&Reads::write(assay, options.one_file_bases, seed, 1)?), options.repeats)?;
+    let one_file =
+        run_alternately(upload(&ReadFiles::write(assay, options.one_file_bases, seed, 1)?), options.repeats)?;
 
-    let ratio = |all: &[Runs]| all.get(1).map(|other| all[0].median().seconds / other.median().seconds);
-    let figures = |all: &[Runs]| all.iter().map(Runs::figures).collect::<Vec<_>>();
+    let ratio = |all: &[Timings]| all.get(1).map(|other| all[0].median().seconds / other.median().seconds);
+    let figures = |all: &[Timings]| all.iter().map(Timings::figures).collect::<Vec<_>>();
     Ok(json!({
         "profile": "intake",
         "simulated": false,
@@ -78,22 +79,22 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     }))
 }
 
-struct Reads {
-    scratch: Scratch,
+struct ReadFiles {
+    scratch: ScratchDir,
     files: Vec<PathBuf>,
 }
 
-impl Reads {
-    fn write(assay: &Assay, bases: Bases, seed: u64, files: usize) -> Result<Self> {
-        let scratch = Scratch::new(assay)?;
+impl ReadFiles {
+    fn write(assay: &Assay, bases: BaseCount, seed: u64, files: usize) -> Result<Self> {
+        let scratch = ScratchDir::new(assay)?;
         let files: Vec<_> = (0..files).map(|at| scratch.path().join(format!("reads-{at}.fq.gz"))).collect();
-        Recipe { bases, seed, shape: Shape::Natural }.write(Share::WHOLE, &files, false)?;
+        Recipe { bases, seed, shape: Shape::Natural }.write(WorkShare::WHOLE, &files, false)?;
         Ok(Self { scratch, files })
     }
 }
 
 /// One way of getting some reads in.
-struct Contender {
+struct Variant {
     assay: Assay,
     name: String,
     spec: String,
@@ -102,8 +103,8 @@ struct Contender {
     files: Vec<PathBuf>,
 }
 
-impl Contender {
-    fn upload(assay: &Assay, reads: &Reads) -> Self {
+impl Variant {
+    fn upload(assay: &Assay, reads: &ReadFiles) -> Self {
         let (name, input) =
             (assay.path().display().to_string(), reads.files.iter().map(Into::into).collect());
         Self {
@@ -116,18 +117,18 @@ impl Contender {
         }
     }
 
-    fn import(assay: &Assay, reads: &Reads, bucket: &Bucket, notaries: u8) -> Self {
+    fn import(assay: &Assay, reads: &ReadFiles, bucket: &BucketServer, notaries: u8) -> Self {
         Self {
             name: format!("{notaries} notaries"),
             spec: format!("--notaries {notaries} --notary-cores 1 --bucket {}", bucket.endpoint()),
             is_pinned: true,
-            input: vec![format!("s3://{}/*.fq.gz", Bucket::NAME).into()],
+            input: vec![format!("s3://{}/*.fq.gz", BucketServer::NAME).into()],
             ..Self::upload(assay, reads)
         }
     }
 
     /// Submits to a fresh grid. With `finish`, it also returns whether the job gave the reference's root.
-    fn run(&self, finish: bool) -> Result<(Run, bool)> {
+    fn run(&self, finish: bool) -> Result<(Timing, bool)> {
         let spec: Spec = format!("--workers 8 {}", self.spec).parse()?;
         let cluster = Cluster::start(&self.assay, &spec)?;
         if self.is_pinned {
@@ -137,7 +138,7 @@ impl Contender {
         let before = cluster.cpu(Role::Notary);
         let mut submit = cluster.command(["job", "submit", "--json"]);
         let (cost, printed) = Cost::of(submit.args(&self.input), cluster.dir())?;
-        let run = Run {
+        let run = Timing {
             seconds: cost.wall.as_secs_f64(),
             client_cpu_seconds: cost.cpu.as_secs_f64(),
             notaries_cpu_seconds: (cluster.cpu(Role::Notary) - before).as_secs_f64(),
@@ -155,21 +156,21 @@ impl Contender {
 }
 
 #[derive(Clone, Copy, serde::Serialize)]
-struct Run {
+struct Timing {
     seconds: f64,
     client_cpu_seconds: f64,
     notaries_cpu_seconds: f64,
 }
 
-struct Runs {
+struct Timings {
     name: String,
     /// The fastest first.
-    runs: Vec<Run>,
+    runs: Vec<Timing>,
     is_correct: bool,
 }
 
-impl Runs {
-    fn median(&self) -> Run {
+impl Timings {
+    fn median(&self) -> Timing {
         self.runs[self.runs.len() / 2]
     }
 
@@ -178,14 +179,14 @@ impl Runs {
     }
 }
 
-/// Only the first contender's answer is checked. The others are there to be compared with.
-fn race(contenders: Vec<Contender>, repeats: u8) -> Result<Vec<Runs>> {
+/// Only the first variant's answer is checked. The others are there to be compared with.
+fn run_alternately(variants: Vec<Variant>, repeats: u8) -> Result<Vec<Timings>> {
     let none_yet =
-        |contender: &Contender| Runs { name: contender.name.clone(), runs: Vec::new(), is_correct: true };
-    let mut all: Vec<_> = contenders.iter().map(none_yet).collect();
+        |variant: &Variant| Timings { name: variant.name.clone(), runs: Vec::new(), is_correct: true };
+    let mut all: Vec<_> = variants.iter().map(none_yet).collect();
     for repeat in 1..=repeats {
-        for (at, (contender, runs)) in contenders.iter().zip(&mut all).enumerate() {
-            let (run, is_correct) = contender.run(repeat == repeats && at == 0)?;
+        for (at, (variant, runs)) in variants.iter().zip(&mut all).enumerate() {
+            let (run, is_correct) = variant.run(repeat == repeats && at == 0)?;
             runs.is_correct &= is_correct;
             runs.runs.push(run);
             runs.runs.sort_by(|one, other| one.seconds.total_cmp(&other.seconds));

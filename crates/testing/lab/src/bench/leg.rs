@@ -1,4 +1,5 @@
-//! One job of minutes on a fresh grid with slow links, held against the least time that those links allow.
+//! One leg of a benchmark: a job of minutes on a fresh grid with slow links, and its time over the *floor*, which is the
+//! least time that those links allow.
 
 use std::{
     collections::BTreeMap,
@@ -15,10 +16,10 @@ use serde_json::{Value, json};
 use super::{
     dataset::Dataset,
     gauges::{Gauges, operator_bytes},
-    timed::{Submission, Timed, Widths},
+    timed::{JobToTime, Timed, Widths},
     workload::Workload,
 };
-use crate::{Assay, Cluster, Run, Spec, Troubles, cluster::bytes_per_second, waiting::block_on};
+use crate::{Assay, Cluster, RunToEnd, Spec, WorkerFaults, cluster::bytes_per_second, waiting::block_on};
 
 /// 1 MB of FASTQ.
 const SMALL_JOB_BASES: &str = "480K";
@@ -49,9 +50,9 @@ pub struct Payload {
     pub result: f64,
 }
 
-pub struct Outcome {
+pub struct LegOutcome {
     pub timed: Timed,
-    /// `None` if the job was cancelled at its limit, and so has no root to judge.
+    /// `None` if the job was cancelled at its limit, and so has no root to check.
     pub is_correct: Option<bool>,
     pub floor_seconds: f64,
     pub small_job_seconds: Option<f64>,
@@ -82,7 +83,7 @@ impl Payload {
         (self.input / notary_link).max(self.shuffle / uplinks) + self.result / notary_link.min(uplinks)
     }
 
-    /// Takes the size of each stage at the last moment when all of its outputs stood.
+    /// Takes the size of each stage at the last moment when all of its outputs were current.
     pub fn see(&mut self, status: &JobStatus) {
         let stages = status.stages.iter().zip(&status.activity.stages);
         for ((stage, now), bytes) in stages.zip([&mut self.shuffle, &mut self.tables, &mut self.result]) {
@@ -93,25 +94,25 @@ impl Payload {
 }
 
 impl Leg<'_> {
-    pub fn run(&self) -> Result<Outcome> {
+    pub fn run(&self) -> Result<LegOutcome> {
         self.run_on(&mut Cluster::start(self.assay, &self.spec)?)
     }
 
     /// Figures of bytes are right only for a cluster's first job.
-    pub fn run_on(&self, cluster: &mut Cluster) -> Result<Outcome> {
+    pub fn run_on(&self, cluster: &mut Cluster) -> Result<LegOutcome> {
         let small = self
             .small_job_after
             .map(|_| Workload::make(self.assay, SMALL_JOB_BASES, "genome", self.spec.seed));
         let small = small.transpose()?;
-        let mut troubles = Troubles::begin(cluster);
+        let mut worker_faults = WorkerFaults::begin(cluster);
         let (mut gauges, mut payload, began) = (Gauges::begin(), Payload::default(), Instant::now());
         let (mut acknowledged, mut small_job, mut is_cancelled) = (None, None, false);
 
         let label = (!self.is_quiet).then_some(self.name);
-        let submission = Submission { label, files: &self.dataset.files, widths: self.widths };
+        let submission = JobToTime { label, files: &self.dataset.files, widths: self.widths };
         let timed = Timed::of(cluster, &submission, |cluster, status| {
             gauges.tick(cluster, status);
-            troubles.tick(cluster)?;
+            worker_faults.tick(cluster)?;
             let Some(status) = status else { return Ok(()) };
             payload.see(status);
             let running = acknowledged.get_or_insert_with(Instant::now).elapsed();
@@ -144,12 +145,12 @@ impl Leg<'_> {
         let notary_link = self.spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
         let given_up = GivenUp::in_logs(&cluster.dir().join("logs"))?;
         let lies = cluster.lies()?.iter().filter(|lie| lie.job == timed.status.id).count();
-        let is_just = cluster.wrongly_convicted()?.is_empty() && cluster.panicked().is_empty();
+        let is_blameless = cluster.wrongly_convicted()?.is_empty() && cluster.panicked().is_empty();
         let is_correct = match timed.status.root {
-            None if is_cancelled && is_just => None,
-            _ => Some(is_just && is_small_right && self.dataset.is_answered_by(&timed.status)?),
+            None if is_cancelled && is_blameless => None,
+            _ => Some(is_blameless && is_small_right && self.dataset.is_answered_by(&timed.status)?),
         };
-        Ok(Outcome {
+        Ok(LegOutcome {
             timed,
             is_correct,
             floor_seconds: payload.floor_seconds(uplinks, notary_link),
@@ -159,7 +160,7 @@ impl Leg<'_> {
             gauges,
             given_up,
             lies,
-            workers_replaced: troubles.replaced(),
+            workers_replaced: worker_faults.replaced(),
         })
     }
 }
@@ -186,7 +187,7 @@ fn copy_files(from: &Path, to: &Path) -> Result<()> {
 }
 
 impl GivenUp {
-    /// The logs have those of workers that have since been killed, which no counter would.
+    /// Counts them in the logs, because a worker's own counter is lost when churn kills it.
     fn in_logs(logs: &Path) -> Result<Self> {
         let mut count = Self::default();
         for entry in fs::read_dir(logs)? {
@@ -200,7 +201,7 @@ impl GivenUp {
     }
 }
 
-impl Outcome {
+impl LegOutcome {
     pub fn time_vs_floor(&self) -> f64 {
         self.timed.seconds / self.floor_seconds
     }

@@ -12,8 +12,8 @@ use super::{
     workload::{Cost, Workload},
 };
 use crate::{
-    Assay, Cluster, Scratch, Spec,
-    reads::{Bases, Recipe, Share},
+    Assay, Cluster, ScratchDir, Spec,
+    reads::{BaseCount, Recipe, WorkShare},
 };
 
 const CORES: usize = 8;
@@ -27,16 +27,16 @@ pub struct Options {
     shape: String,
     /// The size of the natural reads on which `trusted_share` is measured
     #[arg(long, default_value = "2G")]
-    share_bases: Bases,
+    share_bases: BaseCount,
     /// Measure only one of the two
     #[arg(long)]
-    only: Option<Part>,
+    only: Option<Measurement>,
     #[command(flatten)]
     widths: Widths,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Part {
+enum Measurement {
     /// The whole grid against KMC
     Kmc,
     /// The trusted machines and the client against `assay reference`
@@ -46,11 +46,11 @@ enum Part {
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let cores = confine(CORES)?;
     let mut figures = match options.only {
-        Some(Part::TrustedShare) => json!({"profile": "local", "correct": true, "simulated": false}),
+        Some(Measurement::TrustedShare) => json!({"profile": "local", "correct": true, "simulated": false}),
         _ => against_kmc(assay, seed, options)?,
     };
     figures["cores"] = cores.into();
-    if options.only != Some(Part::Kmc) {
+    if options.only != Some(Measurement::Kmc) {
         let [plain, gzip] = ["reads.fq", "reads.fq.gz"].map(|name| trusted_share(assay, seed, options, name));
         let (plain, gzip) = (plain?, gzip?);
         figures["correct"] = [&figures, &plain, &gzip].iter().all(|part| part["correct"] == true).into();
@@ -63,10 +63,10 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
 
 /// The CPU of all that is not a volunteer's, over that of computing the answer without them. At 1, they save nothing.
 fn trusted_share(assay: &Assay, seed: u64, options: &Options, name: &str) -> Result<Value> {
-    let scratch = Scratch::new(assay)?;
+    let scratch = ScratchDir::new(assay)?;
     let reads = scratch.path().join(name);
     let recipe = Recipe { bases: options.share_bases, seed, shape: Shape::Natural };
-    recipe.write(Share::WHOLE, std::slice::from_ref(&reads), false)?;
+    recipe.write(WorkShare::WHOLE, std::slice::from_ref(&reads), false)?;
     let workload = Workload::of(assay, reads, scratch)?;
     let grid = on_the_grid(assay, seed, &workload, &options.widths)?;
     let Cost { wall, cpu } = workload.reference;

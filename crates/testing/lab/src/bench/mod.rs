@@ -1,4 +1,4 @@
-//! `lab bench`: each profile prints one JSON object, and tells its story on stderr.
+//! `lab bench`: each profile prints one JSON object, and its progress on stderr.
 //!
 //! Every run makes new reads from its seed, and holds every root against the reference's. CPU figures count
 //! every process, the killed ones and the client too, from the start of `job submit` until the job is final.
@@ -28,14 +28,14 @@ use anyhow::{Context, Result, ensure};
 pub(crate) use gauges::operator_bytes;
 pub(crate) use leg::Payload;
 use serde_json::Value;
-pub(crate) use timed::{Submission, Timed, Widths};
+pub(crate) use timed::{JobToTime, Timed, Widths};
 
 use crate::{Assay, cluster::cores::confine};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    profile: Profile,
+    profile: BenchProfile,
     /// Decides the reads, the lies and who leaves
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
@@ -48,7 +48,7 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
-enum Profile {
+enum BenchProfile {
     /// The whole checked grid on 8 cores, against KMC on the same 8
     Local(local::Options),
     /// How fast input gets in: many gzip files, one large one, and an import that notaries share
@@ -86,21 +86,21 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     let find = |path: PathBuf| path.canonicalize().with_context(|| format!("there is no {}", path.display()));
     let assay = &binary.map(find).transpose()?.map_or_else(|| assay.clone(), Assay::at);
     let mut figures = match profile {
-        Profile::Local(options) => local::run(assay, seed, &options),
-        Profile::Intake(options) => intake::run(assay, seed, &options),
-        Profile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
-        Profile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
-        Profile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
-        Profile::Attacks(options) => attacks::run(assay, seed, &options),
-        Profile::Home(options) => home::run(assay, seed, &options),
-        Profile::Dispatch(options) => dispatch::run(assay, seed, &options),
-        Profile::Swarm(options) => swarm::run(assay, seed, &options),
-        Profile::Pieces(options) => pieces::run(assay, seed, &options),
-        Profile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
-        Profile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
-        Profile::HomeSimulated => Ok(simulated::home(seed)),
-        Profile::Memory(options) => footprint::memory(assay, seed, &options),
-        Profile::Life(options) => footprint::life(assay, seed, &options),
+        BenchProfile::Local(options) => local::run(assay, seed, &options),
+        BenchProfile::Intake(options) => intake::run(assay, seed, &options),
+        BenchProfile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
+        BenchProfile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
+        BenchProfile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
+        BenchProfile::Attacks(options) => attacks::run(assay, seed, &options),
+        BenchProfile::Home(options) => home::run(assay, seed, &options),
+        BenchProfile::Dispatch(options) => dispatch::run(assay, seed, &options),
+        BenchProfile::Swarm(options) => swarm::run(assay, seed, &options),
+        BenchProfile::Pieces(options) => pieces::run(assay, seed, &options),
+        BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
+        BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
+        BenchProfile::HomeSimulated => Ok(simulated::home(seed)),
+        BenchProfile::Memory(options) => footprint::memory(assay, seed, &options),
+        BenchProfile::Life(options) => footprint::life(assay, seed, &options),
     }?;
     figures["seed"] = seed.into();
     round(&mut figures);

@@ -12,13 +12,13 @@ use super::{
     timed::{Timed, Widths},
     workload::Workload,
 };
-use crate::{Assay, Cluster, Metrics, Spec, traffic::Traffic};
+use crate::{Assay, Cluster, Metrics, Spec, traffic::WorkerTraffic};
 
 const FACTOR: u32 = 100;
 const GRAPH_TASKS_PER_MAPPER: u32 = 20;
 /// As in `swarm`.
 const BASES_PER_PIECE: u64 = 80;
-const TURNS: u32 = 64;
+const ATTEMPTS_AT_ONCE: u32 = 64;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,7 +31,7 @@ pub struct Options {
 
 /// What one job has cost the coordinators.
 #[derive(Clone, Copy, Default, Serialize)]
-struct Load {
+struct CoordinatorLoad {
     /// The largest snapshot that was seen.
     ledger_bytes: f64,
     log_bytes: f64,
@@ -51,11 +51,11 @@ pub fn run(assay: &Assay, seed: u64, &Options { workers, reducers }: &Options) -
             Widths { mappers: Some(mappers), reducers: Some(reducers), graph_tasks: Some(graph_tasks) };
         let spec = format!("--workers 0 --seed {seed}").parse()?;
         let mut cluster = Cluster::start(assay, &Spec { cores_apart: true, ..spec })?;
-        let _swarm = Swarm::start(&mut cluster, &vec![None; workers], TURNS)?;
+        let _swarm = Swarm::start(&mut cluster, &vec![None; workers], ATTEMPTS_AT_ONCE)?;
         let (timed, load) = measure(&mut cluster, &workload, &widths)?;
         let mut figures = timed.figures();
         figures["pieces"] = (mappers * reducers).into();
-        figures["shuffle_pieces_fetched"] = Traffic::read(cluster.dir())?.pieces_fetched(1).into();
+        figures["shuffle_pieces_fetched"] = WorkerTraffic::read(cluster.dir())?.pieces_fetched(1).into();
         figures["coordinators"] = json!(load);
         Ok((timed.gives(&workload), load, figures))
     };
@@ -73,7 +73,7 @@ pub fn run(assay: &Assay, seed: u64, &Options { workers, reducers }: &Options) -
     }))
 }
 
-fn measure(cluster: &mut Cluster, workload: &Workload, widths: &Widths) -> Result<(Timed, Load)> {
+fn measure(cluster: &mut Cluster, workload: &Workload, widths: &Widths) -> Result<(Timed, CoordinatorLoad)> {
     let api = cluster.manifest().api.clone();
     let first = api.first().context("a cluster has a coordinator")?;
     let (before, mut ledger_bytes) = (totals(&api)?, 0.0_f64);
@@ -85,7 +85,12 @@ fn measure(cluster: &mut Cluster, workload: &Workload, widths: &Widths) -> Resul
     let [log_bytes, messages, heartbeats] = std::array::from_fn(|at| after[at] - before[at]);
     Ok((
         timed,
-        Load { ledger_bytes, log_bytes, messages, messages_without_heartbeats: messages - heartbeats },
+        CoordinatorLoad {
+            ledger_bytes,
+            log_bytes,
+            messages,
+            messages_without_heartbeats: messages - heartbeats,
+        },
     ))
 }
 

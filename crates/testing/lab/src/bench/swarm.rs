@@ -20,7 +20,7 @@ use super::{
     timed::{Timed, Widths},
     workload::{Cost, Workload},
 };
-use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::Traffic, waiting::until};
+use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::WorkerTraffic, waiting::until};
 
 /// 25,000 workers get a shuffle of 2,000 by 2,000, and 400,000 tasks.
 const SHUFFLE_WIDTH_PER_WORKER: f64 = 0.08;
@@ -31,9 +31,9 @@ const BASES_MIN: u64 = 4_000_000;
 const LIAR_SHARE: f64 = 0.02;
 const CHURN_PERCENT: f64 = 20.0;
 const VANISHING_SHARE: f64 = 0.3;
-/// A scrape weighs the whole ledger, so it must not come much oftener.
+/// A scrape measures the size of the whole ledger, which is too costly to do much more often.
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
-const FAILOVER_PATIENCE: Duration = Duration::from_secs(120);
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -45,13 +45,13 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     notaries: u8,
     /// How many attempts of one stage the 250 workers of a process have under way at once
-    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
-    turns: u32,
+    #[arg(long, alias = "turns", default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
+    attempts_at_once: u32,
     /// Let the trusted nodes compete with the workers for cores
     #[arg(long)]
     share_cores: bool,
     #[arg(long, value_delimiter = ',', default_value = "calm,rough,storm")]
-    legs: Vec<Leg>,
+    legs: Vec<SwarmLeg>,
     /// The calm leg's time from an earlier run, if it is left out
     #[arg(long, value_name = "SECONDS")]
     t: Option<f64>,
@@ -60,13 +60,13 @@ pub struct Options {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Leg {
+enum SwarmLeg {
     Calm,
     Rough,
     Storm,
 }
 
-struct Bench<'a> {
+struct SwarmBench<'a> {
     assay: &'a Assay,
     options: &'a Options,
     widths: Widths,
@@ -74,13 +74,13 @@ struct Bench<'a> {
     seed: u64,
 }
 
-struct Outcome {
+struct SwarmOutcome {
     timed: Timed,
     coordinator_rss_mb: f64,
     /// In the storm, only from the vanishing on.
     busiest_second: f64,
     failover_s: Option<f64>,
-    traffic: Traffic,
+    traffic: WorkerTraffic,
     lies: usize,
     /// Only the rough leg's result is fetched, and then verified.
     collection_s: Option<[f64; 2]>,
@@ -96,12 +96,12 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let pieces = u64::from(mappers) * u64::from(reducers);
     let workload =
         Workload::make(assay, &(pieces * BASES_PER_PIECE).max(BASES_MIN).to_string(), "genome", seed)?;
-    let bench = Bench { assay, options, widths, workload, seed };
+    let bench = SwarmBench { assay, options, widths, workload, seed };
 
     let leg = |leg, t| options.legs.contains(&leg).then(|| bench.leg(leg, t)).transpose();
-    let calm = leg(Leg::Calm, None)?;
+    let calm = leg(SwarmLeg::Calm, None)?;
     let t = calm.as_ref().map(|calm| calm.timed.seconds).or(options.t);
-    let (rough, storm) = (leg(Leg::Rough, t)?, leg(Leg::Storm, t)?);
+    let (rough, storm) = (leg(SwarmLeg::Rough, t)?, leg(SwarmLeg::Storm, t)?);
 
     let legs = [&rough, &calm, &storm].map(Option::as_ref);
     let all = || legs.into_iter().flatten();
@@ -113,31 +113,32 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         "workers": options.workers,
         "tasks": main.timed.status.progress.tasks,
         "pieces": pieces,
-        "turns": options.turns,
+        "turns": options.attempts_at_once,
         "seconds": main.timed.seconds,
         "coordinator_rss_mb": all().map(|leg| leg.coordinator_rss_mb).fold(0.0, f64::max),
         "status_p99_ms": main.timed.status_p99_ms,
         "failover_s": main.failover_s,
         "storm_ratio": storm.as_ref().zip(calm.as_ref()).map(|(storm, calm)| storm.busiest_second / calm.busiest_second),
         "legs": {
-            "calm": calm.as_ref().map(Outcome::figures),
-            "rough": rough.as_ref().map(Outcome::figures),
-            "storm": storm.as_ref().map(Outcome::figures),
+            "calm": calm.as_ref().map(SwarmOutcome::figures),
+            "rough": rough.as_ref().map(SwarmOutcome::figures),
+            "storm": storm.as_ref().map(SwarmOutcome::figures),
         },
     }))
 }
 
-impl Bench<'_> {
-    fn leg(&self, leg: Leg, t: Option<f64>) -> Result<Outcome> {
+impl SwarmBench<'_> {
+    fn leg(&self, leg: SwarmLeg, t: Option<f64>) -> Result<SwarmOutcome> {
         eprintln!("{leg:?}:");
-        let Options { workers, coordinators, notaries, turns, share_cores, .. } = *self.options;
+        let Options { workers, coordinators, notaries, attempts_at_once, share_cores, .. } = *self.options;
         let workers = workers as usize;
         let spec =
             format!("--workers 0 --coordinators {coordinators} --notaries {notaries} --seed {}", self.seed);
         let mut cluster = Cluster::start(self.assay, &Spec { cores_apart: !share_cores, ..spec.parse()? })?;
-        let mut swarm = Swarm::start(&mut cluster, &fleet(workers, leg == Leg::Rough)?.roles()?, turns)?;
+        let mut swarm =
+            Swarm::start(&mut cluster, &fleet(workers, leg == SwarmLeg::Rough)?.roles()?, attempts_at_once)?;
         let mut churn = match (leg, t) {
-            (Leg::Rough, t) => {
+            (SwarmLeg::Rough, t) => {
                 let period =
                     Duration::from_secs_f64(t.context("the churn's pace needs the calm leg, or --t")?);
                 Some(Churn::begin(ChurnRate { percent: CHURN_PERCENT, period }, workers))
@@ -151,10 +152,10 @@ impl Bench<'_> {
             let sampler = scope.spawn(|| sample_messages(&api, &is_over));
             let timed = Timed::run(&mut cluster, &self.workload.reads, &self.widths, |cluster, status| {
                 rss_bytes = rss_bytes.max(cluster.peak_rss_bytes(Role::Coordinator));
-                if leg == Leg::Rough && failover.is_none() && status.is_some_and(is_at_peak) {
+                if leg == SwarmLeg::Rough && failover.is_none() && status.is_some_and(is_at_peak) {
                     failover = Some(kill_leader(cluster)?);
                 }
-                if leg == Leg::Storm && vanished_at.is_none() && status.is_some_and(is_in_mid_shuffle) {
+                if leg == SwarmLeg::Storm && vanished_at.is_none() && status.is_some_and(is_in_mid_shuffle) {
                     vanished_at = Some(Instant::now());
                     swarm.drop_some((workers as f64 * VANISHING_SHARE) as usize)?;
                 }
@@ -168,13 +169,13 @@ impl Bench<'_> {
         let timed = timed?;
         let failover =
             failover.map(|watcher| watcher.join().expect("the watcher does not panic")).transpose()?;
-        let outcome = Outcome {
-            collection_s: (leg == Leg::Rough).then(|| collect(&cluster, timed.status.id)).transpose()?,
+        let outcome = SwarmOutcome {
+            collection_s: (leg == SwarmLeg::Rough).then(|| collect(&cluster, timed.status.id)).transpose()?,
             timed,
             coordinator_rss_mb: rss_bytes as f64 / 1e6,
             busiest_second: busiest_second(&samples, vanished_at),
             failover_s: failover.map(|time| time.as_secs_f64()),
-            traffic: Traffic::read(cluster.dir())?,
+            traffic: WorkerTraffic::read(cluster.dir())?,
             lies: cluster.lies()?.len(),
         };
         // The next leg may take a quarter of an hour.
@@ -218,7 +219,7 @@ fn kill_leader(cluster: &mut Cluster) -> Result<thread::JoinHandle<Result<Durati
             |name| survivors.iter().map(|url| Metrics::scrape(url)?.get(name)).sum::<Result<f64>>().ok();
         // Until there is a new leader, a rise could be the old one's last assignments still on their way.
         let mut before = None;
-        until("scheduling to resume", FAILOVER_PATIENCE, || {
+        until("scheduling to resume", FAILOVER_TIMEOUT, || {
             let (assigned, has_leader) = (sum("assay_assignments_total"), sum("assay_leader") > Some(0.0));
             let has_resumed = has_leader && before.is_some() && assigned > before;
             before = if has_leader { before.or(assigned) } else { assigned };
@@ -251,7 +252,7 @@ fn busiest_second(samples: &[(Instant, f64)], since: Option<Instant>) -> f64 {
     rates.fold(0.0, f64::max)
 }
 
-impl Outcome {
+impl SwarmOutcome {
     fn figures(&self) -> Value {
         let mut figures = self.timed.figures();
         figures["coordinator_rss_mb"] = self.coordinator_rss_mb.into();

@@ -13,12 +13,12 @@ use assay_sim::EtaErrors;
 use serde_json::{Value, json};
 
 use super::{
-    timeline::Timeline,
+    timeline::StageTimes,
     workload::{Cost, Workload},
 };
 use crate::{
     Cluster, Role,
-    cluster::census::Census,
+    cluster::pid_registry::PidRegistry,
     waiting::{block_on, pause},
 };
 
@@ -48,7 +48,7 @@ impl Widths {
 }
 
 /// A job to be timed.
-pub struct Submission<'a> {
+pub struct JobToTime<'a> {
     /// Marks its lines on stderr, where several jobs run at once. With none, nothing is printed.
     pub label: Option<&'a str>,
     pub files: &'a [PathBuf],
@@ -90,25 +90,25 @@ impl Timed {
         cluster: &mut Cluster,
         reads: &Path,
         widths: &Widths,
-        meddle: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
+        on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
-        Self::of(cluster, &Submission { label: Some(""), files: &[reads.into()], widths }, meddle)
+        Self::of(cluster, &JobToTime { label: Some(""), files: &[reads.into()], widths }, on_poll)
     }
 
-    /// Runs the job until it is finalized or has failed. `meddle` is called often, with the job's status from its
+    /// Runs the job until it is finalized or has failed. `on_poll` is called often, with the job's status from its
     /// acknowledgement on.
     pub fn of(
         cluster: &mut Cluster,
-        &Submission { label, files, widths }: &Submission,
-        mut meddle: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
+        &JobToTime { label, files, widths }: &JobToTime,
+        mut on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
         let roles = [Role::Coordinator, Role::Notary, Role::Worker];
-        let census = Census::of(cluster.dir()).flag();
+        let pid_registry = PidRegistry::of(cluster.dir()).flag();
         let (mut submit, mut wait) = (cluster.command(["job", "submit"]), cluster.command(["job", "wait"]));
-        submit.args(widths.flags()).arg("--json").args(files).args(&census);
-        wait.args(&census);
+        submit.args(widths.flags()).arg("--json").args(files).args(&pid_registry);
+        wait.args(&pid_registry);
         let (before, dir) = (roles.map(|role| cluster.cpu(role)), cluster.dir().to_owned());
-        let mut timeline = Timeline::begin(label);
+        let mut timeline = StageTimes::begin(label);
 
         // The client has a thread to itself, so that nothing below can delay the reading of the clock.
         let (began, (acknowledge, acknowledged)) = (timeline.began, std::sync::mpsc::channel());
@@ -126,7 +126,7 @@ impl Timed {
             let status = job.and_then(|job| cluster.status(job).ok());
             latencies.extend(job.map(|_| asked.elapsed()));
             status.iter().for_each(|status| timeline.see(status));
-            meddle(cluster, status.as_ref())?;
+            on_poll(cluster, status.as_ref())?;
             pause(WATCH)?;
         }
         let spent = |at: usize| (cluster.cpu(roles[at]) - before[at]).as_secs_f64();

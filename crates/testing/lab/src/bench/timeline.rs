@@ -1,4 +1,4 @@
-//! A timed job's story, told on stderr.
+//! A timed job's progress and the times of its stages, printed on stderr.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 const MARKS: [f64; 4] = [f64::MIN_POSITIVE, 0.5, 0.95, 1.0];
 
 /// When each stage's first, middle, 95th-percentile and last task was committed, and when they were proven.
-pub struct Timeline {
+pub struct StageTimes {
     pub began: Instant,
     label: Option<String>,
     told: Instant,
@@ -19,7 +19,7 @@ pub struct Timeline {
     stages: Vec<[[Option<f64>; MARKS.len()]; 2]>,
 }
 
-impl Timeline {
+impl StageTimes {
     pub fn begin(label: Option<&str>) -> Self {
         let now = Instant::now();
         Self {
@@ -60,7 +60,7 @@ impl Timeline {
             let eta =
                 activity.eta_s.map_or("unknown".into(), |eta_s| format!("at {:.0} s", now + eta_s as f64));
             eprintln!(
-                "{label}  {now:5.0} s  {done:2}%, end {eta}; proven/standing: {counts}; {running} attempts on {workers} workers"
+                "{label}  {now:5.0} s  {done:2}%, end {eta}; proven/current: {counts}; {running} attempts on {workers} workers"
             );
         }
     }

@@ -14,29 +14,29 @@ use serde_json::{Map, Value, json};
 use super::{
     dataset::Dataset,
     home::LIARS,
-    leg::{Leg, Outcome, Payload},
+    leg::{Leg, LegOutcome, Payload},
     timed::Widths,
 };
-use crate::{Assay, ChurnRate, Link, Spec, cluster::bytes_per_second, reads::Bases};
+use crate::{Assay, ChurnRate, LinkRates, Spec, cluster::bytes_per_second, reads::BaseCount};
 
 /// A young grid, where uplinks are scarce.
 pub const PILOT: Setup = Setup {
     name: "pilot",
     workers: 60,
-    link: Link { down_mbit: 10.0, up_mbit: 2.0 },
+    link: LinkRates { down_mbit: 10.0, up_mbit: 2.0 },
     link_spread: 0.5,
     notary_mbit: Some(200.0),
-    bases: Bases(6_000_000_000),
-    legs: &[Kind::Unchecked, Kind::Calm, Kind::Hostile],
+    bases: BaseCount(6_000_000_000),
+    legs: &[LegKind::Unchecked, LegKind::Calm, LegKind::Hostile],
 };
 
 /// The full-size job's proportions, where the notaries' link is scarce.
 pub const MINIATURE: Setup = Setup {
     name: "miniature",
     workers: 125,
-    link: Link { down_mbit: 100.0, up_mbit: 20.0 },
+    link: LinkRates { down_mbit: 100.0, up_mbit: 20.0 },
     notary_mbit: Some(50.0),
-    bases: Bases(4_000_000_000),
+    bases: BaseCount(4_000_000_000),
     ..PILOT
 };
 
@@ -44,11 +44,11 @@ pub const MINIATURE: Setup = Setup {
 pub const SATURATED: Setup = Setup {
     name: "saturated",
     workers: 40,
-    link: Link { down_mbit: 10.0, up_mbit: 1.0 },
+    link: LinkRates { down_mbit: 10.0, up_mbit: 1.0 },
     link_spread: 0.0,
     notary_mbit: None,
-    bases: Bases(3_000_000_000),
-    legs: &[Kind::Calm],
+    bases: BaseCount(3_000_000_000),
+    legs: &[LegKind::Calm],
 };
 
 /// Where the unchecked leg's time is not known, churn is paced as if it were this many times the estimated floor.
@@ -59,18 +59,18 @@ const ASSUMED_T_VS_FLOOR: f64 = 1.25;
 pub struct Setup {
     pub name: &'static str,
     pub workers: usize,
-    pub link: Link,
+    pub link: LinkRates,
     pub link_spread: f64,
     pub notary_mbit: Option<f64>,
-    pub bases: Bases,
-    pub legs: &'static [Kind],
+    pub bases: BaseCount,
+    pub legs: &'static [LegKind],
 }
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Only these legs
     #[arg(long, value_delimiter = ',')]
-    legs: Vec<Kind>,
+    legs: Vec<LegKind>,
     /// Run the legs at once
     #[arg(long)]
     side_by_side: bool,
@@ -109,7 +109,7 @@ pub struct Options {
 pub struct Common {
     /// Another size of job
     #[arg(long)]
-    pub bases: Option<Bases>,
+    pub bases: Option<BaseCount>,
     /// Another size of fleet
     #[arg(long)]
     pub workers: Option<usize>,
@@ -124,7 +124,7 @@ pub struct Common {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Kind {
+pub enum LegKind {
     /// No checks, liars or churn. Its time is `T`
     Unchecked,
     /// Sealed, with no liars or churn
@@ -137,8 +137,8 @@ pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<
     let setup = setup.resized(&options.common);
     let dataset = Dataset::get(assay, setup.bases, seed, options.common.cache.as_deref())?;
     let asked = if options.legs.is_empty() { setup.legs } else { &options.legs };
-    let kinds = Kind::value_variants().iter().copied().filter(|kind| asked.contains(kind));
-    let run_leg = |kind: Kind, t: Option<f64>| {
+    let kinds = LegKind::value_variants().iter().copied().filter(|kind| asked.contains(kind));
+    let run_leg = |kind: LegKind, t: Option<f64>| {
         let floor_seconds = setup.estimated_floor_seconds();
         let t = t.or(options.t).unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds);
         let leg = Leg {
@@ -163,20 +163,20 @@ pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<
         })?;
     } else {
         for kind in kinds {
-            legs.push(run_leg(kind, find(&legs, Kind::Unchecked).map(|leg| leg.timed.seconds))?);
+            legs.push(run_leg(kind, find(&legs, LegKind::Unchecked).map(|leg| leg.timed.seconds))?);
         }
     }
     Ok(figures(setup, &legs, options.t))
 }
 
-fn find(legs: &[(Kind, Outcome)], wanted: Kind) -> Option<&Outcome> {
+fn find(legs: &[(LegKind, LegOutcome)], wanted: LegKind) -> Option<&LegOutcome> {
     legs.iter().find_map(|(kind, outcome)| (*kind == wanted).then_some(outcome))
 }
 
-fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
+fn figures(setup: Setup, legs: &[(LegKind, LegOutcome)], t: Option<f64>) -> Value {
     let [unchecked, calm, hostile] =
-        [Kind::Unchecked, Kind::Calm, Kind::Hostile].map(|kind| find(legs, kind));
-    let seconds = |leg: &Outcome| leg.timed.seconds;
+        [LegKind::Unchecked, LegKind::Calm, LegKind::Hostile].map(|kind| find(legs, kind));
+    let seconds = |leg: &LegOutcome| leg.timed.seconds;
     let t = unchecked.map(seconds).or(t);
     let small_jobs = legs.iter().filter_map(|(_, leg)| leg.small_job_seconds);
     let worst_eta = |error: fn(EtaErrors) -> f64| {
@@ -187,11 +187,11 @@ fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
         "correct": legs.iter().all(|(_, leg)| leg.is_correct == Some(true)),
         "simulated": false,
         "price_of_trust": hostile.zip(t).map(|(leg, t)| seconds(leg) / t),
-        "time_vs_floor": hostile.map(Outcome::time_vs_floor),
-        "calm_time_vs_floor": calm.map(Outcome::time_vs_floor),
-        "t_vs_floor": unchecked.map(Outcome::time_vs_floor),
-        "calm_regenerated_share": calm.map(Outcome::regenerated_share),
-        "input_sent_times": hostile.map(Outcome::input_sent_times),
+        "time_vs_floor": hostile.map(LegOutcome::time_vs_floor),
+        "calm_time_vs_floor": calm.map(LegOutcome::time_vs_floor),
+        "t_vs_floor": unchecked.map(LegOutcome::time_vs_floor),
+        "calm_regenerated_share": calm.map(LegOutcome::regenerated_share),
+        "input_sent_times": hostile.map(LegOutcome::input_sent_times),
         "small_job_seconds": small_jobs.reduce(f64::max),
         "eta_error_of_total": worst_eta(|errors| errors.worst_of_total),
         "eta_error_of_remaining": worst_eta(|errors| errors.worst_of_remaining),
@@ -205,16 +205,16 @@ fn figures(setup: Setup, legs: &[(Kind, Outcome)], t: Option<f64>) -> Value {
 }
 
 impl Options {
-    fn spec(&self, setup: Setup, kind: Kind, seed: u64, t: f64) -> Result<Spec> {
+    fn spec(&self, setup: Setup, kind: LegKind, seed: u64, t: f64) -> Result<Spec> {
         let flags = match kind {
-            Kind::Unchecked => "--assurance none".into(),
-            Kind::Hostile if !self.liars.is_empty() => format!("--liars {}", self.liars),
-            Kind::Calm | Kind::Hostile => String::new(),
+            LegKind::Unchecked => "--assurance none".into(),
+            LegKind::Hostile if !self.liars.is_empty() => format!("--liars {}", self.liars),
+            LegKind::Calm | LegKind::Hostile => String::new(),
         };
         let failing =
             self.failing_lines.then(|| format!("--slow-lines 10 --halving 25/{t} --sleeping 10/{t}"));
         let mut spec = setup.spec(seed, &format!("{flags} {} {}", failing.unwrap_or_default(), self.with))?;
-        if kind == Kind::Hostile {
+        if kind == LegKind::Hostile {
             spec.churn = Some(ChurnRate { percent: self.churn, period: Duration::from_secs_f64(t) });
         }
         if let Some(factor) = self.disk_factor {
@@ -253,7 +253,7 @@ impl Setup {
     }
 }
 
-impl Kind {
+impl LegKind {
     fn name(self) -> &'static str {
         match self {
             Self::Unchecked => "unchecked",

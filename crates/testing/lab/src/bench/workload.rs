@@ -11,19 +11,19 @@ use anyhow::{Context, Result, ensure};
 use assay_commitment::Hash;
 use serde_json::Value;
 
-use crate::{Assay, Process, Scratch};
+use crate::{Assay, Process, ScratchDir};
 
 /// New reads, and the root that they must give.
 pub struct Workload {
     pub reads: PathBuf,
     pub root: Hash,
     pub reference: Cost,
-    pub scratch: Scratch,
+    pub scratch: ScratchDir,
 }
 
 impl Workload {
     pub fn make(assay: &Assay, bases: &str, shape: &str, seed: u64) -> Result<Self> {
-        let scratch = Scratch::new(assay)?;
+        let scratch = ScratchDir::new(assay)?;
         let reads = scratch.path().join("reads.fq");
         // Always by this build, so that another one is measured on the same reads.
         Assay::current()?.reads(bases, shape, seed, &reads)?;
@@ -32,7 +32,7 @@ impl Workload {
     }
 
     /// Runs the reference on reads that are in `scratch` already.
-    pub fn of(assay: &Assay, reads: PathBuf, scratch: Scratch) -> Result<Self> {
+    pub fn of(assay: &Assay, reads: PathBuf, scratch: ScratchDir) -> Result<Self> {
         let result = scratch.path().join("reference");
         // Otherwise the kernel writes the file back in the middle of somebody's timing.
         File::open(&reads)?.sync_all()?;

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 pub use sampler::Sampling;
 use serde::{Deserialize, Serialize};
 
-use crate::reads::{Recipe, Share};
+use crate::reads::{Recipe, WorkShare};
 
 const DIFFERENCES_SHOWN_MAX: usize = 10;
 
@@ -31,7 +31,7 @@ pub enum Command {
         recipe: Recipe,
         /// Only the Ith of N even shares of the reads, counting from 0
         #[arg(long, value_name = "I/N", default_value = "0/1")]
-        share: Share,
+        share: WorkShare,
         #[command(flatten)]
         sampling: Sampling,
         /// Where to save the sample
@@ -59,8 +59,8 @@ pub enum Command {
 
 /// The picked k-mers of some of the reads, or of some of the result.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Sample {
-    source: Source,
+pub struct KmerSample {
+    source: SampleSource,
     sampling: Sampling,
     /// Picked or not: every occurrence in the reads, or every line of the export.
     kmers: u64,
@@ -68,7 +68,7 @@ pub struct Sample {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Source {
+enum SampleSource {
     Reads {
         index: u64,
         of: u64,
@@ -79,7 +79,7 @@ enum Source {
 
 /// What a comparison found.
 #[derive(Serialize)]
-pub struct Verdict {
+pub struct Comparison {
     pub correct: bool,
     kmers_total: u64,
     present_and_equal: u64,
@@ -91,7 +91,7 @@ pub struct Verdict {
 }
 
 #[derive(Deserialize)]
-struct Summary {
+struct ResultSummary {
     k: u32,
     min_count: u64,
     kmers_total: u64,
@@ -99,7 +99,7 @@ struct Summary {
 }
 
 pub fn run(command: Command) -> Result<()> {
-    let save = |sample: Sample, out: &Path| {
+    let save = |sample: KmerSample, out: &Path| {
         fs::write(out, postcard::to_stdvec(&sample)?)
             .with_context(|| format!("cannot write {}", out.display()))
     };
@@ -112,18 +112,18 @@ pub fn run(command: Command) -> Result<()> {
                     fs::read(path).map_err(anyhow::Error::from).and_then(|it| Ok(postcard::from_bytes(&it)?));
                 sample.with_context(|| format!("{} is not a sample", path.display()))
             };
-            let verdict = compare(&dir, samples.iter().map(load).collect::<Result<_>>()?)?;
-            println!("{}", serde_json::to_string(&verdict)?);
-            ensure!(verdict.correct, "the result differs from an independent count of the reads");
+            let comparison = compare(&dir, samples.iter().map(load).collect::<Result<_>>()?)?;
+            println!("{}", serde_json::to_string(&comparison)?);
+            ensure!(comparison.correct, "the result differs from an independent count of the reads");
             Ok(())
         }
     }
 }
 
 /// An error means that the samples cannot be compared, and says nothing about the result.
-pub fn compare(result: &Path, samples: Vec<Sample>) -> Result<Verdict> {
+pub fn compare(result: &Path, samples: Vec<KmerSample>) -> Result<Comparison> {
     let read = |name| fs::read_to_string(result.join(name)).with_context(|| format!("cannot read {name}"));
-    let summary: Summary = serde_json::from_str(&read("summary.json")?)?;
+    let summary: ResultSummary = serde_json::from_str(&read("summary.json")?)?;
     let sampling = samples[0].sampling;
     let is_alike = samples.iter().all(|sample| sample.sampling == sampling) && sampling.k == summary.k;
     ensure!(is_alike, "all samples must have the same --one-in, and the result's --k");
@@ -132,11 +132,11 @@ pub fn compare(result: &Path, samples: Vec<Sample>) -> Result<Verdict> {
     let (mut total, mut solid, mut shares, mut shards) = (0, 0, Vec::new(), Vec::new());
     for sample in samples {
         let (kmers, counts) = match sample.source {
-            Source::Reads { index, of } => {
+            SampleSource::Reads { index, of } => {
                 shares.push((index, of));
                 (&mut total, &mut counted)
             }
-            Source::Shards(picked) => {
+            SampleSource::Shards(picked) => {
                 shards.extend(picked);
                 (&mut solid, &mut exported)
             }
@@ -177,7 +177,7 @@ pub fn compare(result: &Path, samples: Vec<Sample>) -> Result<Verdict> {
             )),
         }
     }
-    Ok(Verdict {
+    Ok(Comparison {
         correct: differences.is_empty(),
         kmers_total: total,
         present_and_equal,
@@ -199,14 +199,14 @@ mod tests {
         let summary = format!(r#"{{"k":31,"min_count":2,"kmers_total":6,"kmers_solid":{}}}"#, exported.len());
         fs::write(dir.path().join("summary.json"), summary).unwrap();
         fs::write(dir.path().join("spectrum.histo"), "1 1\n5 1\n").unwrap();
-        let sample = |source, kmers, counts: &[(u64, u64)]| Sample {
+        let sample = |source, kmers, counts: &[(u64, u64)]| KmerSample {
             source,
             sampling: Sampling { k: 31, one_in: 1 },
             kmers,
             counts: counts.iter().copied().collect(),
         };
-        let reads = sample(Source::Reads { index: 0, of: 1 }, total, &[(1, 5), (2, 1)]);
-        let result = sample(Source::Shards(vec![1]), exported.len() as u64, exported);
+        let reads = sample(SampleSource::Reads { index: 0, of: 1 }, total, &[(1, 5), (2, 1)]);
+        let result = sample(SampleSource::Shards(vec![1]), exported.len() as u64, exported);
         compare(dir.path(), vec![reads, result]).unwrap().correct
     }
 

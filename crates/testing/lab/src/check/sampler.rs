@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use assay_tidewater::lab::export_shard;
 use serde::{Deserialize, Serialize};
 
-use super::{Sample, Source};
-use crate::reads::{Recipe, Share};
+use super::{KmerSample, SampleSource};
+use crate::reads::{Recipe, WorkShare};
 
 const BATCH_READS: u64 = 1 << 16;
 /// Multiplying by this, the golden ratio in fixed point, mixes every base into the high bits.
@@ -38,7 +38,7 @@ pub struct Sampling {
 }
 
 /// One thread's count.
-struct Counter {
+struct KmerCounter {
     k: u32,
     hash_max: u64,
     kmers: u64,
@@ -56,11 +56,11 @@ impl Sampling {
     }
 
     /// Makes a share of the reads again, and counts the picked k-mers in it.
-    pub fn count_reads(self, recipe: Recipe, Share { index, of }: Share) -> Result<Sample> {
+    pub fn count_reads(self, recipe: Recipe, WorkShare { index, of }: WorkShare) -> Result<KmerSample> {
         let reads = recipe.reads();
         let numbers = reads.share(index, of);
         let starts = numbers.clone().step_by(BATCH_READS as usize);
-        self.on_every_core(starts, Source::Reads { index, of }, |counter, start| {
+        self.on_every_core(starts, SampleSource::Reads { index, of }, |counter, start| {
             let batch = start..numbers.end.min(start + BATCH_READS);
             batch.for_each(|number| counter.add(&reads.get(number).bases, 1));
             Ok(())
@@ -68,17 +68,17 @@ impl Sampling {
     }
 
     /// Exports each shard that is in `result`, and keeps the picked lines.
-    pub fn search_result(self, result: &Path) -> Result<Sample> {
+    pub fn search_result(self, result: &Path) -> Result<KmerSample> {
         let shards = fs::read_dir(result.join("graph"));
         let shards = shards.with_context(|| format!("{} has no folder graph", result.display()))?;
         let picked = Mutex::new(Vec::new());
-        let sample = self.on_every_core(shards, Source::Shards(Vec::new()), |counter, shard| {
+        let sample = self.on_every_core(shards, SampleSource::Shards(Vec::new()), |counter, shard| {
             let before = counter.counts.len();
             export_shard(&shard?.path(), &mut BufWriter::with_capacity(64 << 10, &mut *counter))?;
             picked.lock().unwrap().push((counter.counts.len() - before) as u64);
             Ok(())
         })?;
-        Ok(Sample { source: Source::Shards(picked.into_inner()?), ..sample })
+        Ok(KmerSample { source: SampleSource::Shards(picked.into_inner()?), ..sample })
     }
 
     pub(super) fn letters(self, kmer: u64) -> String {
@@ -88,22 +88,23 @@ impl Sampling {
     fn on_every_core<T>(
         self,
         work: impl Iterator<Item = T> + Send,
-        source: Source,
-        count: impl Fn(&mut Counter, T) -> Result<()> + Sync,
-    ) -> Result<Sample> {
+        source: SampleSource,
+        count: impl Fn(&mut KmerCounter, T) -> Result<()> + Sync,
+    ) -> Result<KmerSample> {
         let work = Mutex::new(work);
         let take_turns = || {
             let (kmers, counts, line) = Default::default();
-            let mut counter = Counter { k: self.k, hash_max: u64::MAX / self.one_in, kmers, counts, line };
+            let mut counter =
+                KmerCounter { k: self.k, hash_max: u64::MAX / self.one_in, kmers, counts, line };
             let mut turns = std::iter::from_fn(|| work.lock().unwrap().next());
             turns.try_for_each(|item| count(&mut counter, item)).map(|()| counter)
         };
-        let mut sample = Sample { source, sampling: self, kmers: 0, counts: BTreeMap::new() };
+        let mut sample = KmerSample { source, sampling: self, kmers: 0, counts: BTreeMap::new() };
         thread::scope(|scope| {
             let threads: Vec<_> =
                 (0..thread::available_parallelism()?.get()).map(|_| scope.spawn(take_turns)).collect();
             for thread in threads {
-                let Counter { kmers, counts, .. } = thread.join().expect("counting does not panic")?;
+                let KmerCounter { kmers, counts, .. } = thread.join().expect("counting does not panic")?;
                 sample.kmers += kmers;
                 counts.into_iter().for_each(|(kmer, count)| *sample.counts.entry(kmer).or_default() += count);
             }
@@ -112,7 +113,7 @@ impl Sampling {
     }
 }
 
-impl Counter {
+impl KmerCounter {
     /// Counts each k-mer of a sequence so many times, by the smaller of its two strands.
     fn add(&mut self, sequence: &[u8], times: u64) {
         let (k, hash_max) = (self.k, self.hash_max);
@@ -133,7 +134,7 @@ impl Counter {
 }
 
 /// Takes lines of `KMER<TAB>COUNT`.
-impl Write for Counter {
+impl Write for KmerCounter {
     fn write(&mut self, text: &[u8]) -> io::Result<usize> {
         let mut pending = std::mem::take(&mut self.line);
         pending.extend_from_slice(text);

@@ -1,6 +1,6 @@
 //! The operator's changes to a lab's grid: more nodes, fewer nodes, and new secrets.
 //!
-//! A change is made by the code behind `assay add-host` and its kin, and rewrites the nodes' configurations. Nothing is
+//! A change is made by the code behind `assay add-host` and the like, and rewrites the nodes' configurations. Nothing is
 //! restarted, so whoever makes the change chooses when each node learns of it.
 
 use std::{fs, path::Path};
@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::{
     Cluster, Manifest, Ports, Role,
-    founding::{self, config_file, install},
+    provisioning::{self, config_file, install},
 };
 use crate::{Assay, waiting::block_on};
 
@@ -23,30 +23,36 @@ const APPLIED: &str = "grid.applied";
 
 /// One step of a change.
 #[derive(Clone, Debug, clap::Subcommand)]
-pub enum Change {
+pub enum GridChange {
     /// Add nodes
     Add {
+        /// How many coordinators to add
         #[arg(long, default_value_t = 0)]
         coordinators: u8,
+        /// How many notaries to add
         #[arg(long, default_value_t = 0)]
         notaries: u8,
     },
     /// Begin to take these coordinators and notaries out
     Drain {
+        /// As in cluster.json, such as notary-0
         #[arg(required = true)]
         names: Vec<String>,
     },
     /// Drop the drained nodes, if the grid says that their drain has ended
     Remove,
     /// Draw a new secret
-    Rotate { secret: Secret },
+    Rotate {
+        /// Which secret
+        secret: Secret,
+    },
     /// Put the new secrets to use, if the nodes that are up have learned them
     FinishRotation,
     /// Take up edits to config/grid.toml, unless they would harm the grid
     Reconfigure,
 }
 
-impl Change {
+impl GridChange {
     /// Rewrites the configurations and the manifest in `lab`. New nodes get their ports from `ports`.
     pub(crate) fn make(&self, assay: &Assay, lab: &Path, ports: &mut Ports) -> Result<Grid> {
         let mut grid: Grid = read(lab, GRID)?;
@@ -56,9 +62,9 @@ impl Change {
             Self::Add { coordinators, notaries } => {
                 let mut nodes = |role, count: u8| {
                     let first =
-                        (0..).find(|&number| !config_file(lab, &founding::name(role, number)).exists());
+                        (0..).find(|&number| !config_file(lab, &provisioning::name(role, number)).exists());
                     let numbers = first.into_iter().flat_map(|first| first..first + usize::from(count));
-                    numbers.map(|number| founding::node(lab, role, number, ports)).collect::<Result<_>>()
+                    numbers.map(|number| provisioning::node(lab, role, number, ports)).collect::<Result<_>>()
                 };
                 grid.add(nodes(Role::Coordinator, *coordinators)?, nodes(Role::Notary, *notaries)?)?;
             }
@@ -90,10 +96,11 @@ fn read<T: DeserializeOwned>(lab: &Path, name: &str) -> Result<T> {
     )?)
 }
 
-/// What `lab up` was told about every coordinator or notary is taken from the first one's file, which outlasts it.
+/// Rewrites every trusted node's configuration. The settings that came from the flags of `lab up` are copied from the
+/// first coordinator's and notary's files, which stay even after those nodes are removed.
 fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
-    let first_coordinator: assay_coordinator::Config = read(lab, &founding::name(Role::Coordinator, 0))?;
-    let first_notary: assay_notary::Config = read(lab, &founding::name(Role::Notary, 0))?;
+    let first_coordinator: assay_coordinator::Config = read(lab, &provisioning::name(Role::Coordinator, 0))?;
+    let first_notary: assay_notary::Config = read(lab, &provisioning::name(Role::Notary, 0))?;
     let mut trusted = Vec::new();
     for host in &grid.coordinators {
         let mut config = grid.coordinator_config(host);
@@ -122,7 +129,7 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
 
 impl Cluster {
     /// Makes a change, and kills the nodes that it removes. The rest learn of it when they are restarted.
-    pub fn change(&mut self, change: &Change) -> Result<()> {
+    pub fn change(&mut self, change: &GridChange) -> Result<()> {
         let ports = self.ports.as_mut().context("this cluster is only a part of its grid")?;
         self.roster = change.make(&self.assay, &self.dir, ports)?.roster();
         let before = std::mem::replace(&mut self.manifest, Manifest::read(&self.dir)?);

@@ -1,4 +1,4 @@
-//! Volunteers who leave without a word, and others who take their place.
+//! Churn: volunteers who leave without warning, and new ones who replace them.
 
 use std::{
     str::FromStr,
@@ -9,12 +9,14 @@ use anyhow::Result;
 use assay_commitment::Hash;
 
 use super::Cluster;
-use crate::reads::Share;
+use crate::reads::WorkShare;
 
 /// `PERCENT/SECONDS`: this share of the workers is replaced in this time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ChurnRate {
+    /// Of the fleet's size at the start. It may be over 100.
     pub percent: f64,
+    /// The time in which that many leave.
     pub period: Duration,
 }
 
@@ -35,16 +37,17 @@ pub struct Churn {
     workers: usize,
     began: Instant,
     replaced: usize,
-    host: Share,
+    host: WorkShare,
 }
 
 impl Churn {
+    /// Starts the clock now, for a fleet of `workers`.
     pub fn begin(rate: ChurnRate, workers: usize) -> Self {
-        Self { rate, workers, began: Instant::now(), replaced: 0, host: Share::WHOLE }
+        Self { rate, workers, began: Instant::now(), replaced: 0, host: WorkShare::WHOLE }
     }
 
     /// For one host of several. All keep the same schedule, and a hash says whose worker each departure is.
-    pub(crate) fn on(self, host: Share) -> Self {
+    pub(crate) fn on(self, host: WorkShare) -> Self {
         Self { host, ..self }
     }
 
@@ -62,6 +65,7 @@ impl Churn {
         due
     }
 
+    /// How many departures have been due so far, on all hosts together.
     pub fn replaced(&self) -> usize {
         self.replaced
     }

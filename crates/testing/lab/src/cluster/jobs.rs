@@ -1,4 +1,4 @@
-//! Using a cluster as its scientist would.
+//! Submitting jobs to a cluster and waiting for them, and holding its convictions against the log of lies.
 
 use std::{collections::BTreeSet, ffi::OsStr, process::Command, time::Duration};
 
@@ -9,13 +9,13 @@ use assay_dataflow::JobId;
 
 use super::Cluster;
 use crate::{
-    Lie, Run,
-    liar::Cabal,
+    LoggedLie, RunToEnd,
+    liar::Collusion,
     waiting::{block_on, until},
 };
 
 /// Far more than a test's job takes on a busy laptop.
-const JOB_PATIENCE: Duration = Duration::from_secs(600);
+const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Cluster {
     /// A command of `assay`, pointed at this cluster.
@@ -30,6 +30,7 @@ impl Cluster {
         Ok(self.command(["job", "submit", "--json"]).args(args).json::<Acknowledged>()?.id)
     }
 
+    /// The job's status now. It fails during an outage.
     pub fn status(&self, job: JobId) -> Result<JobStatus> {
         Ok(block_on(self.client.status(job))?)
     }
@@ -41,15 +42,15 @@ impl Cluster {
 
     /// The first status that is `wanted`, or else the job's last. Outages are waited out.
     pub fn wait_until(&self, job: JobId, mut wanted: impl FnMut(&JobStatus) -> bool) -> Result<JobStatus> {
-        let seen = until(&format!("job {job}"), JOB_PATIENCE, || {
+        let seen = until(&format!("job {job}"), JOB_TIMEOUT, || {
             Ok(self.status(job).ok().filter(|status| wanted(status) || status.phase.is_final()))
         });
         seen.with_context(|| format!("{:?}\n{:?}", self.status(job), block_on(self.client.explain(job))))
     }
 
     /// Every lie told so far.
-    pub fn lies(&self) -> Result<Vec<Lie>> {
-        Cabal::of(&self.dir).lies()
+    pub fn lies(&self) -> Result<Vec<LoggedLie>> {
+        Collusion::of(&self.dir).lies()
     }
 
     /// The convicted workers, in any job, who never signed a lie. There must be none.

@@ -9,6 +9,7 @@ use crate::waiting::block_on;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// One scrape of a node's metrics: each sample's value, by its name with labels.
 pub struct Metrics(BTreeMap<String, f64>);
 
 impl Cluster {
@@ -22,6 +23,7 @@ impl Cluster {
 }
 
 impl Metrics {
+    /// Reads the metrics of the node whose base URL is `url`.
     pub fn scrape(url: &str) -> Result<Self> {
         let http =
             reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
@@ -37,6 +39,7 @@ impl Metrics {
             .filter_map(move |(name, &value)| Some((name.strip_prefix(prefix)?.strip_suffix(suffix)?, value)))
     }
 
+    /// One sample. It is an error if the node does not export it.
     pub fn get(&self, name: &str) -> Result<f64> {
         self.0.get(name).copied().with_context(|| format!("the node has no metric {name}"))
     }

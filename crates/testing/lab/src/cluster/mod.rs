@@ -3,25 +3,25 @@
 //! ```text
 //! cluster.json   the nodes, and how to restart each     lies.jsonl   every lie that was told
 //! config/        keys and configuration                 logs/        a file for each node
-//! nodes/NAME/    a node's disk                          pids/        see `census`
+//! nodes/NAME/    a node's disk                          pids/        see `pid_registry`
 //! ```
 
-pub(crate) mod census;
 mod changes;
 mod churn;
 pub(crate) mod cores;
 mod faults;
-pub(crate) mod founding;
 mod jobs;
 mod manifest;
 mod metrics;
+pub(crate) mod pid_registry;
 mod ports;
 pub(crate) mod process;
+pub(crate) mod provisioning;
 pub(crate) mod scratch;
 mod spec;
 pub(crate) mod supervisor;
-mod troubles;
-mod volunteers;
+mod worker_faults;
+mod workers;
 
 use std::{
     collections::BTreeMap,
@@ -39,42 +39,42 @@ use assay_api::{NodeHealth, NodeState};
 use assay_client::{Client, Settings};
 use assay_deploy::Grid;
 use assay_protocol::Roster;
-use census::Census;
-pub use changes::Change;
+pub use changes::GridChange;
 pub use churn::{Churn, ChurnRate};
 pub use manifest::{Manifest, Node, Role};
 pub use metrics::Metrics;
+use pid_registry::PidRegistry;
 pub(crate) use ports::Ports;
 pub use process::Process;
 use rand::{SeedableRng, rngs::StdRng};
-pub use scratch::Scratch;
-pub use spec::{Link, Spec, bytes_per_second};
-pub use troubles::Troubles;
+pub use scratch::ScratchDir;
+pub use spec::{LinkRates, Spec, bytes_per_second};
+pub use worker_faults::WorkerFaults;
 
 use crate::{
     Assay,
-    reads::Share,
+    reads::WorkShare,
     waiting::{block_on, pause, until},
 };
 
-const START_PATIENCE: Duration = Duration::from_secs(300);
+const START_TIMEOUT: Duration = Duration::from_secs(300);
 /// Hundreds of hosts may be asking at once.
 const HOST_POLL: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINES: usize = 12;
 
 /// What one host runs of a grid.
-pub(crate) struct Part {
+pub(crate) struct HostSpec {
     pub spec: Spec,
     pub grid: Grid,
     /// The names of the trusted nodes that run here.
     pub trusted: Vec<String>,
     /// This host's place among those that run workers, if it is one.
-    pub workers: Option<Share>,
+    pub workers: Option<WorkShare>,
     /// The UDP ports that workers use in turn. With none, the system chooses.
     pub worker_ports: Option<Range<u16>>,
 }
 
-/// Dropping it kills every node.
+/// A running grid whose nodes are children of this process. Dropping it kills every node.
 pub struct Cluster {
     assay: Assay,
     dir: PathBuf,
@@ -82,24 +82,24 @@ pub struct Cluster {
     roster: Roster,
     manifest: Manifest,
     client: Client,
-    /// Every process that was ever started, oldest first, by node name. The dead still account for their CPU.
+    /// Every process that was ever started, oldest first, by node name. Dead ones are kept for their CPU time.
     processes: BTreeMap<String, Vec<(Role, Process)>>,
     workers_started: usize,
-    /// Given to every worker: see [`volunteers::headless_flags`].
+    /// Given to every worker: see [`workers::headless_flags`].
     headless_flags: String,
     random: StdRng,
     /// Which of the workers run on this machine.
-    share: Share,
+    share: WorkShare,
     worker_ports: Option<Range<u16>>,
     ports: Option<Ports>,
-    scratch: Option<Scratch>,
+    scratch: Option<ScratchDir>,
 }
 
 impl Cluster {
     /// Starts a cluster in a temporary folder, and returns when every node is ready. Nothing is left behind,
     /// even if this process is killed.
     pub fn start(assay: &Assay, spec: &Spec) -> Result<Self> {
-        let scratch = Scratch::new(assay)?;
+        let scratch = ScratchDir::new(assay)?;
         let mut cluster = Self::start_in(assay, scratch.path(), spec)?;
         cluster.scratch = Some(scratch);
         Ok(cluster)
@@ -108,11 +108,16 @@ impl Cluster {
     pub(crate) fn start_in(assay: &Assay, dir: &Path, spec: &Spec) -> Result<Self> {
         let roles = spec.roles()?;
         let mut ports = Ports::claim()?;
-        let grid = founding::on_loopback(dir, spec, &mut ports)?;
+        let grid = provisioning::on_loopback(dir, spec, &mut ports)?;
         let trusted = grid.nodes().map(|node| node.name.clone()).collect();
-        let part =
-            Part { spec: spec.clone(), grid, trusted, workers: Some(Share::WHOLE), worker_ports: None };
-        let mut cluster = Self::start_trusted(assay, dir, part)?;
+        let host_spec = HostSpec {
+            spec: spec.clone(),
+            grid,
+            trusted,
+            workers: Some(WorkShare::WHOLE),
+            worker_ports: None,
+        };
+        let mut cluster = Self::start_trusted(assay, dir, host_spec)?;
         cluster.ports = Some(ports);
         cluster.await_trusted()?;
         cluster.add_workers(&roles)?;
@@ -123,12 +128,12 @@ impl Cluster {
     }
 
     /// Starts one host's nodes of a larger grid. If it has workers, it waits for coordinators to invite them.
-    pub(crate) fn start_part(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
-        let has_workers = part.workers.is_some();
-        let mut cluster = Self::start_trusted(assay, dir, part)?;
+    pub(crate) fn start_host(assay: &Assay, dir: &Path, host_spec: HostSpec) -> Result<Self> {
+        let has_workers = host_spec.workers.is_some();
+        let mut cluster = Self::start_trusted(assay, dir, host_spec)?;
         let roles =
             if has_workers { cluster.spec.roles()?[cluster.first_workers()].to_vec() } else { Vec::new() };
-        until("the coordinators to answer", START_PATIENCE, || {
+        until("the coordinators to answer", START_TIMEOUT, || {
             pause(HOST_POLL)?;
             cluster.check_running(|_| true)?;
             Ok((!has_workers || block_on(cluster.client.fleet()).is_ok()).then_some(()))
@@ -137,22 +142,22 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn start_trusted(assay: &Assay, dir: &Path, part: Part) -> Result<Self> {
-        let manifest = founding::found(assay, dir, &part)?;
+    fn start_trusted(assay: &Assay, dir: &Path, host_spec: HostSpec) -> Result<Self> {
+        let manifest = provisioning::provision(assay, dir, &host_spec)?;
         let settings = Settings { api: manifest.api.clone(), token: manifest.token.clone(), ca: None };
         let mut cluster = Self {
             assay: assay.clone(),
             dir: dir.into(),
             client: Client::new(settings)?,
-            roster: part.grid.roster(),
+            roster: host_spec.grid.roster(),
             manifest,
             processes: BTreeMap::new(),
             workers_started: 0,
-            headless_flags: volunteers::headless_flags(assay)?,
-            random: StdRng::seed_from_u64(part.spec.seed),
-            spec: part.spec,
-            share: part.workers.unwrap_or(Share::WHOLE),
-            worker_ports: part.worker_ports,
+            headless_flags: workers::headless_flags(assay)?,
+            random: StdRng::seed_from_u64(host_spec.spec.seed),
+            spec: host_spec.spec,
+            share: host_spec.workers.unwrap_or(WorkShare::WHOLE),
+            worker_ports: host_spec.worker_ports,
             ports: None,
             scratch: None,
         };
@@ -163,43 +168,52 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The executable that the nodes were started with.
     pub fn assay(&self) -> &Assay {
         &self.assay
     }
 
+    /// The lab's folder, with `cluster.json` and every node's configuration, disk and log.
     pub fn dir(&self) -> &Path {
         &self.dir
     }
 
+    /// What the cluster was started with.
     pub fn spec(&self) -> &Spec {
         &self.spec
     }
 
+    /// The trusted nodes' keys and addresses, as of the last change.
     pub fn roster(&self) -> &Roster {
         &self.roster
     }
 
+    /// The current contents of `cluster.json`.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
 
-    /// Its calls are asynchronous: see [`block_on`].
+    /// A client with the root token. Its calls are asynchronous: see [`block_on`].
     pub fn client(&self) -> &Client {
         &self.client
     }
 
+    /// The nodes with this role, running or not.
     pub fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.manifest.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// The names of [`Self::nodes`].
     pub fn names(&self, role: Role) -> Vec<String> {
         self.nodes(role).map(|node| node.name.clone()).collect()
     }
 
+    /// The node with this name, such as `notary-0`.
     pub fn node(&self, name: &str) -> Result<&Node> {
-        Ok(&self.manifest.nodes[self.place_of(name)?])
+        Ok(&self.manifest.nodes[self.index_of(name)?])
     }
 
+    /// The file to which all of a node's processes write their output.
     pub fn log(&self, name: &str) -> PathBuf {
         self.dir.join("logs").join(format!("{name}.log"))
     }
@@ -214,7 +228,7 @@ impl Cluster {
         self.processes.get(name).into_iter().flatten().map(|(_, process)| process.cpu()).sum()
     }
 
-    /// The peak of the largest living process in this role.
+    /// The highest peak of resident memory among the running processes in this role.
     pub fn peak_rss_bytes(&self, role: Role) -> u64 {
         self.processes_in(role).filter_map(Process::peak_rss_bytes).max().unwrap_or(0)
     }
@@ -223,9 +237,9 @@ impl Cluster {
         self.processes.values().flatten().filter(move |(its, _)| *its == role).map(|(_, process)| process)
     }
 
-    fn place_of(&self, name: &str) -> Result<usize> {
-        let place = self.manifest.nodes.iter().position(|node| node.name == name);
-        place.with_context(|| format!("there is no node called {name}"))
+    fn index_of(&self, name: &str) -> Result<usize> {
+        let index = self.manifest.nodes.iter().position(|node| node.name == name);
+        index.with_context(|| format!("there is no node called {name}"))
     }
 
     fn launch(&mut self, at: usize) -> Result<()> {
@@ -236,18 +250,18 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts a process whose life, log and costs are the cluster's. Its arguments must hold the census's flag.
+    /// Starts a process that the cluster logs, measures and kills. Its arguments must include [`PidRegistry::flag`].
     pub(crate) fn spawn(&mut self, name: &str, role: Role, command: &mut Command) -> Result<u32> {
         fs::create_dir_all(self.dir.join("logs"))?;
         let log = File::options().create(true).append(true).open(self.log(name))?;
-        // In a group of its own it misses our Ctrl-C, which a worker would take as its cue to hand over.
+        // In its own process group it does not get our Ctrl-C, at which a worker would begin a slow, graceful stop.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         let mut start = || Process::spawn(command);
         let process = if self.spec.cores_apart { cores::apart(role, start)? } else { start() };
         let process = process.with_context(|| format!("{name} could not be started"))?;
         let pid = process.pid();
         self.processes.entry(name.into()).or_default().push((role, process));
-        Census::of(&self.dir).enter(pid)?;
+        PidRegistry::of(&self.dir).add(pid)?;
         Ok(pid)
     }
 
@@ -266,7 +280,7 @@ impl Cluster {
 
     /// Waits until every coordinator and notary is ready, and every object has all its copies.
     pub fn await_trusted(&mut self) -> Result<()> {
-        until("the coordinators and notaries to be ready", START_PATIENCE, || {
+        until("the coordinators and notaries to be ready", START_TIMEOUT, || {
             self.check_running(|node| node.role != Role::Worker)?;
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
             // The notaries of an older build, which a benchmark may be compared with, cannot say how they are.
@@ -284,7 +298,7 @@ impl Cluster {
     /// Waits until the leader knows of at least so many workers.
     pub fn await_workers(&mut self, workers: usize) -> Result<()> {
         let running: Vec<_> = self.names(Role::Worker).into_iter().filter(|it| self.is_running(it)).collect();
-        until(&format!("{workers} workers to join"), START_PATIENCE, || {
+        until(&format!("{workers} workers to join"), START_TIMEOUT, || {
             self.check_running(|node| running.contains(&node.name))?;
             Ok(block_on(self.client.fleet()).ok().filter(|fleet| fleet.workers >= workers as u64).map(drop))
         })
@@ -320,6 +334,6 @@ impl Drop for Cluster {
                 eprintln!("--- {name}\n{}", self.log_tail(name));
             }
         }
-        let _ = Census::of(&self.dir).stop_all();
+        let _ = PidRegistry::of(&self.dir).stop_all();
     }
 }

@@ -13,17 +13,19 @@ use nix::{
     unistd::Pid,
 };
 
-/// Killed when dropped.
+/// A child process that is killed when this is dropped.
 pub struct Process {
     child: Child,
     ended: Option<(ExitStatus, Duration)>,
 }
 
 impl Process {
+    /// Starts `command`.
     pub fn spawn(command: &mut Command) -> io::Result<Self> {
         Ok(Self { child: command.spawn()?, ended: None })
     }
 
+    /// Its process id. Once it has been reaped, the system may give that to another process.
     pub fn pid(&self) -> u32 {
         self.child.id()
     }
@@ -44,6 +46,7 @@ impl Process {
         self.reap(WaitPidFlag::WNOHANG)
     }
 
+    /// Blocks until it has ended.
     pub fn wait(&mut self) -> ExitStatus {
         loop {
             match self.reap(WaitPidFlag::empty()) {
@@ -53,6 +56,7 @@ impl Process {
         }
     }
 
+    /// Sends SIGKILL, and waits until it has ended.
     pub fn kill(&mut self) {
         let _ = self.child.kill();
         self.wait();

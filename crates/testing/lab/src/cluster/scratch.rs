@@ -1,4 +1,4 @@
-//! A temporary folder that takes its processes with it, however its owner ends.
+//! A temporary folder that is deleted, and whose processes are killed, however its owner ends.
 //!
 //! Destructors do not run in a process that is killed. So a guard process holds the other end of a pipe from the
 //! owner, and cleans up when the pipe closes.
@@ -12,18 +12,20 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use super::census::Census;
+use super::pid_registry::PidRegistry;
 use crate::Assay;
 
 /// Set this variable to keep the folders, and so the nodes' logs.
 const KEEP: &str = "ASSAY_LAB_KEEP";
 
-pub struct Scratch {
+/// A temporary lab folder. When this is dropped or its owner dies, the folder and its processes are removed.
+pub struct ScratchDir {
     dir: PathBuf,
     guard: Child,
 }
 
-impl Scratch {
+impl ScratchDir {
+    /// Makes the folder under `TMPDIR`, and starts its guard from the executable `assay`.
     pub fn new(assay: &Assay) -> Result<Self> {
         let dir = tempfile::Builder::new().prefix("assay-lab-").tempdir()?;
         let mut guard = assay.command(["lab", "guard"]);
@@ -33,12 +35,13 @@ impl Scratch {
         Ok(Self { dir: dir.keep(), guard })
     }
 
+    /// The folder.
     pub fn path(&self) -> &Path {
         &self.dir
     }
 }
 
-impl Drop for Scratch {
+impl Drop for ScratchDir {
     fn drop(&mut self) {
         // Waiting closes the pipe.
         let _ = self.guard.wait();
@@ -48,10 +51,10 @@ impl Drop for Scratch {
     }
 }
 
-/// The guard's whole life.
+/// The main function of the guard process.
 pub fn guard(dir: &Path) -> Result<()> {
     let _ = io::copy(&mut io::stdin(), &mut io::sink());
-    Census::of(dir).stop_all()?;
+    PidRegistry::of(dir).stop_all()?;
     if env::var_os(KEEP).is_none() {
         fs::remove_dir_all(dir)?;
     }

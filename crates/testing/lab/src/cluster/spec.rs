@@ -11,8 +11,9 @@ use clap::Parser;
 use serde::{Deserialize, Serialize};
 
 use super::ChurnRate;
-use crate::{Liar, Liars};
+use crate::{Liar, LiarGroup};
 
+/// The nodes of a cluster, their links and their faults. These are the flags of `assay lab up`.
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true, about = None, long_about = None)]
 pub struct Spec {
@@ -33,13 +34,13 @@ pub struct Spec {
     pub seed: u64,
     /// Some of the workers lie, and all of those collude. `assay lab worker --help` lists the kinds
     #[arg(long, value_name = "KIND[@STAGE]=N,...", value_delimiter = ',')]
-    pub liars: Vec<Liars>,
+    pub liars: Vec<LiarGroup>,
     /// Kill this share of the workers in this time, disks and all, and start new ones. Liars stay
     #[arg(long, value_name = "PERCENT/SECONDS")]
     pub churn: Option<ChurnRate>,
     /// Each worker's link, in Mbit/s
     #[arg(long, value_name = "DOWN/UP")]
-    pub link: Option<Link>,
+    pub link: Option<LinkRates>,
     /// Make the lines log-normal around --link, with this standard deviation of their logarithm
     #[arg(long, value_name = "SIGMA", value_parser = sigma)]
     pub link_spread: Option<f64>,
@@ -84,7 +85,7 @@ pub struct Spec {
     pub relayed: u8,
     /// Honest workers carry the lab's hooks too: they write down their traffic, and their audits can be held.
     #[arg(skip)]
-    pub hooked: bool,
+    pub has_hooks: bool,
     /// Coordinators, notaries and workers do not compete for cores.
     #[arg(skip)]
     pub cores_apart: bool,
@@ -108,6 +109,7 @@ impl Spec {
         Ok(roles)
     }
 
+    /// Whether any worker can be reached only through a relay, so that the grid must have one.
     pub fn needs_relay(&self) -> bool {
         self.relay_only || self.relayed > 0
     }
@@ -118,7 +120,7 @@ impl Spec {
     }
 
     /// The line of the worker with this number. It depends on the seed alone, so every run of a seed has the same.
-    pub fn line(&self, worker: u64) -> Option<Link> {
+    pub fn line(&self, worker: u64) -> Option<LinkRates> {
         let spread = self.link_spread.unwrap_or(0.0);
         Some(self.link?.scaled(lines::factor(self.seed, worker, spread, self.slow_lines.into())))
     }
@@ -132,14 +134,16 @@ impl FromStr for Spec {
     }
 }
 
-/// A worker's line.
+/// The rates of a worker's internet connection, its *line*.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Link {
+pub struct LinkRates {
+    /// Towards the worker, in Mbit/s.
     pub down_mbit: f64,
+    /// From the worker, in Mbit/s.
     pub up_mbit: f64,
 }
 
-impl Link {
+impl LinkRates {
     /// The slowest line that a worker accepts.
     const SLOWEST: Self = Self { down_mbit: 1.0, up_mbit: 0.1 };
 
@@ -157,7 +161,7 @@ impl Link {
     }
 }
 
-impl FromStr for Link {
+impl FromStr for LinkRates {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -166,6 +170,7 @@ impl FromStr for Link {
     }
 }
 
+/// Converts from Mbit/s.
 pub fn bytes_per_second(mbit: f64) -> f64 {
     mbit * 1e6 / 8.0
 }

@@ -1,7 +1,7 @@
 //! `lab up` and `lab down`: a cluster that outlives the command that started it.
 //!
 //! `up` runs itself again as a supervisor, which is the nodes' parent. The supervisor holds the claim on the
-//! ports, reaps the dead and makes the churn. It restarts nothing, and ends with the lab's folder.
+//! ports, reaps dead nodes and injects the workers' faults. It restarts nothing, and exits when `cluster.json` is deleted.
 
 use std::{
     env,
@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Cluster, Manifest, Troubles, census::Census};
+use super::{Cluster, Manifest, WorkerFaults, pid_registry::PidRegistry};
 use crate::{Assay, waiting::pause};
 
 const READY: &str = "ready";
@@ -27,7 +27,7 @@ pub fn up(assay: &Assay, dir: &Path) -> Result<()> {
     clear(&dir)?;
     fs::create_dir_all(dir.join("logs"))?;
     let mut supervisor = assay.command(env::args_os().skip(1));
-    supervisor.arg("--supervise").args(Census::of(&dir).flag());
+    supervisor.arg("--supervise").args(PidRegistry::of(&dir).flag());
     let log = File::create(dir.join("logs/supervisor.log"))?;
     let mut supervisor = supervisor.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
 
@@ -48,7 +48,7 @@ pub fn up(assay: &Assay, dir: &Path) -> Result<()> {
 fn clear(dir: &Path) -> Result<()> {
     let shown = dir.display();
     ensure!(
-        Census::of(dir).living().is_empty(),
+        PidRegistry::of(dir).running().is_empty(),
         "a lab is up in {shown}; run `assay lab down {shown}` first"
     );
     if dir.join("pids").is_dir() {
@@ -58,7 +58,7 @@ fn clear(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The supervisor's whole life. `watch` is called often.
+/// The main function of the supervisor process. `watch` is called every 50 ms.
 pub fn supervise(
     start: impl FnOnce() -> Result<Cluster>,
     mut watch: impl FnMut(&Cluster) -> Result<()>,
@@ -69,14 +69,14 @@ pub fn supervise(
     // This fails if `up` was interrupted, and the cluster is then dropped.
     writeln!(io::stdout(), "{READY}")?;
 
-    let mut troubles = Troubles::begin(&cluster);
+    let mut worker_faults = WorkerFaults::begin(&cluster);
     while Manifest::path(cluster.dir()).exists() {
         pause(Duration::from_millis(50))?;
         cluster.reap();
         if let Err(error) = watch(&cluster) {
             tracing::warn!("the nodes could not be watched: {error:#}");
         }
-        if let Err(error) = troubles.tick(&mut cluster) {
+        if let Err(error) = worker_faults.tick(&mut cluster) {
             tracing::warn!("a worker could not be replaced: {error:#}");
         }
     }
@@ -85,5 +85,5 @@ pub fn supervise(
 
 pub fn down(dir: &Path) -> Result<()> {
     let lab = dir.canonicalize().ok().filter(|dir| dir.join("pids").is_dir());
-    Census::of(&lab.with_context(|| format!("there is no lab in {}", dir.display()))?).stop_all()
+    PidRegistry::of(&lab.with_context(|| format!("there is no lab in {}", dir.display()))?).stop_all()
 }

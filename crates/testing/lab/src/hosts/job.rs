@@ -15,13 +15,13 @@ use nix::{sys::stat::Mode, unistd::mkfifo};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{Plan, record::unix_time};
+use super::{HostsPlan, record::unix_time};
 use crate::{
-    Assay, Cluster, Process, Run, Scratch,
-    bench::{Payload, Submission, Timed, Widths, operator_bytes},
-    check::{self, Sampling, Verdict},
-    cluster::{bytes_per_second, census::Census},
-    reads::{Bases, Recipe, Share},
+    Assay, Cluster, Process, RunToEnd, ScratchDir,
+    bench::{JobToTime, Payload, Timed, Widths, operator_bytes},
+    check::{self, Comparison, Sampling},
+    cluster::{bytes_per_second, pid_registry::PidRegistry},
+    reads::{BaseCount, Recipe, WorkShare},
 };
 
 pub const PROGRESS_FILE: &str = "progress.jsonl";
@@ -35,7 +35,7 @@ pub struct Args {
     plan: PathBuf,
     /// How many bases of natural reads, as in 480G
     #[arg(long)]
-    bases: Bases,
+    bases: BaseCount,
     /// Decides the reads
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -51,7 +51,7 @@ pub struct Args {
 
 /// One line of [`PROGRESS_FILE`].
 #[derive(Serialize, Deserialize)]
-pub struct Progress {
+pub struct ProgressLine {
     /// Unix time.
     pub time: f64,
     /// None until the upload is acknowledged.
@@ -59,9 +59,12 @@ pub struct Progress {
 }
 
 pub fn run(assay: &Assay, args: &Args) -> Result<()> {
-    let scratch = Scratch::new(assay)?;
-    let mut cluster =
-        Cluster::start_part(assay, scratch.path(), Plan::read(&args.plan)?.part(scratch.path(), "")?)?;
+    let scratch = ScratchDir::new(assay)?;
+    let mut cluster = Cluster::start_host(
+        assay,
+        scratch.path(),
+        HostsPlan::read(&args.plan)?.host_spec(scratch.path(), "")?,
+    )?;
     let spec = cluster.spec().clone();
     cluster.await_trusted()?;
     cluster.await_workers(spec.workers)?;
@@ -70,13 +73,13 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     fs::create_dir_all(args.dir.join("logs"))?;
     let mut log = File::create(args.dir.join("logs").join(PROGRESS_FILE))?;
     let mut record = |status: Option<&JobStatus>| -> Result<f64> {
-        let progress = Progress { time: unix_time(), status: status.cloned() };
+        let progress = ProgressLine { time: unix_time(), status: status.cloned() };
         log.write_all((serde_json::to_string(&progress)? + "\n").as_bytes())?;
         Ok(progress.time)
     };
     let (pipes, _generator) = args.stream_reads(assay, scratch.path())?;
     let (mut recorded, mut payload) = (record(None)?, Payload::default());
-    let submission = Submission { label: Some(""), files: &pipes, widths: &args.widths };
+    let submission = JobToTime { label: Some(""), files: &pipes, widths: &args.widths };
     let timed = Timed::of(&mut cluster, &submission, |_, status| {
         status.iter().for_each(|status| payload.see(status));
         if status.is_some() && unix_time() - recorded >= RECORD_EVERY.as_secs_f64() {
@@ -107,9 +110,9 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     ensure!(timed.status.phase == Phase::Finalized, "the job failed");
 
     if args.check {
-        let verdict = args.check_result(&cluster, &timed.status)?;
-        println!("{}", serde_json::to_string(&verdict)?);
-        ensure!(verdict.correct, "the result differs from an independent count of the reads");
+        let comparison = args.check_result(&cluster, &timed.status)?;
+        println!("{}", serde_json::to_string(&comparison)?);
+        ensure!(comparison.correct, "the result differs from an independent count of the reads");
     }
     Ok(())
 }
@@ -123,11 +126,12 @@ impl Args {
         let (bases, seed) = (self.bases.to_string(), self.seed.to_string());
         let mut reads = assay
             .command(["lab", "reads", "--shape", "natural", "--fasta", "--bases", &bases, "--seed", &seed]);
-        let generator = Process::spawn(reads.args(Census::of(scratch).flag()).arg("--out").args(&pipes))?;
+        let generator =
+            Process::spawn(reads.args(PidRegistry::of(scratch).flag()).arg("--out").args(&pipes))?;
         Ok((pipes, generator))
     }
 
-    fn check_result(&self, cluster: &Cluster, status: &JobStatus) -> Result<Verdict> {
+    fn check_result(&self, cluster: &Cluster, status: &JobStatus) -> Result<Comparison> {
         let result = self.dir.join(format!("result-{}", status.id));
         eprintln!("Fetching the result into {}, and counting the reads again.", result.display());
         cluster.command(["job", "fetch", &status.id.to_string(), "--out"]).arg(&result).succeed()?;
@@ -135,7 +139,7 @@ impl Args {
         let sampling = Sampling::for_bases(self.bases.0);
         check::compare(
             &result,
-            vec![sampling.count_reads(recipe, Share::WHOLE)?, sampling.search_result(&result)?],
+            vec![sampling.count_reads(recipe, WorkShare::WHOLE)?, sampling.search_result(&result)?],
         )
     }
 }

@@ -1,6 +1,6 @@
 //! `lab hosts`: a grid on many machines, a job of any size on it, and a timeline of what each node did.
 //!
-//! No host ever runs a command on another. All get a copy of one [`Plan`], from which each works out its own part.
+//! No host ever runs a command on another. All get a copy of one [`HostsPlan`], from which each works out its own part.
 
 mod job;
 mod plan;
@@ -10,7 +10,7 @@ mod timeline;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use plan::Plan;
+use plan::HostsPlan;
 
 use crate::{Assay, Cluster, cluster::supervisor};
 
@@ -40,17 +40,17 @@ pub fn run(assay: &Assay, command: Command) -> Result<()> {
     match command {
         Command::Plan(args) => plan::write(args),
         Command::Up { dir, plan, supervise: false, .. } => {
-            Plan::read(&plan).and_then(|_| supervisor::up(assay, &dir))
+            HostsPlan::read(&plan).and_then(|_| supervisor::up(assay, &dir))
         }
-        Command::Up { dir, plan, host, .. } => supervise(assay, &dir, &Plan::read(&plan)?, &host),
+        Command::Up { dir, plan, host, .. } => supervise(assay, &dir, &HostsPlan::read(&plan)?, &host),
         Command::Run(args) => job::run(assay, &args),
         Command::Timeline(args) => timeline::run(&args),
     }
 }
 
-fn supervise(assay: &Assay, dir: &Path, plan: &Plan, host: &str) -> Result<()> {
+fn supervise(assay: &Assay, dir: &Path, plan: &HostsPlan, host: &str) -> Result<()> {
     let dir = dir.canonicalize()?;
-    let mut recorder = record::Recorder::create(&dir, host)?;
-    let start = || Cluster::start_part(assay, &dir, plan.part(&dir, host)?);
+    let mut recorder = record::UsageRecorder::create(&dir, host)?;
+    let start = || Cluster::start_host(assay, &dir, plan.host_spec(&dir, host)?);
     supervisor::supervise(start, |cluster| recorder.tick(cluster))
 }

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Role, Spec,
-    cluster::{Part, founding::disk},
-    reads::Share,
+    cluster::{HostSpec, provisioning::disk},
+    reads::WorkShare,
 };
 
 /// A coordinator uses two ports, three apart.
@@ -53,7 +53,7 @@ pub struct Args {
 
 /// Hosts are kept by name, and each looks the others up when it starts.
 #[derive(Serialize, Deserialize)]
-pub struct Plan {
+pub struct HostsPlan {
     flags: Vec<String>,
     worker_hosts: Vec<String>,
     first_worker_port: u16,
@@ -82,7 +82,7 @@ pub fn write(args: Args) -> Result<()> {
     let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
     ensure!(is_distinct, Usage("--workers names one host twice".into()));
     let first_worker_port = args.port + WORKER_PORTS_OFFSET;
-    let plan = Plan { flags: args.flags, worker_hosts: args.workers, first_worker_port, grid };
+    let plan = HostsPlan { flags: args.flags, worker_hosts: args.workers, first_worker_port, grid };
     let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(&args.out);
     let text = toml::to_string(&plan)?;
     file.and_then(|mut file| file.write_all(text.as_bytes()))
@@ -94,14 +94,14 @@ fn parse(flags: &[String]) -> Result<Spec> {
     spec.roles().map(|_| spec)
 }
 
-impl Plan {
+impl HostsPlan {
     pub fn read(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         toml::from_str(&text).with_context(|| format!("{} is not a plan", path.display()))
     }
 
     /// The part of the host with this name, whose nodes keep their data under `lab`.
-    pub fn part(&self, lab: &Path, host: &str) -> Result<Part> {
+    pub fn host_spec(&self, lab: &Path, host: &str) -> Result<HostSpec> {
         let trusted =
             self.grid.nodes().filter(|node| node.host == host).map(|node| node.name.clone()).collect();
         let mut grid = self.grid.clone();
@@ -125,11 +125,11 @@ impl Plan {
             "some of the plan's hosts have loopback addresses here, and some do not. Plan with IP addresses"
         );
         let index = self.worker_hosts.iter().position(|name| name == host);
-        Ok(Part {
+        Ok(HostSpec {
             spec: parse(&self.flags)?,
             grid,
             trusted,
-            workers: index.map(|index| Share { index: index as u64, of: self.worker_hosts.len() as u64 }),
+            workers: index.map(|index| WorkShare { index: index as u64, of: self.worker_hosts.len() as u64 }),
             worker_ports: Some(self.first_worker_port..self.first_worker_port + WORKER_PORTS),
         })
     }

@@ -19,7 +19,7 @@ use crate::{
 pub const USAGE_FILE: &str = "usage.jsonl";
 const RECORD_EVERY: Duration = Duration::from_secs(3);
 /// Workers are asked for their status this long before it is read.
-const NOTICE: Duration = Duration::from_millis(600);
+const STATUS_LEAD_TIME: Duration = Duration::from_millis(600);
 
 /// One line of the file. All figures of bytes sent and CPU time are totals so far.
 #[derive(Serialize, Deserialize)]
@@ -43,16 +43,16 @@ pub struct NodeUsage {
     pub disk_bytes: u64,
     /// A worker's whole traffic, or a notary's payload with workers.
     #[serde(flatten)]
-    pub traffic: Traffic,
+    pub traffic: NodeTraffic,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Traffic {
+pub struct NodeTraffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
 }
 
-pub struct Recorder {
+pub struct UsageRecorder {
     file: File,
     host: String,
     last: (Instant, Ticks),
@@ -63,7 +63,7 @@ pub fn unix_time() -> f64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }
 
-impl Recorder {
+impl UsageRecorder {
     pub fn create(lab: &Path, host: &str) -> Result<Self> {
         let file = File::create(lab.join("logs").join(USAGE_FILE))?;
         // The first line is due at once, since totals count from it.
@@ -74,7 +74,7 @@ impl Recorder {
     /// Call it often.
     pub fn tick(&mut self, cluster: &Cluster) -> Result<()> {
         let since = self.last.0.elapsed();
-        if !self.has_asked_workers && since + NOTICE >= RECORD_EVERY {
+        if !self.has_asked_workers && since + STATUS_LEAD_TIME >= RECORD_EVERY {
             self.has_asked_workers = true;
             cluster.nodes(Role::Worker).for_each(Node::ask_for_status);
         } else if since >= RECORD_EVERY {
@@ -110,12 +110,12 @@ fn usage_of(cluster: &Cluster, node: &Node) -> NodeUsage {
     }
 }
 
-fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<Traffic> {
+fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<NodeTraffic> {
     let notary = cluster.roster().notaries.iter().find(|notary| notary.name == node.name)?;
     let metrics = Metrics::scrape(&notary.url).ok()?;
     let bytes =
         |way: &str| metrics.get(&format!("assay_notary_{way}_workers_bytes_total")).ok().map(|it| it as u64);
-    Some(Traffic { sent_bytes: bytes("to")?, received_bytes: bytes("from")? })
+    Some(NodeTraffic { sent_bytes: bytes("to")?, received_bytes: bytes("from")? })
 }
 
 fn interfaces_sent_bytes() -> u64 {

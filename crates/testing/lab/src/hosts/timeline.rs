@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use walkdir::WalkDir;
 
 use super::{
-    job::{PROGRESS_FILE, Progress},
+    job::{PROGRESS_FILE, ProgressLine},
     record::{HostUsage, NodeUsage, USAGE_FILE},
 };
 use crate::Role;
@@ -32,9 +32,9 @@ pub struct Args {
 }
 
 /// Everything that was recorded. Times count from the start of the upload.
-struct Records {
+struct GatheredLogs {
     seconds: f64,
-    progress: Vec<Progress>,
+    progress: Vec<ProgressLine>,
     hosts: Vec<Vec<HostUsage>>,
 }
 
@@ -45,7 +45,7 @@ struct Panel {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let records = Records::read(&args.dir)?;
+    let records = GatheredLogs::read(&args.dir)?;
     print!("{}\n{}", table(records.seconds, &records.panels(TABLE_ROWS)), records.totals());
     if let Some(svg) = &args.svg {
         let drawing = drawing(records.seconds, &records.panels(DRAWING_POINTS));
@@ -62,9 +62,9 @@ fn read_all<T: DeserializeOwned>(dir: &Path, name: &str) -> Result<Vec<Vec<T>>> 
         .collect()
 }
 
-impl Records {
+impl GatheredLogs {
     fn read(dir: &Path) -> Result<Self> {
-        let progress = read_all::<Progress>(dir, PROGRESS_FILE)?.pop().filter(|lines| lines.len() > 1);
+        let progress = read_all::<ProgressLine>(dir, PROGRESS_FILE)?.pop().filter(|lines| lines.len() > 1);
         let mut progress =
             progress.with_context(|| format!("{} holds no {PROGRESS_FILE} of a job", dir.display()))?;
         let mut hosts = read_all::<HostUsage>(dir, USAGE_FILE)?;
@@ -131,7 +131,7 @@ impl Records {
             by_role(&ROLES[..2], &|role| rate(role, |node| node.traffic.sent_bytes as f64 / 1e6));
         sent.push(("all hosts".into(), on_the_wire.iter().map(|it| it / step).collect()));
         vec![
-            Panel { title: "Outputs that stand, %", series: stages.collect() },
+            Panel { title: "Current outputs, %", series: stages.collect() },
             Panel {
                 title: "Tasks run again",
                 series: vec![
@@ -257,7 +257,7 @@ fn drawing(seconds: f64, panels: &[Panel]) -> String {
                 &format!("{:.0} s", share * seconds),
             );
         }
-        for (place, ((name, values), colour)) in series.iter().zip(COLOURS).enumerate() {
+        for (index, ((name, values), colour)) in series.iter().zip(COLOURS).enumerate() {
             let point = |(step, value): (usize, &f64)| {
                 let x = LEFT + WIDTH * (step + 1) as f64 / values.len() as f64;
                 format!("{x:.1},{:.1} ", base - HEIGHT * value / most)
@@ -267,7 +267,7 @@ fn drawing(seconds: f64, panels: &[Panel]) -> String {
                 "<polyline points=\"{points}\" fill=\"none\" stroke=\"{colour}\" stroke-width=\"1.5\"/>\n"
             );
             svg +=
-                &text(LEFT + 300.0 + 100.0 * place as f64, top - 10.0, &format!("fill=\"{colour}\""), name);
+                &text(LEFT + 300.0 + 100.0 * index as f64, top - 10.0, &format!("fill=\"{colour}\""), name);
         }
     }
     svg + "</svg>\n"

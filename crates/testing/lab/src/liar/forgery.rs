@@ -9,7 +9,7 @@ use assay_tidewater::lab::{Lie, forge};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
-use super::Kind;
+use super::LiarKind;
 
 #[derive(Serialize, Deserialize)]
 pub enum Forgery {
@@ -23,7 +23,7 @@ pub enum Forgery {
 impl Forgery {
     /// `None` if this output has nothing in it to lie about.
     pub fn invent(
-        kind: Kind,
+        kind: LiarKind,
         pipeline: &Pipeline,
         task: TaskId,
         honest: &[Piece],
@@ -32,26 +32,26 @@ impl Forgery {
         let well_formed = |lie| match pipeline.program.name.as_str() {
             assay_tidewater::NAME => forge(pipeline, task, honest, seed, lie).map(Self::Pieces),
             // The lowest bit of a 32-bit number.
-            _ if kind == Kind::Nudge => Self::with_largest_piece(honest, |piece| {
+            _ if kind == LiarKind::Nudge => Self::with_largest_piece(honest, |piece| {
                 alter_a_byte(piece, seed.checked_rem(piece.len() as u64).unwrap_or(0) & !3);
             }),
             _ => Self::with_largest_piece(honest, |piece| alter_a_byte(piece, seed)),
         };
         match kind {
-            Kind::Reject => Some(Self::Rejection),
-            Kind::Huge => {
+            LiarKind::Reject => Some(Self::Rejection),
+            LiarKind::Huge => {
                 Some(Self::Table(inflated(honest, pipeline.stage(task.stage).output_bytes_max, seed)))
             }
-            Kind::Malformed => Self::with_largest_piece(honest, |piece| {
+            LiarKind::Malformed => Self::with_largest_piece(honest, |piece| {
                 piece.push(0);
                 StdRng::seed_from_u64(seed).fill_bytes(piece);
             }),
-            Kind::Confess if task.stage == 0 => well_formed(Lie::Respell),
-            Kind::Respell => well_formed(Lie::Respell),
-            Kind::Pad => well_formed(Lie::Pad),
-            Kind::Nudge => well_formed(Lie::ChangeOne),
-            Kind::Three => well_formed(Lie::InPieces(3)),
-            Kind::Everywhere => well_formed(Lie::InEveryPiece),
+            LiarKind::Confess if task.stage == 0 => well_formed(Lie::Respell),
+            LiarKind::Respell => well_formed(Lie::Respell),
+            LiarKind::Pad => well_formed(Lie::Pad),
+            LiarKind::Nudge => well_formed(Lie::ChangeOne),
+            LiarKind::Three => well_formed(Lie::InPieces(3)),
+            LiarKind::Everywhere => well_formed(Lie::InEveryPiece),
             _ => well_formed(Lie::MoveOne).or_else(|| well_formed(Lie::ChangeOne)),
         }
     }

@@ -11,10 +11,11 @@ const SUFFIXES_HELP: &str =
     "A kind may be followed by these, in this order, as in pad@shuffle:21000+reconnect:
   @STAGE      It misbehaves only in that stage
   :RATE       It sends that stage's outputs to each reader at so many bytes a second
-  +reconnect  It reconnects whenever it has had work and is idle, to shed its record";
+  +reconnect  It reconnects whenever it has had work and is idle, to clear its record";
 
+/// What a liar does. The comment on each variant is its line in `assay lab worker --help`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Kind {
+pub enum LiarKind {
     /// Forges every output that it produces.
     Always,
     /// Forges one: well-formed, and with its totals kept.
@@ -29,9 +30,9 @@ pub enum Kind {
     Respell,
     /// Forges one output that is well-formed and many times too long.
     Pad,
-    /// Behaves until it has some honest runs to its name, then forges one output.
+    /// Behaves for its first dozen tasks, then forges one output.
     Sleeper,
-    /// Produces honestly, and only repeats its friends' lies when it audits them.
+    /// Produces honestly, and only repeats its accomplices' lies when it audits them.
     Voucher,
     /// Answers audits without computing.
     Lazy,
@@ -65,10 +66,10 @@ pub enum Kind {
     Sybil,
 }
 
-impl Kind {
+impl LiarKind {
     /// Whether it signs a false root. The others can only delay a job, and nothing can be proven against them.
     pub fn is_provable(self) -> bool {
-        use Kind::{Corrupt, Reconnect, Silent, Sink, Slow, Stall, Withhold};
+        use LiarKind::{Corrupt, Reconnect, Silent, Sink, Slow, Stall, Withhold};
         !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Reconnect)
     }
 
@@ -86,11 +87,12 @@ impl Kind {
     }
 }
 
-/// `KIND[@STAGE][:RATE][+reconnect]`.
+/// How one worker misbehaves. It is written `KIND[@STAGE][:RATE][+reconnect]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Liar {
-    pub kind: Kind,
+    /// What it does.
+    pub kind: LiarKind,
     /// The only stage in which it starts a lie.
     pub stage: Option<String>,
     bytes_per_second: Option<u32>,
@@ -98,26 +100,28 @@ pub struct Liar {
 }
 
 impl Liar {
-    /// A liar of this kind, with no further habits.
-    pub fn new(kind: Kind, stage: Option<String>) -> Self {
+    /// A liar of this kind, which sends at full speed and stays connected.
+    pub fn new(kind: LiarKind, stage: Option<String>) -> Self {
         Self { kind, stage, bytes_per_second: None, reconnects: false }
     }
 
     /// The rate at which it sends to each reader, if it holds that down.
     pub fn bytes_per_second(&self) -> Option<u32> {
-        self.bytes_per_second.or((self.kind == Kind::Slow).then_some(SLOW_BYTES_PER_SECOND))
+        self.bytes_per_second.or((self.kind == LiarKind::Slow).then_some(SLOW_BYTES_PER_SECOND))
     }
 
     /// Whether it leaves the grid and joins again whenever it has had work and is idle.
     pub fn reconnects(&self) -> bool {
-        self.reconnects || self.kind == Kind::Reconnect
+        self.reconnects || self.kind == LiarKind::Reconnect
     }
 }
 
 /// `KIND[@STAGE]=N`: so many liars alike.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Liars {
+pub struct LiarGroup {
+    /// How each of them misbehaves.
     pub liar: Liar,
+    /// How many workers do so.
     pub count: usize,
 }
 
@@ -134,8 +138,8 @@ impl FromStr for Liar {
         let bytes_per_second = rate.map(|rate| rate.parse().map(NonZero::get)).transpose();
         let bytes_per_second = bytes_per_second
             .map_err(|_| format!("\"{text}\" lacks a rate in bytes a second, as in {name}:140"))?;
-        let kind = Kind::from_str(name, false).map_err(|_| {
-            let kinds: Vec<_> = Kind::value_variants().iter().map(Kind::to_string).collect();
+        let kind = LiarKind::from_str(name, false).map_err(|_| {
+            let kinds: Vec<_> = LiarKind::value_variants().iter().map(LiarKind::to_string).collect();
             format!("\"{name}\" is no kind of liar; the kinds are {}", kinds.join(", "))
         })?;
         if stage == Some("") {
@@ -145,7 +149,7 @@ impl FromStr for Liar {
     }
 }
 
-impl FromStr for Liars {
+impl FromStr for LiarGroup {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
@@ -155,7 +159,7 @@ impl FromStr for Liars {
     }
 }
 
-impl fmt::Display for Kind {
+impl fmt::Display for LiarKind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(self.to_possible_value().ok_or(fmt::Error)?.get_name())
     }
@@ -170,7 +174,7 @@ impl fmt::Display for Liar {
     }
 }
 
-impl fmt::Display for Liars {
+impl fmt::Display for LiarGroup {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}={}", self.liar, self.count)
     }

@@ -1,11 +1,11 @@
 //! Liars: the honest worker, with faults in its hooks. All those of one lab collude, through its folder.
 
-mod cabal;
-mod conduct;
+mod behaviour;
+mod collusion;
 mod forgery;
 mod kind;
 
-pub(crate) use cabal::Cabal;
-pub use cabal::Lie;
-pub(crate) use conduct::Conduct;
-pub use kind::{Kind, Liar, Liars};
+pub(crate) use behaviour::LiarBehaviour;
+pub(crate) use collusion::Collusion;
+pub use collusion::LoggedLie;
+pub use kind::{Liar, LiarGroup, LiarKind};

@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Findings, Promise};
-use crate::record::{Entry, Event, Fetched, Phase, Reply, Status, Terms, Time};
+use crate::record::{Fetched, Phase, RecordEntry, RecordedEvent, Reply, Status, Terms, Time};
 
 /// How far two ways of working out one risk may differ, as a share of it.
 const ROUNDING: f64 = 1e-9;
 
 /// The record, sorted by key and by job.
 #[derive(Default)]
-pub struct History<'a> {
-    pub jobs: BTreeMap<&'a str, Job<'a>>,
-    keys: BTreeMap<&'a str, Key<'a>>,
-    lists: Vec<(&'a Entry, BTreeSet<&'a str>)>,
+pub struct RecordIndex<'a> {
+    pub jobs: BTreeMap<&'a str, JobHistory<'a>>,
+    keys: BTreeMap<&'a str, KeyHistory<'a>>,
+    lists: Vec<(&'a RecordEntry, BTreeSet<&'a str>)>,
     older_jobs: BTreeSet<&'a str>,
     coordinators: usize,
     settled: Option<Time>,
@@ -21,7 +21,7 @@ pub struct History<'a> {
 }
 
 #[derive(Default)]
-struct Key<'a> {
+struct KeyHistory<'a> {
     at: Time,
     /// `None` if its kernel traps.
     root: Option<&'a str>,
@@ -30,67 +30,69 @@ struct Key<'a> {
 }
 
 #[derive(Default)]
-pub struct Job<'a> {
-    pub statuses: Vec<(&'a Entry, &'a Status)>,
+pub struct JobHistory<'a> {
+    pub statuses: Vec<(&'a RecordEntry, &'a Status)>,
     keys: BTreeSet<&'a str>,
     acknowledged: Option<Time>,
-    denials: Vec<&'a Entry>,
-    cancels: Vec<&'a Entry>,
-    fetches: Vec<(&'a Entry, &'a Fetched)>,
+    denials: Vec<&'a RecordEntry>,
+    cancels: Vec<&'a RecordEntry>,
+    fetches: Vec<(&'a RecordEntry, &'a Fetched)>,
 }
 
-impl<'a> History<'a> {
-    pub fn of(record: &'a [Entry]) -> Self {
+impl<'a> RecordIndex<'a> {
+    pub fn of(record: &'a [RecordEntry]) -> Self {
         let mut history = Self::default();
         record.iter().for_each(|entry| history.file(entry));
         history.jobs.retain(|id, _| !history.older_jobs.contains(id));
         history
     }
 
-    pub fn statuses(&self) -> impl Iterator<Item = (&'a Entry, &'a Status)> {
+    pub fn statuses(&self) -> impl Iterator<Item = (&'a RecordEntry, &'a Status)> {
         self.jobs.values().flat_map(|job| job.statuses.iter().copied())
     }
 
-    fn job(&mut self, id: &'a str) -> &mut Job<'a> {
+    fn job(&mut self, id: &'a str) -> &mut JobHistory<'a> {
         self.jobs.entry(id).or_default()
     }
 
-    fn file(&mut self, entry: &'a Entry) {
+    fn file(&mut self, entry: &'a RecordEntry) {
         match &entry.event {
-            Event::Began { coordinators, jobs } => {
+            RecordedEvent::Began { coordinators, jobs } => {
                 self.coordinators = *coordinators;
                 self.older_jobs.extend(jobs.iter().map(String::as_str));
             }
-            Event::Resized { coordinators } => self.coordinators = *coordinators,
-            Event::Fault { kind, .. } if kind == "signing-key rotated" => self.has_rotated_key = true,
-            Event::Settled => self.settled = Some(entry.end),
-            Event::Intent { key, root, terms } => {
+            RecordedEvent::Resized { coordinators } => self.coordinators = *coordinators,
+            RecordedEvent::Fault { kind, .. } if kind == "signing-key rotated" => self.has_rotated_key = true,
+            RecordedEvent::Settled => self.settled = Some(entry.end),
+            RecordedEvent::Intent { key, root, terms } => {
                 let key = self.keys.entry(key).or_default();
                 (key.at, key.root, key.terms) = (entry.start, root.as_deref(), *terms);
             }
-            Event::Submit { key, reply: Reply::Ok(id) } => {
+            RecordedEvent::Submit { key, reply: Reply::Ok(id) } => {
                 self.keys.entry(key).or_default().jobs.insert(id);
                 let job = self.job(id);
                 job.keys.insert(key);
                 job.acknowledged = Some(job.acknowledged.map_or(entry.end, |at| at.min(entry.end)));
             }
-            Event::Status { job, reply, .. } => self.job(job).answered(entry, reply),
-            Event::Cancel { job, reply, .. } => {
+            RecordedEvent::Status { job, reply, .. } => self.job(job).answered(entry, reply),
+            RecordedEvent::Cancel { job, reply, .. } => {
                 self.job(job).cancels.push(entry);
                 self.job(job).answered(entry, reply);
             }
-            Event::List { reply: Reply::Ok(statuses), .. } => {
+            RecordedEvent::List { reply: Reply::Ok(statuses), .. } => {
                 statuses.iter().for_each(|status| self.job(&status.id).statuses.push((entry, status)));
                 self.lists.push((entry, statuses.iter().map(|status| &*status.id).collect()));
             }
-            Event::Fetch { job, reply: Reply::Ok(fetched) } => self.job(job).fetches.push((entry, fetched)),
+            RecordedEvent::Fetch { job, reply: Reply::Ok(fetched) } => {
+                self.job(job).fetches.push((entry, fetched))
+            }
             _ => {}
         }
     }
 
     pub(super) fn check(&self, found: &mut Findings) {
         if self.coordinators == 0 || self.settled.is_none() || self.keys.is_empty() {
-            found.add(Promise::RecordComplete, 0, "the record", "lacks a beginning, a job or a last look");
+            found.add(Promise::RecordComplete, 0, "the record", "lacks a beginning, a job or a final check");
         }
         self.check_keys(found);
         for (id, job) in &self.jobs {
@@ -101,7 +103,7 @@ impl<'a> History<'a> {
                 job.check_result(id, key.root, found);
                 job.check_receipts(id, self.has_rotated_key, found);
                 job.check_terms(id, key.terms, found);
-                self.check_last_look(id, job, found);
+                self.check_final_state(id, job, found);
             }
         }
     }
@@ -126,7 +128,7 @@ impl<'a> History<'a> {
     }
 
     /// Once any client has been told of a job, no later answer may leave it out.
-    fn check_kept(&self, id: &str, job: &Job, found: &mut Findings) {
+    fn check_kept(&self, id: &str, job: &JobHistory, found: &mut Findings) {
         let sightings = job.statuses.iter().map(|(entry, _)| entry.end);
         let Some(known) = sightings.chain(job.acknowledged).min() else { return };
         let omissions = self.lists.iter().filter(|(_, ids)| !ids.contains(id)).map(|(entry, _)| entry);
@@ -136,11 +138,11 @@ impl<'a> History<'a> {
     }
 
     /// After the faults, every coordinator shows the job as ended, and its result can be had.
-    fn check_last_look(&self, id: &str, job: &Job, found: &mut Findings) {
+    fn check_final_state(&self, id: &str, job: &JobHistory, found: &mut Findings) {
         let Some(settled) = self.settled else { return };
         let mut ended_at = BTreeSet::new();
         for (entry, status) in job.statuses.iter().filter(|(entry, _)| entry.start >= settled) {
-            if let (Event::Status { via, .. }, true) = (&entry.event, status.phase.is_final()) {
+            if let (RecordedEvent::Status { via, .. }, true) = (&entry.event, status.phase.is_final()) {
                 ended_at.insert(*via);
             }
         }
@@ -154,8 +156,8 @@ impl<'a> History<'a> {
     }
 }
 
-impl<'a> Job<'a> {
-    fn answered(&mut self, entry: &'a Entry, reply: &'a Reply<Status>) {
+impl<'a> JobHistory<'a> {
+    fn answered(&mut self, entry: &'a RecordEntry, reply: &'a Reply<Status>) {
         match reply {
             Reply::Ok(status) => self.statuses.push((entry, status)),
             Reply::Missing => self.denials.push(entry),
@@ -163,7 +165,7 @@ impl<'a> Job<'a> {
         }
     }
 
-    fn in_phase(&self, phase: Phase) -> impl Iterator<Item = &(&'a Entry, &'a Status)> {
+    fn in_phase(&self, phase: Phase) -> impl Iterator<Item = &(&'a RecordEntry, &'a Status)> {
         self.statuses.iter().filter(move |(_, status)| status.phase == phase)
     }
 
@@ -176,7 +178,7 @@ impl<'a> Job<'a> {
             }
         }
         for entry in &self.cancels {
-            if let Event::Cancel { reply: Reply::Ok(status), .. } = &entry.event
+            if let RecordedEvent::Cancel { reply: Reply::Ok(status), .. } = &entry.event
                 && !status.phase.is_final()
             {
                 found.add(

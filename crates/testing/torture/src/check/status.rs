@@ -1,9 +1,9 @@
 //! The promises about a job's status: it never moves backward, and never says "finalized" too soon.
 
-use super::{Findings, Promise, for_ordered_pairs, jobs::History};
+use super::{Findings, Promise, for_ordered_pairs, jobs::RecordIndex};
 use crate::record::{Phase, StageProgress, Status};
 
-pub(super) fn check(history: &History, found: &mut Findings) {
+pub(super) fn check(history: &RecordIndex, found: &mut Findings) {
     for (id, job) in &history.jobs {
         for (entry, status) in &job.statuses {
             if let Some(what) = malformed(id, status) {

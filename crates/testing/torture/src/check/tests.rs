@@ -71,8 +71,8 @@ impl Record {
     /// Changes every successful reply from `start` on that has such a field.
     fn set(mut self, start: u64, field: &str, value: Value) -> Self {
         for (_, event) in self.0.range_mut((start, 0)..) {
-            if let Some(place) = event.pointer_mut(&format!("/reply/ok/{field}")) {
-                *place = value.clone();
+            if let Some(position) = event.pointer_mut(&format!("/reply/ok/{field}")) {
+                *position = value.clone();
             }
         }
         self
@@ -80,7 +80,7 @@ impl Record {
 
     #[track_caller]
     fn breaks(self, expected: &[Promise]) {
-        let entry = |((start, end), event)| Entry {
+        let entry = |((start, end), event)| RecordEntry {
             start: start * SECOND,
             end: end * SECOND,
             event: serde_json::from_value(event).unwrap(),
@@ -199,11 +199,11 @@ fn a_pipeline_is_audited_on_its_terms_and_its_receipt_states_their_risk() {
 
 #[test]
 fn another_owner_is_refused() {
-    let sabotage = |code| json!({"event": "sabotage", "via": 0, "job": "job", "code": code});
+    let cancel_as_stranger = |code| json!({"event": "sabotage", "via": 0, "job": "job", "code": code});
     for (code, broken) in [(403, &[][..]), (503, &[]), (200, &[OwnerOnly]), (409, &[OwnerOnly])] {
-        Record::faultless().with(32, 33, sabotage(code)).breaks(broken);
+        Record::faultless().with(32, 33, cancel_as_stranger(code)).breaks(broken);
     }
-    Record::failed().with(45, 46, sabotage(503)).breaks(&[Finishes]);
+    Record::failed().with(45, 46, cancel_as_stranger(503)).breaks(&[Finishes]);
 }
 
 #[test]
@@ -259,7 +259,11 @@ fn the_pairs_that_are_skipped_hide_nothing() {
             .map(|_| rng.random_range(0..30))
             .collect::<Vec<Time>>()
             .into_iter()
-            .map(|start| Entry { start, end: start + rng.random_range(0..10), event: Event::Settled })
+            .map(|start| RecordEntry {
+                start,
+                end: start + rng.random_range(0..10),
+                event: RecordedEvent::Settled,
+            })
             .collect();
         let calls: Vec<_> =
             entries.iter().map(|entry| (entry, entry.start + rng.random_range(0..12))).collect();

@@ -13,16 +13,16 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-use super::{Faults, Harm, linger};
+use super::{FaultKind, Faults, random_delay};
 use crate::{
     grid::{assay, output, until},
-    lab::{Lab, Node},
-    record::{Event, Recovery},
+    lab::{LabManifest, Node},
+    record::{RecordedEvent, Recovery},
 };
 
 /// One change, from its first step to its last.
 #[derive(Clone, Copy, Debug)]
-pub enum Change {
+pub enum ScheduledChange {
     /// Two more coordinators and two more notaries.
     Grow,
     /// Two of each go, chosen at random.
@@ -33,13 +33,13 @@ pub enum Change {
     EditKey,
 }
 
-impl Change {
+impl ScheduledChange {
     /// After these, a grid of one host has had every kind, and has three. All but the first can then be repeated.
-    pub const TOUR: [Self; 6] =
+    pub const SEQUENCE: [Self; 6] =
         [Self::Grow, Self::TallySecret, Self::Grow, Self::SigningKey, Self::Retire, Self::EditKey];
 }
 
-struct Operator<'a> {
+struct ScriptedOperator<'a> {
     faults: &'a Faults<'a>,
     lab: &'a Path,
     /// The coordinators and notaries that have been started.
@@ -50,29 +50,29 @@ struct Operator<'a> {
 
 impl Faults<'_> {
     /// Makes a change to the lab in `lab`. Returns whether the grid came through it.
-    pub async fn change(&self, change: Change, lab: &Path, rng: &mut StdRng) -> Result<bool> {
+    pub async fn change(&self, change: ScheduledChange, lab: &Path, rng: &mut StdRng) -> Result<bool> {
         let (mut coordinators, mut notaries) = (self.coordinators.lock().await, self.notaries.lock().await);
         let nodes = coordinators.drain(..).chain(notaries.nodes.drain(..)).collect();
-        let mut operator = Operator { faults: self, lab, nodes, draining: Vec::new(), rng };
+        let mut operator = ScriptedOperator { faults: self, lab, nodes, draining: Vec::new(), rng };
         let came_through = operator.settle().await && operator.make(change).await? && operator.settle().await;
         let (ours, theirs) = operator.nodes.into_iter().partition(|node| node.role == "coordinator");
-        (*coordinators, *notaries) = (ours, super::notaries::Notaries::new(theirs));
-        if came_through && matches!(change, Change::Grow) {
+        (*coordinators, *notaries) = (ours, super::notaries::NotaryNodes::new(theirs));
+        if came_through && matches!(change, ScheduledChange::Grow) {
             self.invite_afresh().await?;
         }
         Ok(came_through)
     }
 }
 
-impl Operator<'_> {
-    async fn make(&mut self, change: Change) -> Result<bool> {
-        linger(self.rng, 4.0).await;
+impl ScriptedOperator<'_> {
+    async fn make(&mut self, change: ScheduledChange) -> Result<bool> {
+        random_delay(self.rng, 4.0).await;
         match change {
-            Change::Grow => self.grow().await.map(|()| true),
-            Change::Retire => self.retire().await,
-            Change::TallySecret => self.rotate("tally-secret").await,
-            Change::SigningKey => self.rotate("signing-key").await,
-            Change::EditKey => self.edit_key().await,
+            ScheduledChange::Grow => self.grow().await.map(|()| true),
+            ScheduledChange::Retire => self.retire().await,
+            ScheduledChange::TallySecret => self.rotate("tally-secret").await,
+            ScheduledChange::SigningKey => self.rotate("signing-key").await,
+            ScheduledChange::EditKey => self.edit_key().await,
         }
     }
 
@@ -86,7 +86,7 @@ impl Operator<'_> {
         for mut node in new {
             node.adopt(self.lab)?;
             self.nodes.push(node);
-            self.perhaps_harm().await?;
+            self.perhaps_inject().await?;
         }
         // Faults pick their victims by their places among the URLs.
         let listed = self.read_lab()?;
@@ -112,7 +112,7 @@ impl Operator<'_> {
         self.read_lab()?;
         // Every object is said to have all its copies. If that was said too soon, this loses the last one of some.
         let notary = self.nodes.iter_mut().find(|node| node.role == "notary").context("no notary is left")?;
-        self.faults.inflict(notary, Harm::Wipe, self.rng).await?.heal(notary).await?;
+        self.faults.inject(notary, FaultKind::Wipe, self.rng).await?.heal(notary).await?;
         self.install(None).await.map(|_| true)
     }
 
@@ -132,12 +132,12 @@ impl Operator<'_> {
             self.nodes[stale].kill().await?;
             fs::write(&file, settings)?;
             self.nodes[stale].start()?;
-            linger(self.rng, 12.0).await;
+            random_delay(self.rng, 12.0).await;
         }
         Ok(true)
     }
 
-    /// Whatever is said to the edit, the folders are installed. Had it been accepted, every worker would stop.
+    /// Edits the grid key, which must be refused. The nodes are restarted either way, so an accepted edit would stop every worker.
     async fn edit_key(&mut self) -> Result<bool> {
         let file = self.lab.join("config/grid.toml");
         let settings = fs::read_to_string(&file)?;
@@ -148,7 +148,7 @@ impl Operator<'_> {
         fs::write(&file, &settings)?;
         self.faults.note("grid key edited", []);
         let done = refusal.is_some_and(|why| why.to_string().contains("grid_key has changed"));
-        self.faults.grid.record.note(Event::Awaited { what: Recovery::Change, done });
+        self.faults.grid.record.note(RecordedEvent::Awaited { what: Recovery::Change, done });
         self.install(None).await.map(|_| done)
     }
 
@@ -163,34 +163,34 @@ impl Operator<'_> {
 
     /// Restarts the nodes in a random order. Stops, and returns true, if the order `next` is accepted on the way.
     async fn install(&mut self, next: Option<&str>) -> Result<bool> {
-        let mut places: Vec<_> = (0..self.nodes.len()).collect();
-        places.shuffle(self.rng);
-        for place in places {
+        let mut positions: Vec<_> = (0..self.nodes.len()).collect();
+        positions.shuffle(self.rng);
+        for position in positions {
             if let Some(next) = next
                 && self.order(next).await.is_ok()
             {
                 return Ok(true);
             }
-            let node = &mut self.nodes[place];
-            self.faults.inflict(node, Harm::Kill, self.rng).await?.heal(node).await?;
-            self.perhaps_harm().await?;
+            let node = &mut self.nodes[position];
+            self.faults.inject(node, FaultKind::Kill, self.rng).await?.heal(node).await?;
+            self.perhaps_inject().await?;
         }
         Ok(false)
     }
 
-    async fn perhaps_harm(&mut self) -> Result<()> {
-        linger(self.rng, 2.0).await;
+    async fn perhaps_inject(&mut self) -> Result<()> {
+        random_delay(self.rng, 2.0).await;
         if self.rng.random_bool(0.6) {
             return Ok(());
         }
-        let place = self.rng.random_range(0..self.nodes.len());
-        let may_lose_disk = self.has_a_disk_to_spare(&self.nodes[place].role).await;
-        let harm = self.faults.any_harm(self.rng, |harm| may_lose_disk || !harm.loses_disk());
-        let node = &mut self.nodes[place];
-        let wound = self.faults.inflict(node, harm, self.rng).await?;
-        self.faults.note(&format!("{} {harm:?} during a change", node.role), [&*node]);
-        linger(self.rng, 4.0).await;
-        wound.heal(node).await
+        let position = self.rng.random_range(0..self.nodes.len());
+        let may_lose_disk = self.has_a_disk_to_spare(&self.nodes[position].role).await;
+        let fault = self.faults.any_fault(self.rng, |fault| may_lose_disk || !fault.loses_disk());
+        let node = &mut self.nodes[position];
+        let active = self.faults.inject(node, fault, self.rng).await?;
+        self.faults.note(&format!("{} {fault:?} during a change", node.role), [&*node]);
+        random_delay(self.rng, 4.0).await;
+        active.heal(node).await
     }
 
     /// By what `cluster status` says, which is all that an operator has to go by.
@@ -220,7 +220,7 @@ impl Operator<'_> {
 
     /// Gives the clients the coordinators that the lab now has, and returns all its trusted nodes.
     fn read_lab(&self) -> Result<Vec<Node>> {
-        let Lab { api, nodes, .. } = Lab::read(self.lab)?;
+        let LabManifest { api, nodes, .. } = LabManifest::read(self.lab)?;
         self.faults.grid.move_to(api);
         Ok(nodes.into_iter().filter(|node| node.role != "worker").collect())
     }

@@ -40,7 +40,7 @@ impl Faults<'_> {
         sleep(span).await;
         notaries.iter().try_for_each(Node::free_disk)?;
         sleep(CALM).await;
-        notaries.iter_mut().try_for_each(|notary| self.revive(notary))?;
+        notaries.iter_mut().try_for_each(|notary| self.restart_if_crashed(notary))?;
         try_join_all(notaries.iter_mut().map(Node::move_back)).await.map(drop)
     }
 }

@@ -1,4 +1,4 @@
-//! Faults of the workers, who may suffer anything in any number, and a steady supply of liars.
+//! Faults of the workers, of any kind and in any number, and a steady supply of liars.
 
 use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
@@ -11,11 +11,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Faults, linger};
+use super::{Faults, random_delay};
 use crate::{
-    grid::{Grid, output},
+    grid::{GridClient, output},
     lab::Node,
-    record::Event,
+    record::RecordedEvent,
 };
 
 #[rustfmt::skip]
@@ -26,38 +26,38 @@ const LIARS: [&str; 16] = [
 const STAGES: [&str; 6] = ["", "", "@count", "@shuffle", "@graph", "@summarize"];
 
 /// Accounts for newcomers, made beforehand because they must be able to arrive during an outage.
-pub(super) async fn invitations(grid: &Grid, name: &str) -> Result<Vec<String>> {
+pub(super) async fn invitations(grid: &GridClient, name: &str) -> Result<Vec<String>> {
     let reply = grid.invite(0, (0..1_000).map(|index| format!("{name}-{index}"))).await;
     reply.ok().cloned().with_context(|| format!("cannot invite workers: {reply:?}"))
 }
 
 impl Faults<'_> {
     /// One fault after another, each of a single worker.
-    pub(super) async fn harm_workers(&self, end: Instant, mut rng: StdRng) -> Result<()> {
+    pub(super) async fn fail_workers(&self, end: Instant, mut rng: StdRng) -> Result<()> {
         let rng = &mut rng;
         while Instant::now() < end {
-            linger(rng, 1.0).await;
+            random_delay(rng, 1.0).await;
             let node = &mut *self.workers.choose(rng).context("there are no workers")?.lock().await;
-            self.revive(node)?;
+            self.restart_if_crashed(node)?;
             match rng.random_range(0..12) {
                 _ if node.pid().is_none() => {}
-                0..3 => self.rot(node, rng),
+                0..3 => self.corrupt_files(node, rng),
                 3 => self.slow(node, rng).await?,
                 4 if self.network.is_some() => self.fill_disk(node, rng).await?,
                 _ => {
-                    let harm = self.any_harm(rng, |_| true);
-                    let wound = self.inflict(node, harm, rng).await?;
-                    self.note(&format!("worker {harm:?}"), [&*node]);
-                    linger(rng, 12.0).await;
-                    wound.heal(node).await?;
+                    let fault = self.any_fault(rng, |_| true);
+                    let active = self.inject(node, fault, rng).await?;
+                    self.note(&format!("worker {fault:?}"), [&*node]);
+                    random_delay(rng, 12.0).await;
+                    active.heal(node).await?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Now and then 40% of the fleet, or all of it, vanishes at once, and strangers come instead.
-    pub(super) async fn harm_fleet(&self, end: Instant, mut rng: StdRng) -> Result<()> {
+    /// Now and then 40% of the fleet, or all of it, vanishes at once, and new workers come instead.
+    pub(super) async fn replace_fleets(&self, end: Instant, mut rng: StdRng) -> Result<()> {
         let rng = &mut rng;
         loop {
             let due = Instant::now() + Duration::from_secs_f64(rng.random_range(2.0..40.0));
@@ -70,16 +70,16 @@ impl Faults<'_> {
             let count = (self.workers.len() as f64 * share).ceil() as usize;
             let mut nodes = join_all(self.workers.sample(rng, count).map(|worker| worker.lock())).await;
             for node in &mut nodes {
-                self.revive(node)?;
+                self.restart_if_crashed(node)?;
                 node.kill().await?;
             }
             self.note(kind, nodes.iter().map(|node| &**node));
-            linger(rng, 3.0).await;
+            random_delay(rng, 3.0).await;
             nodes.iter_mut().try_for_each(|node| self.replace(node, rng))?;
         }
     }
 
-    /// Replaces each liar that has been thrown out.
+    /// Replaces each liar that has exited, as one does when its account is suspended.
     pub(super) async fn recruit_liars(&self, end: Instant, mut rng: StdRng) -> Result<()> {
         while Instant::now() < end {
             for mut node in self.workers.iter().filter_map(|worker| worker.try_lock().ok()) {
@@ -103,7 +103,7 @@ impl Faults<'_> {
         Ok(())
     }
 
-    /// Starts a stranger in a dead worker's place. A liar's successor lies too, in some other way.
+    /// Starts a worker with a new key and account in a dead one's place. A liar's successor lies too, in some other way.
     fn replace(&self, node: &mut Node, rng: &mut StdRng) -> Result<()> {
         node.wipe()?;
         node.back_up()?;
@@ -116,13 +116,13 @@ impl Faults<'_> {
             let (kind, stage) = (rng.random_range(0..LIARS.len()), rng.random_range(0..STAGES.len()));
             let liar = format!("{}{}", LIARS[kind], STAGES[stage]);
             node.option("--liar")?.clone_from(&liar);
-            self.grid.record.note(Event::Recruited { node: node.name.clone(), liar });
+            self.grid.record.note(RecordedEvent::Recruited { node: node.name.clone(), liar });
         }
         node.start()
     }
 
     /// Damages the data files of a running worker. It counts as a fault only if there were some.
-    fn rot(&self, node: &Node, rng: &mut StdRng) {
+    fn corrupt_files(&self, node: &Node, rng: &mut StdRng) {
         let data = node.files().into_iter().filter(|file| file.components().count() > 1);
         if data.filter(|file| damage(&node.dir.join(file), rng).is_some()).count() > 0 {
             self.note("worker's files rot", [node]);
@@ -148,8 +148,8 @@ impl Faults<'_> {
         node.start()?;
         self.note("worker out of disk", [&*node]);
         sleep(Duration::from_secs(1)).await;
-        linger(rng, 8.0).await;
-        self.revive(node)?;
+        random_delay(rng, 8.0).await;
+        self.restart_if_crashed(node)?;
         node.kill().await?;
         output(Command::new("umount").arg("--lazy").arg(&node.dir)).await?;
         node.start()

@@ -14,34 +14,41 @@ use anyhow::{Context, Result, ensure};
 use flate2::{Compression, write::GzEncoder};
 use rand::{RngExt, rngs::StdRng};
 
-use super::{Files, Input};
+use super::{Files, JobInput};
 use crate::{
-    grid::{Grid, assay, field, holds},
+    grid::{GridClient, assay, field, holds},
     record::Terms,
 };
 
-const PLAIN: Shape = Shape {
+const PLAIN: PipelineShape = PipelineShape {
     words: 10_000,
     mappers: 2,
     reducers: 2,
     fan_out: 2,
     traps: false,
     sealed: false,
-    form: Form::Words,
+    form: InputFormat::Words,
 };
-const SHAPES: [Shape; 5] = [
-    Shape { words: 40_000, mappers: 4, reducers: 3, ..PLAIN },
-    Shape { reducers: 4, fan_out: 1, form: Form::GzippedFastq, ..PLAIN },
-    Shape { words: 100, mappers: 1, reducers: 1, fan_out: 3, form: Form::GzippedWords, ..PLAIN },
-    Shape { traps: true, ..PLAIN },
-    Shape { words: 300, sealed: true, ..PLAIN },
+const SHAPES: [PipelineShape; 5] = [
+    PipelineShape { words: 40_000, mappers: 4, reducers: 3, ..PLAIN },
+    PipelineShape { reducers: 4, fan_out: 1, form: InputFormat::GzippedFastq, ..PLAIN },
+    PipelineShape {
+        words: 100,
+        mappers: 1,
+        reducers: 1,
+        fan_out: 3,
+        form: InputFormat::GzippedWords,
+        ..PLAIN
+    },
+    PipelineShape { traps: true, ..PLAIN },
+    PipelineShape { words: 300, sealed: true, ..PLAIN },
 ];
 /// Only a means of asking for a number of auditors. The true share is larger.
 const HOSTILE_SHARE: f64 = 0.05;
-/// One seat for an honest account, and one for the draw that replaces it if it is knocked off the network.
+/// One auditor that must be honest, and one more for the draw that replaces it if a fault takes it off the network.
 const AUDITORS_BEYOND_LIARS: usize = 2;
 
-struct Shape {
+struct PipelineShape {
     words: usize,
     mappers: u64,
     reducers: u64,
@@ -49,12 +56,12 @@ struct Shape {
     traps: bool,
     /// Every stage has a check of its own, in place of a full audit.
     sealed: bool,
-    form: Form,
+    form: InputFormat,
 }
 
 /// How the words are written to the input file.
 #[derive(Clone, Copy, PartialEq)]
-enum Form {
+enum InputFormat {
     Words,
     GzippedWords,
     /// A record is three words long and none of its lines is a whole number of them, so a part that was cut in
@@ -62,7 +69,7 @@ enum Form {
     GzippedFastq,
 }
 
-impl Form {
+impl InputFormat {
     /// About `words` words, as the kernels must see them.
     fn contents(self, words: usize, rng: &mut StdRng) -> Vec<u8> {
         if self != Self::GzippedFastq {
@@ -84,7 +91,7 @@ impl Form {
 }
 
 /// `liars` is the most accounts that lie at any one time.
-pub async fn pipelines(grid: &Grid, liars: usize, rng: &mut StdRng) -> Result<Vec<Input>> {
+pub async fn pipelines(grid: &GridClient, liars: usize, rng: &mut StdRng) -> Result<Vec<JobInput>> {
     fs::write(grid.scratch.join("kernels.wasm"), wat::parse_str(include_str!("kernels.wat"))?)?;
     let mut inputs = Vec::new();
     for index in 0..SHAPES.len() {
@@ -93,7 +100,7 @@ pub async fn pipelines(grid: &Grid, liars: usize, rng: &mut StdRng) -> Result<Ve
     Ok(inputs)
 }
 
-async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Result<Input> {
+async fn make(grid: &GridClient, index: usize, liars: usize, rng: &mut StdRng) -> Result<JobInput> {
     let shape = &SHAPES[index];
     let path = |kind| grid.scratch.join(format!("pipeline-{index}.{kind}"));
     let contents = shape.form.contents(shape.words, rng);
@@ -106,17 +113,17 @@ async fn make(grid: &Grid, index: usize, liars: usize, rng: &mut StdRng) -> Resu
     let (files, mut root) = (shape.files(&words), None);
     if !shape.traps {
         let mut command = assay("reference --json --out");
-        let reply = field(command.arg(path("result")).args(&args), "root", grid.patience).await;
+        let reply = field(command.arg(path("result")).args(&args), "root", grid.recovery_timeout).await;
         root = Some(reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone());
         ensure!(holds(&path("result"), &files), "the reference is wrong: {}", path("result").display());
     }
     // One auditor fewer would be ten times the risk, or more.
     let terms = shape.terms((liars + AUDITORS_BEYOND_LIARS) as u64);
     args.extend([format!("--hostile-share={HOSTILE_SHARE}"), format!("--risk={}", terms.risk * 2.0)]);
-    Ok(Input { args, root, files, terms: (!shape.sealed).then_some(terms) })
+    Ok(JobInput { args, root, files, terms: (!shape.sealed).then_some(terms) })
 }
 
-impl Shape {
+impl PipelineShape {
     /// The stages have the k-mer job's names, so that a liar that aims at one stage lies here too.
     fn stages(&self) -> String {
         let Self { mappers, reducers, .. } = self;
@@ -134,9 +141,9 @@ impl Shape {
             stage("summarize", "sum", &1, ", edge = 'fan-in', files = ['sum']"),
         ];
         let split = match self.form {
-            Form::Words => "{ record_bytes = 8 }, inflate = false",
-            Form::GzippedWords => "{ record_bytes = 8 }",
-            Form::GzippedFastq => "'fastq'",
+            InputFormat::Words => "{ record_bytes = 8 }, inflate = false",
+            InputFormat::GzippedWords => "{ record_bytes = 8 }",
+            InputFormat::GzippedFastq => "'fastq'",
         };
         let input = format!("{{ split = {split}, part_bytes = 16384 }}");
         format!("input = {input}\nstage = [\n{}\n]\n", stages.join(",\n"))

@@ -5,8 +5,8 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use rand::{RngExt, rngs::StdRng};
 
-use super::Input;
-use crate::grid::{Grid, assay, field, output};
+use super::JobInput;
+use crate::grid::{GridClient, assay, field, output};
 
 /// Shape, share of `--bases`, k and least count.
 const READS: [(&str, f64, u32, u32); 5] = [
@@ -17,7 +17,7 @@ const READS: [(&str, f64, u32, u32); 5] = [
     ("genome", 0.02, 11, 2),
 ];
 
-pub async fn reads(grid: &Grid, bases: u64, rng: &mut StdRng) -> Result<Vec<Input>> {
+pub async fn reads(grid: &GridClient, bases: u64, rng: &mut StdRng) -> Result<Vec<JobInput>> {
     let mut inputs = Vec::new();
     for index in 0..READS.len() {
         inputs.push(make(grid, index, bases, rng.random()).await?);
@@ -25,7 +25,7 @@ pub async fn reads(grid: &Grid, bases: u64, rng: &mut StdRng) -> Result<Vec<Inpu
     Ok(inputs)
 }
 
-async fn make(grid: &Grid, index: usize, bases: u64, seed: u64) -> Result<Input> {
+async fn make(grid: &GridClient, index: usize, bases: u64, seed: u64) -> Result<JobInput> {
     let (shape, share, k, min_count) = READS[index];
     let reads = grid.scratch.join(format!("reads-{index}.fq"));
     let reference = grid.scratch.join(format!("reference-{index}"));
@@ -35,9 +35,9 @@ async fn make(grid: &Grid, index: usize, bases: u64, seed: u64) -> Result<Input>
 
     let args = vec![format!("--k={k}"), format!("--min-count={min_count}"), reads.display().to_string()];
     let mut command = assay("reference --json --threads 2 --out");
-    let reply = field(command.arg(&reference).args(&args), "root", grid.patience).await;
+    let reply = field(command.arg(&reference).args(&args), "root", grid.recovery_timeout).await;
     let root = reply.ok().with_context(|| format!("the reference failed: {reply:?}"))?.clone();
     let read = |name: &str| Ok((name.to_owned(), fs::read(reference.join(name))?));
     let files = ["spectrum.histo", "summary.json"].into_iter().map(read).collect::<io::Result<_>>()?;
-    Ok(Input { args, root: Some(root), files, terms: None })
+    Ok(JobInput { args, root: Some(root), files, terms: None })
 }

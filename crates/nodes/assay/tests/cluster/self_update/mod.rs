@@ -18,7 +18,7 @@ use site::{Answer, Site};
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// The only release that the grid admits.
 const NEEDED: &str = "9.0.0";
 
@@ -114,7 +114,7 @@ impl Pc {
                 _ => status["offline"].is_null().then_some(Ok(())),
             }
         };
-        until("the update's outcome", PATIENCE, || Ok(outcome())).unwrap_or_else(|_| panic!("{}", self.log()))
+        until("the update's outcome", TIMEOUT, || Ok(outcome())).unwrap_or_else(|_| panic!("{}", self.log()))
     }
 
     #[track_caller]
@@ -238,8 +238,8 @@ fn a_download_counts_against_the_monthly_data_cap_and_stops_at_it() {
     world.site.set(&file_name(), Answer::Flood(150));
     let pc = world.pc("--allow-updates yes --download 20 --monthly-data 20MB");
     let is_capped = || pc.tell("status --json").ok().filter(|status| status.contains("data-cap-reached"));
-    until("the cap", PATIENCE, || Ok(is_capped())).unwrap();
-    until("the download to be deleted", PATIENCE, || Ok(pc.downloads().is_empty().then_some(()))).unwrap();
+    until("the cap", TIMEOUT, || Ok(is_capped())).unwrap();
+    until("the download to be deleted", TIMEOUT, || Ok(pc.downloads().is_empty().then_some(()))).unwrap();
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn a_crash_during_a_download_leaves_the_old_program_in_charge() {
     world.site.set(&file_name(), Answer::Stall);
     let mut pc = world.pc("--allow-updates yes");
     let has_bytes = || fs::metadata(pc.dir.join("updates/download.partial")).ok().filter(|it| it.len() > 0);
-    until("part of a download", PATIENCE, || Ok(has_bytes())).unwrap();
+    until("part of a download", TIMEOUT, || Ok(has_bytes())).unwrap();
 
     world.publish_genuine(NEEDED);
     pc.restart();
@@ -269,7 +269,7 @@ fn a_release_that_does_not_start_strands_nobody() {
     // This one knows its version, and dies only once it has taken over the process.
     world.publish("8.0.0", "#!/bin/sh\n[ \"$1\" != -V ] || exec echo assay 8.0.0\nexit 42\n");
     pc.restart();
-    assert_eq!(until("the crash", PATIENCE, || Ok(pc.process.poll())).unwrap().code(), Some(42));
+    assert_eq!(until("the crash", TIMEOUT, || Ok(pc.process.poll())).unwrap().code(), Some(42));
     pc.restart();
     pc.expect_waiting("too soon for another");
     assert_eq!(world.site.requests(&file_name()), 3);

@@ -10,7 +10,7 @@ use std::{
     thread,
 };
 
-use assay_lab::Run;
+use assay_lab::RunToEnd;
 use tempfile::TempDir;
 
 /// What the site answers for one file.

@@ -1,4 +1,4 @@
-//! What befalls honest volunteers during a job: they leave, their lines slow down, and their PCs sleep.
+//! The faults of honest volunteers during a job: they leave, their lines slow down, and their PCs sleep.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,10 +10,10 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::{Churn, Cluster};
-use crate::worker::congestion_note;
+use crate::worker::congestion_file;
 
-/// The troubles of a cluster's [`Spec`](super::Spec), in progress. Call [`Troubles::tick`] often.
-pub struct Troubles {
+/// Injects the faults that a cluster's [`Spec`](super::Spec) asks for. Call [`WorkerFaults::tick`] often.
+pub struct WorkerFaults {
     leaving: Option<Churn>,
     halving: Option<Churn>,
     sleeping: Option<Churn>,
@@ -22,7 +22,8 @@ pub struct Troubles {
     asleep: BTreeMap<String, Instant>,
 }
 
-impl Troubles {
+impl WorkerFaults {
+    /// Starts the faults' clocks now.
     pub fn begin(cluster: &Cluster) -> Self {
         let spec = &cluster.spec;
         let [leaving, halving, sleeping] = [spec.churn, spec.halving, spec.sleeping]
@@ -35,6 +36,7 @@ impl Troubles {
         self.leaving.as_ref().map_or(0, Churn::replaced)
     }
 
+    /// Injects the faults that have become due, and wakes the workers whose sleep is over.
     pub fn tick(&mut self, cluster: &mut Cluster) -> Result<()> {
         for name in victims(cluster, &mut self.halving, |name| self.halved.contains(name)) {
             cluster.halve_line(&name)?;
@@ -64,10 +66,10 @@ fn victims(cluster: &mut Cluster, pace: &mut Option<Churn>, is_hit: impl Fn(&Str
 impl Cluster {
     /// As when somebody else in the house starts to use the line.
     fn halve_line(&mut self, name: &str) -> Result<()> {
-        let place = self.place_of(name)?;
-        let node = &mut self.manifest.nodes[place];
-        fs::write(congestion_note(&node.dir), "")?;
-        node.link = node.link.map(super::Link::halved);
+        let index = self.index_of(name)?;
+        let node = &mut self.manifest.nodes[index];
+        fs::write(congestion_file(&node.dir), "")?;
+        node.link = node.link.map(super::LinkRates::halved);
         self.manifest.write(&self.dir)
     }
 }

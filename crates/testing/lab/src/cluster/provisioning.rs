@@ -1,4 +1,5 @@
-//! The operator's part: keys and configuration for the trusted nodes, and the one-time format.
+//! What an operator does before a grid first starts: writes the trusted nodes' keys and configuration, and formats the
+//! coordinators' disks.
 
 use std::{
     ffi::OsString,
@@ -12,8 +13,8 @@ use assay_coordinator::Weakening;
 use assay_deploy::Grid;
 use serde::Serialize;
 
-use super::{Census, Manifest, Node, Part, Ports, Role, Spec};
-use crate::{Assay, Bucket, Run, liar::Cabal};
+use super::{HostSpec, Manifest, Node, PidRegistry, Ports, Role, Spec};
+use crate::{Assay, BucketServer, RunToEnd, liar::Collusion};
 
 /// The trusted nodes of a grid that is all on this machine.
 pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<Grid> {
@@ -37,10 +38,14 @@ pub(super) fn node(lab: &Path, role: Role, number: usize, ports: &mut Ports) -> 
     Ok(assay_deploy::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)))
 }
 
-/// Prepares this host's trusted nodes. Returns a manifest of them, and they are yet to be started.
-pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }: &Part) -> Result<Manifest> {
+/// Prepares this host's trusted nodes and returns a manifest of them. It starts none.
+pub(super) fn provision(
+    assay: &Assay,
+    lab: &Path,
+    HostSpec { spec, grid, trusted, .. }: &HostSpec,
+) -> Result<Manifest> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
-    fs::write(Cabal::of(lab).log(), "")?;
+    fs::write(Collusion::of(lab).log(), "")?;
     super::changes::save(lab, grid)?;
     let is_here = |node: &&assay_deploy::Node| trusted.contains(&node.name);
     let mut nodes = Vec::new();
@@ -60,7 +65,7 @@ pub(super) fn found(assay: &Assay, lab: &Path, Part { spec, grid, trusted, .. }:
         config.link_mbit = spec.notary_link.map(|all| all / grid.notaries.len() as f64);
         config.cores = spec.notary_cores;
         config.imports.extend(spec.bucket.iter().map(|endpoint| assay_store::Bucket {
-            name: Bucket::NAME.into(),
+            name: BucketServer::NAME.into(),
             endpoint: Some(endpoint.clone()),
             region: None,
             access_key_id: Some("none".into()),
@@ -108,12 +113,12 @@ pub(crate) fn disk(lab: &Path, name: &str) -> PathBuf {
     lab.join("nodes").join(name)
 }
 
-/// A command line that works from any folder, and enters its process in the lab's census.
+/// A command line that works from any folder, and adds its process to the lab's [`PidRegistry`].
 pub(super) fn argv(
     assay: &Assay,
     lab: &Path,
     args: impl IntoIterator<Item = OsString>,
 ) -> Result<Vec<String>> {
-    let words = [assay.path().into()].into_iter().chain(args).chain(Census::of(lab).flag());
+    let words = [assay.path().into()].into_iter().chain(args).chain(PidRegistry::of(lab).flag());
     words.map(|word| word.into_string().map_err(|word| anyhow!("{word:?} is not UTF-8"))).collect()
 }

@@ -18,16 +18,17 @@ use nix::{
     unistd::Pid,
 };
 
-const STOP_PATIENCE: Duration = Duration::from_secs(60);
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub struct Census(PathBuf);
+/// A lab's `pids` folder.
+pub struct PidRegistry(PathBuf);
 
-/// Enters the calling process in the census at `pids`.
+/// Adds the calling process to the registry in the folder `pids`, so that `lab down` will stop it.
 pub fn register(pids: &Path) -> io::Result<()> {
-    Census(pids.into()).enter(std::process::id())
+    PidRegistry(pids.into()).add(std::process::id())
 }
 
-impl Census {
+impl PidRegistry {
     pub fn of(lab: &Path) -> Self {
         Self(lab.join("pids"))
     }
@@ -37,17 +38,17 @@ impl Census {
         ["--lab-pids".into(), self.0.clone().into()]
     }
 
-    pub fn enter(&self, pid: u32) -> io::Result<()> {
+    pub fn add(&self, pid: u32) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
         fs::write(self.0.join(pid.to_string()), "")
     }
 
-    pub fn strike(&self, pid: u32) {
+    pub fn remove(&self, pid: u32) {
         let _ = fs::remove_file(self.0.join(pid.to_string()));
     }
 
-    /// The members that are running, the caller apart.
-    pub fn living(&self) -> Vec<u32> {
+    /// The registered processes that are running, apart from the caller.
+    pub fn running(&self) -> Vec<u32> {
         let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         pids.filter(|&pid| pid != std::process::id() && self.owns(pid)).collect()
@@ -61,14 +62,14 @@ impl Census {
     /// Kills every member, and returns when none is left. It looks again after each round, because a member may
     /// have been starting another.
     pub fn stop_all(&self) -> Result<()> {
-        let deadline = Instant::now() + STOP_PATIENCE;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         let mut killed = Vec::new();
         loop {
-            let living = self.living();
-            living.iter().for_each(|&pid| signal(pid, Signal::SIGKILL));
-            killed.extend(&living);
+            let running = self.running();
+            running.iter().for_each(|&pid| signal(pid, Signal::SIGKILL));
+            killed.extend(&running);
             killed.retain(|&pid| holds_resources(pid));
-            if living.is_empty() && killed.is_empty() {
+            if running.is_empty() && killed.is_empty() {
                 return Ok(());
             }
             ensure!(Instant::now() < deadline, "processes {killed:?} survive being killed");
@@ -82,7 +83,7 @@ pub fn signal(pid: u32, signal: Signal) {
     let _ = kill(Pid::from_raw(pid as i32), signal);
 }
 
-/// A dying process loses its command line before its sockets and files.
+/// Whether a killed process may still have sockets or files open. It loses its command line before it closes those.
 fn holds_resources(pid: u32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status"));
     status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
@@ -97,19 +98,19 @@ mod tests {
     #[test]
     fn a_stranger_with_a_members_old_pid_is_left_alone() {
         let lab = tempfile::tempdir().unwrap();
-        let census = Census::of(lab.path());
+        let pid_registry = PidRegistry::of(lab.path());
         let start = |words: &[OsString]| {
             let mut shell = Command::new("sh");
             let child = shell.args(["-c", "read line"]).args(words).stdin(Stdio::piped()).spawn().unwrap();
-            census.enter(child.id()).unwrap();
+            pid_registry.add(child.id()).unwrap();
             child
         };
-        let (mut member, mut stranger) = (start(&census.flag()), start(&[]));
-        while census.living().is_empty() {
+        let (mut member, mut stranger) = (start(&pid_registry.flag()), start(&[]));
+        while pid_registry.running().is_empty() {
             thread::yield_now();
         }
 
-        census.stop_all().unwrap();
+        pid_registry.stop_all().unwrap();
 
         assert!(member.try_wait().unwrap().is_some());
         assert!(stranger.try_wait().unwrap().is_none());

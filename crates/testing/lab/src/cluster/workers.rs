@@ -1,4 +1,4 @@
-//! Workers coming and going. Each has an account of its own, and the honest ones run the shipped command.
+//! Starting and removing a cluster's workers. Each has an account of its own, and the honest ones run the shipped command.
 
 use std::{ffi::OsString, fs, ops::Range};
 
@@ -6,8 +6,8 @@ use anyhow::Result;
 use assay_commitment::{Hash, SecretKey};
 use rand::seq::SliceRandom;
 
-use super::{Census, Cluster, Link, Node, Role, bytes_per_second, founding};
-use crate::{Assay, Liar, Run, waiting::block_on};
+use super::{Cluster, LinkRates, Node, PidRegistry, Role, bytes_per_second, provisioning};
+use crate::{Assay, Liar, RunToEnd, waiting::block_on};
 
 /// A lab's workers must keep working on an unplugged laptop, and hundreds of them must not each serve a web page.
 const HEADLESS_FLAGS: [&str; 2] = ["--pause-on-battery=no", "--no-page"];
@@ -45,12 +45,13 @@ impl Cluster {
     }
 
     fn worker(&self, name: String, number: u64, liar: Option<Liar>, invitation: &str) -> Result<Node> {
-        let (dir, secret) = (founding::disk(&self.dir, &name), Hash(rand::random()));
+        let (dir, secret) = (provisioning::disk(&self.dir, &name), Hash(rand::random()));
         let key_file = self.dir.join("config").join(format!("{name}.key"));
         fs::write(&key_file, format!("{secret}\n"))?;
         fs::create_dir_all(&dir)?;
 
-        let mut args: Vec<OsString> = if liar.is_some() || self.spec.hooked || self.spec.halving.is_some() {
+        let mut args: Vec<OsString> = if liar.is_some() || self.spec.has_hooks || self.spec.halving.is_some()
+        {
             let seed = Hash::of_value("assay lab liar", &(self.spec.seed, number)).0;
             let seed = u32::from_le_bytes([seed[0], seed[1], seed[2], seed[3]]).to_string();
             vec![
@@ -69,11 +70,11 @@ impl Cluster {
         let link = self.spec.line(number);
         args.extend(self.worker_flags(number, liar.as_ref(), link).split_whitespace().map(OsString::from));
         let (argv, id) =
-            (founding::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
+            (provisioning::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
         Ok(Node { name, role: Role::Worker, id, pid: 0, dir, argv, liar, link })
     }
 
-    fn worker_flags(&self, number: u64, liar: Option<&Liar>, link: Option<Link>) -> String {
+    fn worker_flags(&self, number: u64, liar: Option<&Liar>, link: Option<LinkRates>) -> String {
         let spec = &self.spec;
         let rate = |mbit: Option<f64>| mbit.map_or("unlimited".into(), |mbit| mbit.to_string());
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
@@ -83,7 +84,7 @@ impl Cluster {
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
             if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },
-            spec.hooked.then(|| "--metered".into()),
+            spec.has_hooks.then(|| "--metered".into()),
         ];
         flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
     }
@@ -101,7 +102,7 @@ impl Cluster {
         self.nodes(Role::Worker).map(uplink).sum()
     }
 
-    /// So many of the honest workers that are running, drawn by the cluster's seed. Liars have a reason to stay.
+    /// Draws `count` of the honest workers that are running, by the cluster's seed. An attacker would not leave.
     pub fn draw_workers(&mut self, count: usize) -> Vec<String> {
         let honest = self.nodes(Role::Worker).filter(|node| node.liar.is_none());
         let mut names: Vec<_> = honest.map(|node| node.name.clone()).collect();
@@ -111,18 +112,19 @@ impl Cluster {
         names
     }
 
-    /// Kills these workers all at once, disks and all, and strikes them from the manifest.
+    /// Kills these workers all at once, disks and all, and removes them from the manifest.
     pub fn remove_workers(&mut self, names: &[String]) -> Result<()> {
         names.iter().try_for_each(|name| self.signal(name, nix::sys::signal::Signal::SIGKILL))?;
         for name in names {
             self.destroy(name)?;
-            let node = self.manifest.nodes.remove(self.place_of(name)?);
-            Census::of(&self.dir).strike(node.pid);
+            let node = self.manifest.nodes.remove(self.index_of(name)?);
+            PidRegistry::of(&self.dir).remove(node.pid);
         }
         self.manifest.write(&self.dir)
     }
 
-    /// The newcomers are invited first, so that the fleet keeps its size when no coordinator answers.
+    /// Replaces `count` honest workers with new ones. The new ones are invited first, so that the fleet keeps its size
+    /// when no coordinator answers.
     pub fn replace_workers(&mut self, count: usize) -> Result<()> {
         let leaving = self.draw_workers(count);
         self.add_workers(&vec![None; leaving.len()])?;

@@ -1,4 +1,4 @@
-//! What the liars share: a folder of forged outputs, so that a friend can repeat a lie, and the log of all lies.
+//! What the liars share: a folder of forged outputs, so that an accomplice can repeat a lie, and the log of all lies.
 
 use std::{
     fs::{self, File},
@@ -18,10 +18,14 @@ use crate::Manifest;
 
 /// A line of `lies.jsonl`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lie {
+pub struct LoggedLie {
+    /// The liar.
     pub worker: NodeId,
+    /// The job that it lied in.
     pub job: JobId,
+    /// The stage's name, such as `count`.
     pub stage: String,
+    /// The task's index within that stage.
     pub task: u32,
     /// Whether it is a false root under the liar's signature, and so can convict.
     pub signed: bool,
@@ -29,43 +33,44 @@ pub struct Lie {
     pub pieces: Vec<u32>,
 }
 
-pub struct Cabal(PathBuf);
+/// The liars' shared state, which is files in the lab's folder.
+pub struct Collusion(PathBuf);
 
 /// One run of a kernel. A lie is worth repeating only about the very same run.
 #[derive(Clone, Copy, Serialize)]
-pub struct Subject {
+pub struct KernelRun {
     job: JobId,
     task: TaskId,
     inputs: Hash,
 }
 
-impl Subject {
+impl KernelRun {
     pub fn new(job: JobId, task: TaskId, inputs: &[Piece]) -> Self {
         let names: Vec<_> = inputs.iter().map(Piece::name).collect();
         Self { job, task, inputs: Hash::of_value("assay lab inputs", &names) }
     }
 }
 
-impl Cabal {
+impl Collusion {
     pub fn of(lab: &Path) -> Self {
         Self(lab.into())
     }
 
-    pub fn share(&self, subject: Subject, forgery: &Forgery) -> io::Result<()> {
+    pub fn share(&self, kernel_run: KernelRun, forgery: &Forgery) -> io::Result<()> {
         let folder = self.0.join("cabal");
         fs::create_dir_all(&folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all(&postcard::to_stdvec(forgery).map_err(io::Error::other)?)?;
-        Ok(draft.persist(self.path(subject)).map(drop)?)
+        Ok(draft.persist(self.path(kernel_run)).map(drop)?)
     }
 
-    /// What a friend has said of this run, if anything.
-    pub fn recall(&self, subject: Subject) -> Option<Forgery> {
-        postcard::from_bytes(&fs::read(self.path(subject)).ok()?).ok()
+    /// The forgery that an accomplice has made of this run, if any.
+    pub fn recall(&self, kernel_run: KernelRun) -> Option<Forgery> {
+        postcard::from_bytes(&fs::read(self.path(kernel_run)).ok()?).ok()
     }
 
-    fn path(&self, subject: Subject) -> PathBuf {
-        self.0.join("cabal").join(Hash::of_value("assay lab subject", &subject).to_string())
+    fn path(&self, kernel_run: KernelRun) -> PathBuf {
+        self.0.join("cabal").join(Hash::of_value("assay lab subject", &kernel_run).to_string())
     }
 
     /// A job's status, so that liars can choose their moment.
@@ -74,13 +79,13 @@ impl Cabal {
         Ok(Client::new(Settings { api, token, ca: None })?.status(job).await?)
     }
 
-    /// One write in append mode, so that the lines of many liars never mix.
-    pub fn confess(&self, lie: &Lie) -> io::Result<()> {
+    /// Adds a line to `lies.jsonl`. It is one write in append mode, so that the lines of many liars never mix.
+    pub fn log_lie(&self, lie: &LoggedLie) -> io::Result<()> {
         let line = serde_json::to_string(lie)? + "\n";
         File::options().create(true).append(true).open(self.log())?.write_all(line.as_bytes())
     }
 
-    pub fn lies(&self) -> Result<Vec<Lie>> {
+    pub fn lies(&self) -> Result<Vec<LoggedLie>> {
         let log = fs::read_to_string(self.log())?;
         let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         Ok(whole_lines.map(serde_json::from_str).collect::<Result<_, _>>()?)

@@ -24,31 +24,33 @@ use assay_runner::{
 };
 use tokio::{sync::Notify, time::sleep};
 
-use super::{Cabal, Kind, Liar, Lie, cabal::Subject, forgery::Forgery};
+use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRun, forgery::Forgery};
 
-/// The honest runs with which a sleeper earns its good name.
+/// How many tasks a sleeper runs honestly before it lies.
 const SLEEPER_RUNS: usize = 12;
 /// A confession costs the most when at least this share of the reducers must be run again.
 const CONFESS_AT_PERCENT: u32 = 80;
 const CONFESS_POLL: Duration = Duration::from_millis(100);
 
-pub struct Conduct {
+/// The fault hooks of one liar, and what it has done so far.
+pub struct LiarBehaviour {
     liar: Liar,
     id: NodeId,
     seed: u64,
-    cabal: Cabal,
+    collusion: Collusion,
     pipelines: Mutex<BTreeMap<JobId, Arc<Pipeline>>>,
     runs: AtomicUsize,
     /// The tasks in which it has started a lie. Held while one is told, so that `once` means once.
     started: tokio::sync::Mutex<BTreeSet<(JobId, TaskId)>>,
-    logged: Mutex<BTreeSet<(JobId, TaskId, Form)>>,
+    logged: Mutex<BTreeSet<(JobId, TaskId, Evidence)>>,
     done: Notify,
     /// When it last began a task or sent a byte slowly, if it has since it last reconnected.
     last_busy: Mutex<Option<Instant>>,
 }
 
+/// Whether a lie leaves a signature that can convict.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Form {
+enum Evidence {
     Signed,
     Unprovable,
 }
@@ -58,25 +60,27 @@ const DENIALS: u32 = 10;
 const DENIAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 
 #[async_trait]
-impl FaultHooks for Conduct {
+impl FaultHooks for LiarBehaviour {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let assignment = attempt.assignment().clone();
         self.pipelines.lock().unwrap().insert(assignment.job, assignment.pipeline.clone());
         let is_target = self.aims_at(assignment.job, assignment.task);
         *self.last_busy.lock().unwrap() = Some(Instant::now());
-        if is_target && self.liar.kind == Kind::Reconnect {
-            self.confess(assignment.job, assignment.task, Form::Unprovable, Vec::new()).ok()?;
+        if is_target && self.liar.kind == LiarKind::Reconnect {
+            self.log_lie(assignment.job, assignment.task, Evidence::Unprovable, Vec::new()).ok()?;
         }
-        if is_target && self.liar.kind == Kind::Accuser {
+        if is_target && self.liar.kind == LiarKind::Accuser {
             self.deny_receipt(attempt, &assignment).await;
         }
         let answer = match (self.liar.kind, assignment.kind) {
-            (Kind::Stall, AttemptKind::Audit) if is_target => pending().await,
-            (Kind::Silent | Kind::Sink, kind) if is_target && kind.runs_kernel() => {
-                self.sit_on(attempt).await
+            (LiarKind::Stall, AttemptKind::Audit) if is_target => pending().await,
+            (LiarKind::Silent | LiarKind::Sink, kind) if is_target && kind.runs_kernel() => {
+                self.hold_without_answering(attempt).await
             }
-            (Kind::Lazy, AttemptKind::Audit) if is_target => self.guess(attempt).await,
-            (Kind::Three | Kind::Everywhere, AttemptKind::Produce) if self.is_past_target(&assignment) => {
+            (LiarKind::Lazy, AttemptKind::Audit) if is_target => self.guess(attempt).await,
+            (LiarKind::Three | LiarKind::Everywhere, AttemptKind::Produce)
+                if self.is_past_target(&assignment) =>
+            {
                 Err(io::Error::other("declined"))
             }
             (_, AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore) => self.run(attempt).await,
@@ -89,14 +93,14 @@ impl FaultHooks for Conduct {
         let serving = self.serving();
         let is_told = serving != ServingBehaviour::Honest
             && self.aims_at(job, task)
-            && self.confess(job, task, Form::Unprovable, vec![piece]).is_ok();
+            && self.log_lie(job, task, Evidence::Unprovable, vec![piece]).is_ok();
         if is_told { serving } else { ServingBehaviour::Honest }
     }
 
     fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
         let rate = self.liar.bytes_per_second().filter(|_| self.aims_at(job, task))?;
         *self.last_busy.lock().unwrap() = Some(Instant::now());
-        self.confess(job, task, Form::Unprovable, Vec::new()).ok().map(|()| rate)
+        self.log_lie(job, task, Evidence::Unprovable, Vec::new()).ok().map(|()| rate)
     }
 
     /// The input belongs to no stage, so a liar that aims at one stage serves it honestly.
@@ -109,10 +113,10 @@ impl FaultHooks for Conduct {
     }
 }
 
-impl Conduct {
-    pub fn new(liar: Liar, id: NodeId, seed: u64, cabal: Cabal) -> Self {
+impl LiarBehaviour {
+    pub fn new(liar: Liar, id: NodeId, seed: u64, collusion: Collusion) -> Self {
         let (pipelines, runs, started, logged, done, last_busy) = Default::default();
-        Self { liar, id, seed, cabal, pipelines, runs, started, logged, done, last_busy }
+        Self { liar, id, seed, collusion, pipelines, runs, started, logged, done, last_busy }
     }
 
     /// Returns when a liar that means to leave has told its lie.
@@ -120,24 +124,24 @@ impl Conduct {
         self.done.notified().await;
     }
 
-    /// Whether it has been busy, but not for this long. It says so once.
-    pub fn has_rested(&self, rest: Duration) -> bool {
+    /// Whether it has had work, and has since been idle for `rest`. It is true once for each such spell.
+    pub fn has_been_idle(&self, rest: Duration) -> bool {
         self.last_busy.lock().unwrap().take_if(|busy| busy.elapsed() >= rest).is_some()
     }
 
     fn serving(&self) -> ServingBehaviour {
         match self.liar.kind {
-            Kind::Corrupt => ServingBehaviour::Corrupt,
-            Kind::Withhold => ServingBehaviour::Withhold,
-            Kind::Stall => ServingBehaviour::Stall,
+            LiarKind::Corrupt => ServingBehaviour::Corrupt,
+            LiarKind::Withhold => ServingBehaviour::Withhold,
+            LiarKind::Stall => ServingBehaviour::Stall,
             _ => ServingBehaviour::Honest,
         }
     }
 
-    /// Ends only in an error, or by being dropped.
-    async fn sit_on(&self, attempt: &mut Attempt) -> io::Result<Answer> {
-        self.confess(attempt.assignment().job, attempt.assignment().task, Form::Unprovable, Vec::new())?;
-        if self.liar.kind == Kind::Sink {
+    /// Keeps an attempt without ever answering. Ends only in an error, or by being dropped.
+    async fn hold_without_answering(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        self.log_lie(attempt.assignment().job, attempt.assignment().task, Evidence::Unprovable, Vec::new())?;
+        if self.liar.kind == LiarKind::Sink {
             attempt.inputs().await?;
         }
         pending().await
@@ -145,7 +149,7 @@ impl Conduct {
 
     /// Waits until most of the job's reducers have committed, or all but one.
     async fn await_reducers(&self, job: JobId) {
-        while let Ok(status) = self.cabal.status(job).await
+        while let Ok(status) = self.collusion.status(job).await
             && let Some(reducers) = status.stages.get(1)
             && reducers.committed < (reducers.tasks * CONFESS_AT_PERCENT / 100).min(reducers.tasks - 1)
         {
@@ -165,7 +169,7 @@ impl Conduct {
         attempt.answer(inputs.manifest, &outcome).await
     }
 
-    /// Repeats a friend's lie, starts one of its own, or does neither.
+    /// Repeats an accomplice's lie, starts one of its own, or does neither.
     async fn lie(
         &self,
         attempt: &Attempt,
@@ -173,13 +177,13 @@ impl Conduct {
         truth: &Arc<HeldOutput>,
     ) -> io::Result<Option<Answer>> {
         let Assignment { job, task, kind, .. } = *attempt.assignment();
-        let subject = Subject::new(job, task, &inputs.pieces);
+        let kernel_run = KernelRun::new(job, task, &inputs.pieces);
         if kind != AttemptKind::Produce
-            && let Some(forgery) = self.cabal.recall(subject)
+            && let Some(forgery) = self.collusion.recall(kernel_run)
         {
             return self.tell(attempt, inputs, truth, forgery).await.map(Some);
         }
-        if self.liar.kind == Kind::Confess && task.stage > 0 {
+        if self.liar.kind == LiarKind::Confess && task.stage > 0 {
             // A plain lie convicts the account, which voids the respelled output too.
             if !self.started.lock().await.iter().any(|(its_job, its)| *its_job == job && its.stage == 0) {
                 return Ok(None);
@@ -189,43 +193,46 @@ impl Conduct {
         let mut started = self.started.lock().await;
         // A task that comes back because its inputs changed gets the same lie again, which nobody has yet heard.
         let is_first = started.is_empty() || started.contains(&(job, task));
-        if !self.aims_at(job, task) || !self.is_tempted(kind, is_first) {
+        if !self.aims_at(job, task) || !self.wants_to_lie(kind, is_first) {
             return Ok(None);
         }
         let Some(forgery) = self.invent(attempt, truth).await? else { return Ok(None) };
         if kind == AttemptKind::Produce {
-            self.cabal.share(subject, &forgery)?;
+            self.collusion.share(kernel_run, &forgery)?;
         }
         let answer = self.tell(attempt, inputs, truth, forgery).await?;
         started.insert((job, task));
-        if self.liar.kind == Kind::Leave {
+        if self.liar.kind == LiarKind::Leave {
             self.done.notify_one();
         }
         Ok(Some(answer))
     }
 
-    /// A worker that declined the stages before its target too would be shunned, and seldom get to lie.
+    /// Whether the task's stage comes after the one that it lies in. It declines only those: a worker that also declined
+    /// the earlier stages would be put on probation, and seldom be given a task to lie about.
     fn is_past_target(&self, assignment: &Assignment) -> bool {
         let earlier = &assignment.pipeline.stages[..usize::from(assignment.task.stage)];
         earlier.iter().any(|stage| self.liar.stage.as_ref() == Some(&stage.name))
     }
 
-    fn is_tempted(&self, kind: AttemptKind, is_first: bool) -> bool {
+    fn wants_to_lie(&self, kind: AttemptKind, is_first: bool) -> bool {
         let produces = kind == AttemptKind::Produce;
         match self.liar.kind {
-            Kind::Always | Kind::Sybil | Kind::Confess => produces,
-            Kind::Once
-            | Kind::Nudge
-            | Kind::Three
-            | Kind::Everywhere
-            | Kind::Respell
-            | Kind::Pad
-            | Kind::Leave => produces && is_first,
-            Kind::Malformed | Kind::Huge | Kind::Reject => produces && is_first,
-            Kind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
-            Kind::Accuser => kind == AttemptKind::Audit,
-            Kind::Voucher | Kind::Lazy | Kind::Corrupt | Kind::Withhold | Kind::Stall => false,
-            Kind::Slow | Kind::Silent | Kind::Sink | Kind::Reconnect => false,
+            LiarKind::Always | LiarKind::Sybil | LiarKind::Confess => produces,
+            LiarKind::Once
+            | LiarKind::Nudge
+            | LiarKind::Three
+            | LiarKind::Everywhere
+            | LiarKind::Respell
+            | LiarKind::Pad
+            | LiarKind::Leave => produces && is_first,
+            LiarKind::Malformed | LiarKind::Huge | LiarKind::Reject => produces && is_first,
+            LiarKind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
+            LiarKind::Accuser => kind == AttemptKind::Audit,
+            LiarKind::Voucher | LiarKind::Lazy | LiarKind::Corrupt | LiarKind::Withhold | LiarKind::Stall => {
+                false
+            }
+            LiarKind::Slow | LiarKind::Silent | LiarKind::Sink | LiarKind::Reconnect => false,
         }
     }
 
@@ -262,14 +269,14 @@ impl Conduct {
                 attempt.claim(inputs.manifest, table.root(), shown)
             }
         };
-        self.confess(job, task, Form::Signed, false_pieces)?;
+        self.log_lie(job, task, Evidence::Signed, false_pieces)?;
         Ok(answer)
     }
 
     /// An auditor is not told the root that it checks, so all that it can do without computing is guess.
     async fn guess(&self, attempt: &mut Attempt) -> io::Result<Answer> {
         let manifest = attempt.manifest().await;
-        self.confess(attempt.assignment().job, attempt.assignment().task, Form::Signed, Vec::new())?;
+        self.log_lie(attempt.assignment().job, attempt.assignment().task, Evidence::Signed, Vec::new())?;
         Ok(attempt.claim(manifest, Root(Hash(rand::random())), TableLocation::Omitted))
     }
 
@@ -279,7 +286,7 @@ impl Conduct {
         let reads_outputs = kind.runs_kernel() && pipeline.producer_stage(task.stage).is_some();
         if !reads_outputs
             || attempt.inputs().await.is_err()
-            || self.confess(job, task, Form::Unprovable, Vec::new()).is_err()
+            || self.log_lie(job, task, Evidence::Unprovable, Vec::new()).is_err()
         {
             return;
         }
@@ -303,11 +310,18 @@ impl Conduct {
     }
 
     /// Logs a lie, once for each task however often it is repeated.
-    fn confess(&self, job: JobId, task: TaskId, form: Form, pieces: Vec<u32>) -> io::Result<()> {
+    fn log_lie(&self, job: JobId, task: TaskId, evidence: Evidence, pieces: Vec<u32>) -> io::Result<()> {
         let stage = self.stage_name(job, task).ok_or(io::ErrorKind::NotFound)?;
-        if self.logged.lock().unwrap().insert((job, task, form)) {
-            let signed = form == Form::Signed;
-            self.cabal.confess(&Lie { worker: self.id, job, stage, task: task.index, signed, pieces })?;
+        if self.logged.lock().unwrap().insert((job, task, evidence)) {
+            let signed = evidence == Evidence::Signed;
+            self.collusion.log_lie(&LoggedLie {
+                worker: self.id,
+                job,
+                stage,
+                task: task.index,
+                signed,
+                pieces,
+            })?;
         }
         Ok(())
     }
