@@ -51,21 +51,21 @@ pub enum SchedulerEvent {
 /// Something for the scheduler's owner to do.
 #[derive(Debug)]
 pub enum Effect {
-    /// Sign the assignment's fetch capability, and send both.
+    /// Send a runner this assignment, with a signed capability to fetch its inputs.
     Assign {
         /// The runner.
         to: NodeId,
         /// What it is to do.
         assignment: Assignment,
     },
-    /// Sign the prefetch's capability, and send both.
+    /// Send a worker this prefetch, with a signed capability to fetch its bytes.
     Prefetch {
         /// The worker.
         to: NodeId,
         /// What it is to fetch.
         prefetch: Prefetch,
     },
-    /// Sign this later capability for an open attempt, and send it to its bearer.
+    /// An open attempt's capability will expire soon. Sign this one, which lasts longer, and send it to its bearer.
     Renew(FetchCapability),
     /// Send one message to several runners.
     Send {
@@ -83,7 +83,7 @@ pub enum Effect {
     },
 }
 
-/// What a proposed command was for.
+/// Names a proposed command by what it is for, so that its outcome can be matched with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProposalId {
     /// An attempt's answer or finding.

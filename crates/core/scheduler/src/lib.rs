@@ -1,7 +1,11 @@
 //! The leader's scheduler: who is alive, who holds what, who runs what, and what should happen next.
 //!
-//! Nothing here is logged, and no promise rests on it. A new leader starts with an empty scheduler and fills it
-//! from the runners' inventories. The scheduler is pure: time and a seed come in, and [`Effect`]s go out.
+//! All of it is soft state: nothing here is logged, and losing it costs only time. A new leader starts with an empty
+//! scheduler and fills it from the runners' inventories. The scheduler does no I/O: time and a seed come in, and
+//! [`Effect`]s go out.
+//!
+//! The ledger checks all that the scheduler proposes, with one exception: it cannot tell whether auditors were drawn
+//! fairly. `policy::audits` is therefore the only module here on which the correctness of a result can rest.
 //!
 //! It is level-triggered. Events only record facts and mark tasks as dirty. [`Scheduler::step`] then asks of each dirty
 //! task what it needs, ends the attempts that serve no need, and starts those that are missing. A failover, a conviction

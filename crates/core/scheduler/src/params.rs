@@ -17,15 +17,17 @@ const fn millis(millis: u64) -> Duration {
 
 /// Work is redone when waiting for it is expected to take this many times as long as a fresh attempt.
 pub const SPECULATION_MARGIN: f64 = 2.0;
-/// Each time that one in this many of a stage's tasks has been redone, the margin grows by its first value again.
+/// A stage's speculation budget is one in this many of its tasks. Each time that it has been spent, redoing work is
+/// counted as more wasteful (`speculation::waste_factor`).
 pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
-/// The same budget for a small stage, in tasks. It covers all the slots of one worker.
+/// The least budget, in tasks, for small stages. It covers all the slots of a worker with one core.
 pub const SPECULATION_BUDGET_MIN: u32 = 4;
 /// No fresh attempt is expected to be quicker than this, so that a busy machine's hiccup is not taken for a stall.
 pub const FRESH_ATTEMPT_MIN: Duration = millis(1500);
-/// At the end of a stage, a second on an idle core counts as this much waste.
+/// At the end of a stage, a second that a rival spends on an idle core counts as this many seconds of waste.
 pub const IDLE_CORE_PRICE: f64 = 0.1;
-/// A holder's rate is projected over what is left of the job's transfers, so it is watched for this share of that time.
+/// A slow holder must stay slow for this share of the job's remaining transfer time before its output is copied. The
+/// longer the time over which a rate is projected, the more evidence it needs.
 pub const EVIDENCE_SHARE: f64 = 0.1;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
@@ -46,20 +48,25 @@ pub const UPLINKS_ASSUMED_MAX: usize = 4;
 pub const TYPICAL_UPLINK_MIN: f64 = UPLINK_ASSUMED / 20.0;
 /// The weight of a new measurement in a worker's record.
 pub const RATE_SMOOTHING: f64 = 0.3;
-/// A slow worker is given no bulk, and so would never be measured again. After this long it gets another chance.
+/// A worker that was measured as slow gets no large transfers, and so would never be measured again. After this long
+/// its record expires, and it gets another chance.
 pub const MEASUREMENT_LIFETIME: Duration = seconds(600);
 /// A stage's typical time and output size are the medians of this many of the latest.
 pub const SAMPLES: usize = 31;
-/// A stage's time is trusted once one account in so many has given a sample of it, or this many have.
+/// A stage's typical time is trusted once one account in `ACCOUNTS_PER_SAMPLE` has given a sample of it, or
+/// `SAMPLES_TRUSTED` accounts have.
 pub const ACCOUNTS_PER_SAMPLE: usize = 16;
 pub const SAMPLES_TRUSTED: usize = 5;
-/// Readers of up to one part in this many of an output may be lying about it, so that much demand is not believed.
+/// Up to one in this many of an output's readers may be lying about what they lack, so that much demand is not
+/// believed.
 pub const UNBELIEVED_ONE_IN: u32 = 16;
-/// A replacement for a late attempt is believed by itself, if it lacks no more than that share of its sources, or this many.
+/// The rival of a late attempt is believed without a quorum if it lacks at most one in `UNBELIEVED_ONE_IN` of its
+/// sources, or at most this many.
 pub const FEW_SOURCES_MIN: u32 = 4;
 /// An output that one worker alone has signed is taken to be at most this many times its stage's typical size.
 pub const CREDIBLE_SIZE_FACTOR: u64 = 4;
-/// Until a stage has an output, the first is taken to write this many times what it reads, and a later one to divide by it.
+/// Until a stage has an output, the first stage is taken to write this many times what it reads, and a later stage
+/// this many times less.
 pub const GROWTH_ASSUMED: u64 = 4;
 /// Estimates take a stage to write at most this many times what it reads, or else this many bytes a task.
 pub const GROWTH_BELIEVED: u64 = 16;
@@ -76,20 +83,23 @@ pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
-/// When notaries read outputs, holders take turns of this much of their uplinks. That is many times what a dial costs.
+/// When notaries read outputs, holders take turns of this length. It is many times what opening a connection takes.
 pub const READ_TURN: Duration = seconds(1);
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
-/// An account may have this many times as many workers at work as the median account has here, and one more for each so many
-/// of its tasks that have been proven. A PC does about that many in a full-size job, so a large account doubles with each.
+/// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, and one more
+/// for each `PROVEN_TASKS_PER_WORKER` of its tasks that have been proven. A PC does about that many tasks in a
+/// full-size job, so a large account's limit doubles with each such job.
 pub const WORKERS_OVER_MEDIAN: usize = 2;
 pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
-/// How far past its usual load a runner may be taken: because it has the connections, because others wait for the
-/// task, or because it holds the task's input and sending that elsewhere would take longer than running it.
+/// How many times its usual number of attempts a runner may be given, for each of three reasons: it is already
+/// connected to the shuffle group; others are waiting for the task; or it holds the task's input, and sending that
+/// elsewhere would take longer than running the task.
 pub const OVERCOMMIT_FOR_GROUP: u32 = 4;
 pub const OVERCOMMIT_FOR_REPAIR: u32 = 8;
 pub const OVERCOMMIT_FOR_LOCALITY: u32 = 64;
-/// The least busy this many workers that have room are compared for a task, out of at most so many that are looked at.
+/// A task is placed by comparing the `CANDIDATES_MAX` least busy workers that have room. At most `SCANNED_MAX`
+/// workers are looked at to find them.
 pub const CANDIDATES_MAX: usize = 64;
 pub const SCANNED_MAX: usize = 1024;
 /// A task whose bytes take less than this to send goes to the least busy worker, without comparing uplinks.
@@ -99,16 +109,18 @@ pub const MAPPERS_AHEAD: u32 = 2;
 /// One reducer is kept fetching for this many holders. A home downlink is about five uplinks wide, so that fills them.
 pub const HOLDERS_PER_REDUCER: u32 = 3;
 pub const REDUCER_WINDOW_MIN: u32 = 16;
-/// This many pieces that are yet to be made take the room of one in that window.
+/// When that window of reducers is sized, this many pieces that do not exist yet count as one that does.
 pub const UNMADE_PIECES_PER_PIECE: u64 = 6;
-/// Tiny tasks are handed out in runs only where there are enough to keep everybody busy, and to matter.
+/// Neighbouring tiny tasks are given to one worker as a batch, but only in a stage with at least so many tasks for
+/// each account, and so many in all.
 pub const BATCH_FROM_TASKS_PER_ACCOUNT: usize = 8;
 pub const BATCH_FROM_TASKS: usize = 4096;
-/// A worker with less than one part in this many of its disk free gives up its spare copies.
+/// A worker with less than one part in this many of its disk free gives up its redundant copies.
 pub const DISK_RESERVE_ONE_IN: u64 = 4;
 /// A piece this small costs less than the request for it, so reducers wait until they can ask for dozens at once.
 pub const TINY_PIECE_BYTES: u64 = 512;
-/// Dialling this many takes a tenth of a second, so a small job is spread for its CPU whatever its bytes.
+/// A shuffle group is not held below this size. Connecting to so many workers takes only a tenth of a second, and a
+/// small job needs their cores.
 pub const SHUFFLE_GROUP_MIN: usize = 32;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
@@ -147,8 +159,8 @@ pub const BROKEN_SEALS_TOLERATED: u32 = 8;
 
 /// The share of ordinary commitments that is audited.
 pub const AUDIT_RATE: f64 = 0.03;
-/// An account with no proven work has its first commitment audited at this rate. Those on either side of a shuffle
-/// are passed over, since each would move a 2,000th of the job again, and a notary is about to look at them anyway.
+/// An account with no proven work has its first commitment audited at this rate. Mappers and reducers are exempt:
+/// auditing one would move a 2,000th of the full-size job again, and a notary is about to check them anyway.
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
 /// A shuffle has churn once one in this many of its workers has gone. Home PCs do that in six minutes, and servers never.
 pub const CHURN_ONE_IN: usize = 100;
@@ -156,7 +168,8 @@ pub const CHURN_ONE_IN: usize = 100;
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
 pub const OUTSIZED_SHARES: u64 = 64;
 pub const OUTSIZED_BYTES_MIN: u64 = 64 << 20;
-/// With 2% hostile, a liar then gives up 2,500 accounts for each such output that reaches a notary.
+/// How many auditors must agree with an outsized output before a notary reads it. With 2% of the accounts hostile,
+/// attackers lose 2,500 accounts for each false one that gets through.
 pub const OUTSIZED_AUDITORS: usize = 2;
 
 // Bounds on the leader's own work (`step`, `state::takeover`).
@@ -177,10 +190,12 @@ pub const LISTENING_LULL: Duration = millis(250);
 pub const TAKEOVER_ASSIGNMENTS_PER_SECOND: u64 = 2000;
 /// A new leader has to look at every task, which for 400,000 takes over a second. Work resumes after this many.
 pub const TAKEOVER_TASKS_PER_STEP: usize = 25_000;
-/// A claim to hold an output calls off its restoration, so a withholder could keep an output out of reach for ever by
-/// leaving and returning, were it believed more often than this.
+/// How often a worker is believed when it claims, in an inventory, to hold one output. Such a claim cancels the
+/// output's restoration, so without a limit a withholder could keep the output out of reach for ever by leaving and
+/// returning.
 pub const CLAIMS_MAX: usize = 3;
-/// Each ended job in an inventory gets a reply, and a worker can invent 200,000. The rest wait for its next.
+/// The most ended jobs that a runner is told to forget in reply to one inventory. A hostile worker can invent 200,000
+/// of them. An honest one hears of the rest after its next inventory.
 pub const FORGETTINGS_MAX: usize = 64;
 
 const _: () = {

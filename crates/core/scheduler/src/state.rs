@@ -37,16 +37,20 @@ use crate::{
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
 };
 
+/// The whole of the scheduler's soft state. Events and steps change it, and policies read it.
 pub(crate) struct State {
+    /// The time since this leader's term began.
     pub now: Duration,
     /// The date when `now` was zero.
     epoch: UnixTime,
     pub heartbeat: Duration,
+    /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
     pub takeover: Takeover,
     pub fleet: FleetState,
     pub jobs: BTreeMap<JobId, JobState>,
     pub attempts: BTreeMap<AttemptId, AttemptState>,
+    /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
     pub last_attempt: AttemptId,
     pub prefetches: Prefetches,
     /// Tasks whose needs may have changed.
@@ -59,6 +63,7 @@ pub(crate) struct State {
     pub lacking_sources: BTreeSet<AttemptId>,
     pub last_tick: Duration,
     pub next_tick: Duration,
+    /// What the next step will return.
     pub effects: Vec<Effect>,
 }
 
@@ -179,6 +184,7 @@ impl State {
         task.failures = task.failures.saturating_add(1);
     }
 
+    /// Prefers others to this runner's account for the task from now on.
     pub fn avoid(&mut self, job: JobId, task: TaskId, runner: NodeId) {
         let principal = self.fleet.get(runner).map(RunnerState::principal);
         let avoided = &mut self.task_mut(job, task).avoided;

@@ -11,8 +11,9 @@ use crate::{
     node::SimAttempt,
 };
 
+/// How many times its true size an inflated table claims to be.
 pub(crate) const INFLATION: u64 = 1000;
-/// In bytes a second. It was once just too fast for a reader to complain of.
+/// In bytes a second. An earlier design took 20 kB/s to be the least honest rate, and attackers stayed just above it.
 const SLOW_SENDER_RATE: f64 = 21_250.0;
 
 /// The attacks on a job's time that the `profile` example and the tests know by name.
@@ -41,18 +42,20 @@ pub const ATTACKS: [(&str, Behaviour); 19] = [
 /// How a worker behaves. In all that its conduct does not mention, it is honest.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behaviour {
+    /// Does all that the protocol asks.
     Honest,
     /// Lies in each run with this chance, audits included, so it also accuses the honest.
     Lies(f64, Spread),
     /// Lies in the first task of this stage that it produces.
     LiesOnce(u8, Spread),
-    /// Tells no lie of its own.
+    /// Makes up no lie of its own, but repeats a friend's lie when it audits or restores that output.
     Colludes,
     /// Pads each table that it produces as far as a notary will still read it, and serves it at 21 kB/s.
     Pads,
     /// Spells a few pieces of each of its mappers in another way, and serves them at 21 kB/s.
     Respells,
-    /// Respells likewise, serves at full speed, and has its false roots found out as the reducers finish.
+    /// Like `Respells`, but serves at full speed. It has its false roots found out once half of the reducers are
+    /// done, when that costs the most.
     RevealsLieLate,
 
     /// Acknowledges every request, and sends nothing.
@@ -103,7 +106,9 @@ pub enum Behaviour {
 pub enum Spread {
     /// This many pieces are wrong, and well-formed.
     Pieces(u32),
+    /// Every piece is wrong, and well-formed.
     EveryPiece,
+    /// One piece is so wrong that its reader rejects it.
     Malformed,
     /// It claims that the kernel rejected its input.
     Rejection,
@@ -186,8 +191,8 @@ impl Sim {
         }
     }
 
-    /// Once half of the reducers are done, a worker that [`RevealsLieLate`](Conduct::Confesses) drops its mappers' outputs.
-    /// Whoever restores them signs the true roots.
+    /// Once half of the reducers are done, a [`Behaviour::RevealsLieLate`] worker drops its mappers' outputs. Whoever
+    /// restores them signs the true roots.
     pub(crate) fn reveal_lie_when_costly(&mut self, who: NodeIndex, id: JobId) {
         let job = self.job(id);
         if self.nodes[who].behaviour == Behaviour::RevealsLieLate

@@ -93,7 +93,7 @@ impl Sim {
         }
     }
 
-    /// A full audit promises nothing if the liars are enough to fill every seat.
+    /// A full audit promises nothing if the liars are enough to be the producer and all its auditors.
     fn is_sound(&self, job: &Job) -> bool {
         job.pipeline.stages.iter().all(|stage| match stage.proof_method {
             ProofMethod::FullAudit(auditors) => {

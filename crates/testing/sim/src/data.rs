@@ -32,6 +32,7 @@ pub(crate) fn is_harmful(flaw: PieceFlaw) -> bool {
 /// The wrong pieces of one output.
 pub(crate) type Flaws = BTreeMap<u32, PieceFlaw>;
 
+/// The truth about one job: its model, and the flaws of every false output that was made for it.
 pub(crate) struct JobData {
     id: JobId,
     pub model: JobModel,

@@ -24,6 +24,8 @@ use crate::{
     node::{FifoServer, SimNode},
 };
 
+/// A simulated grid: one leader, its runners, their links, and a queue of events in virtual time. Every step checks
+/// the grid's promises, and panics if one is broken.
 pub struct Sim {
     pub(crate) timing: Timing,
     pub(crate) now: Duration,
@@ -49,41 +51,57 @@ pub struct Sim {
 /// One attempt that the scheduler handed out.
 #[derive(Clone, Copy, Debug)]
 pub struct Assigned {
+    /// When it was assigned.
     pub at: Duration,
+    /// The runner that got it.
     pub who: NodeIndex,
+    /// The job of its task.
     pub job: JobId,
+    /// The task that it is for.
     pub task: TaskId,
+    /// What it is to do for that task.
     pub kind: AttemptKind,
 }
 
 /// What has been counted since the simulation began.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Totals {
+    /// False outputs that workers made up. A colluder's repetition of one does not count.
     pub lies: u64,
+    /// Pieces that arrived whole, repeats included.
     pub pieces_fetched: u64,
+    /// Payload that workers sent to workers.
     pub bytes_between_workers: u64,
+    /// The part of it that went through the relay.
     pub bytes_relayed: u64,
+    /// Payload that notaries sent to workers.
     pub bytes_from_notaries: u64,
     /// The part of it that was the job's input.
     pub input_bytes_from_notaries: u64,
     /// The part of the input that workers sent to each other.
     pub input_bytes_between_workers: u64,
+    /// Payload that workers sent to notaries.
     pub bytes_to_notaries: u64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
     /// The most that any worker had to keep on its disk.
     pub disk_bytes_max: u64,
+    /// Seconds of one core spent on kernels and seals, by all runners.
     pub cpu_s: f64,
     /// The part of it that went into producing and restoring outputs.
     pub making_cpu_s: f64,
+    /// Inventories and reports. Heartbeats are not modelled.
     pub messages_to_coordinators: u64,
+    /// Messages from the scheduler, other than assignments and prefetches.
     pub messages_to_runners: u64,
+    /// The encoded size of the commands that the scheduler proposed.
     pub log_bytes: u64,
     /// How many times each task's kernel was run to produce it, by stage.
     pub produced: BTreeMap<u8, u64>,
 }
 
 impl Sim {
+    /// A grid with no runners. The same seed and the same calls give the same run.
     pub fn new(seed: u64, timing: Timing) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         Self {
@@ -107,16 +125,18 @@ impl Sim {
         }
     }
 
+    /// Adds a notary, which connects at the next step.
     pub fn add_notary(&mut self, machine: MachineModel) -> NodeIndex {
         self.notaries.push(self.nodes.len());
         self.add(true, machine, Behaviour::Honest)
     }
 
-    /// A worker with an account of its own.
+    /// Adds a worker with an account of its own.
     pub fn add_worker(&mut self, machine: MachineModel, behaviour: Behaviour) -> NodeIndex {
         self.add_identity(&format!("account-{}", self.nodes.len()), machine, behaviour)
     }
 
+    /// Adds a worker to the account with this name, which is created if need be.
     pub fn add_identity(&mut self, account: &str, machine: MachineModel, behaviour: Behaviour) -> NodeIndex {
         let (index, invitation) = (self.add(false, machine, behaviour), Hash::of(account.as_bytes()));
         self.leader.append(Command::Admin(Admin::Invite {
@@ -150,6 +170,7 @@ impl Sim {
         self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, SimEvent::Missed(who));
     }
 
+    /// Starts a runner that was killed.
     pub fn restart(&mut self, who: NodeIndex) {
         self.nodes[who].is_up = true;
         self.at(self.now, SimEvent::Connect(who));
@@ -199,6 +220,7 @@ impl Sim {
         self.restart(who);
     }
 
+    /// Changes how a worker behaves from now on, in the attempts that it has open too.
     pub fn set_behaviour(&mut self, who: NodeIndex, behaviour: Behaviour) {
         self.nodes[who].behaviour = behaviour;
     }
@@ -208,10 +230,13 @@ impl Sim {
         self.store_fault = fault;
     }
 
+    /// Makes the task's seal break under the job's first tally key although nobody lied, as if a notary's memory had
+    /// failed.
     pub fn corrupt_tally(&mut self, job: JobId, task: TaskId) {
         self.faulty_tallies.insert((job, task));
     }
 
+    /// Advances by one tick: runs the events that are due, then the leader, and then checks the promises.
     pub fn step(&mut self) {
         let end = self.now + self.timing.tick;
         while let Some(&Reverse((at, due))) = self.events.peek().filter(|Reverse((at, _))| *at <= end) {
@@ -255,26 +280,32 @@ impl Sim {
         done(self)
     }
 
+    /// Steps for this much virtual time.
     pub fn run_for(&mut self, span: Duration) {
         self.run_until(span, |_| false);
     }
 
+    /// Schedules an event.
     pub(crate) fn at(&mut self, time: Duration, due: SimEvent) {
         self.events.push(Reverse((time, due)));
     }
 
+    /// The virtual time since the simulation began.
     pub fn now(&self) -> Duration {
         self.now
     }
 
+    /// The present leader's ledger.
     pub fn ledger(&self) -> &Ledger {
         &self.leader.ledger
     }
 
+    /// A job that has been acknowledged, as the ledger has it.
     pub fn job(&self, id: JobId) -> &Job {
         self.ledger().job(id).expect("an acknowledged job is never lost")
     }
 
+    /// What has been counted so far.
     pub fn totals(&self) -> &Totals {
         &self.totals
     }
@@ -289,10 +320,12 @@ impl Sim {
         self.nodes.iter().flat_map(|node| node.attempts.values()).map(|attempt| &attempt.assignment)
     }
 
+    /// The key by which the ledger and the scheduler know a runner.
     pub fn id_of(&self, who: NodeIndex) -> assay_commitment::NodeId {
         self.nodes[who].id
     }
 
+    /// Whether the ledger has convicted this very worker.
     pub fn is_convicted(&self, who: NodeIndex) -> bool {
         self.ledger().convictions().iter().any(|conviction| conviction.worker() == self.nodes[who].id)
     }

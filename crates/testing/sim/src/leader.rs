@@ -84,6 +84,7 @@ impl Sim {
         }
     }
 
+    /// The scheduler's own figures.
     pub fn activity(&self) -> FleetActivity {
         self.leader.scheduler.activity()
     }

@@ -1,17 +1,20 @@
-//! A grid in virtual time.
+//! A deterministic simulator of a whole grid, in virtual time.
 //!
 //! The ledger and the scheduler are the ones that coordinators run, and the policies for fetching and serving are the
 //! ones that runners run. Everything around them is modelled: the log, the sessions, the runners, their links and
 //! their data. A seed replays exactly, and every promise is checked after every step. All figures that come from here
 //! are simulated.
 //!
-//! With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
+//! A test builds a [`Sim`], gives its workers a [`Behaviour`], and submits a [`JobModel`]. For whole benchmark scenarios,
+//! see [`profile::Profile`]. With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
+
+#![warn(missing_docs)]
 
 mod behaviour;
 mod check;
+mod compute;
 mod data;
 mod disk;
-mod duties;
 mod eta;
 mod event;
 mod grid;

@@ -10,17 +10,18 @@ use crate::{
 };
 
 impl Sim {
-    /// What the runner would truthfully show.
+    /// What the runner would truthfully send as its inventory.
     pub fn inventory(&self, who: NodeIndex) -> Inventory {
         self.nodes[who].inventory()
     }
 
-    /// The worker shows any inventory that it likes, unasked.
+    /// The worker sends any inventory that it likes, unasked.
     pub fn send_inventory(&mut self, who: NodeIndex, inventory: Inventory) {
         let (runner, build) = (self.nodes[who].id, self.nodes[who].build.clone());
         self.leader.tell(SchedulerEvent::Present { runner, notary: false, build, inventory });
     }
 
+    /// The worker sends any report that it likes.
     pub fn send_report(&mut self, who: NodeIndex, report: Report) {
         self.report(who, report);
     }

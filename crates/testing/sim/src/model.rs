@@ -5,10 +5,14 @@ use std::time::Duration;
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::AuditPolicy;
 
+/// A runner's hardware and its line.
 #[derive(Clone, Copy, Debug)]
 pub struct MachineModel {
+    /// How many tasks it can compute at once.
     pub cores: u32,
+    /// Its downlink, in Mbit/s.
     pub down_mbit: f64,
+    /// Its uplink, in Mbit/s.
     pub up_mbit: f64,
     /// The most that it keeps of outputs, and of its running attempts' inputs.
     pub disk_bytes: u64,
@@ -17,6 +21,7 @@ pub struct MachineModel {
 impl MachineModel {
     /// A volunteer's PC, with more disk than any job needs.
     pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50 };
+    /// A server in a data centre.
     pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX };
 
     /// The same machine on a line that is this many times as fast, both ways.
@@ -33,10 +38,12 @@ impl MachineModel {
     }
 }
 
+/// The simulation's resolution, and the delays and overheads of its network.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// The step of the simulation, and the time that a message or a log entry takes.
     pub tick: Duration,
+    /// The interval between a session's heartbeats.
     pub heartbeat: Duration,
     /// How long an uplink serves one request before it looks at the others. Longer is coarser, and faster to simulate.
     pub chunk: Duration,
@@ -58,6 +65,7 @@ pub struct WireOverhead {
 }
 
 impl WireOverhead {
+    /// As captured between real processes (journal/tail.md).
     pub const MEASURED: Self = Self { overhead: 0.08, dial_bytes: assay_protocol::DIAL_BYTES };
 }
 
@@ -75,29 +83,42 @@ impl Default for Timing {
     }
 }
 
+/// A job, as sizes and times without any data.
 #[derive(Clone, Debug)]
 pub struct JobModel {
+    /// The size of the packed input.
     pub input_bytes: u64,
+    /// How many equal parts the input is cut into.
     pub parts: u32,
+    /// In the pipeline's order.
     pub stages: Vec<StageModel>,
+    /// Which commitments get a sampled audit.
     pub audits: AuditPolicy,
 }
 
-/// Sizes and times are for the whole stage, and shared evenly among its tasks.
+/// One stage of a [`JobModel`]. Sizes and times are for the whole stage, and are shared evenly among its tasks.
 #[derive(Clone, Debug)]
 pub struct StageModel {
+    /// What timelines call it.
     pub name: &'static str,
+    /// How many tasks it has.
     pub tasks: u32,
+    /// How its tasks read the stage before.
     pub edge: Edge,
+    /// How its outputs are proven.
     pub proof_method: ProofMethod,
+    /// What it writes for the next stage.
     pub forward_bytes: u64,
     /// A piece that only a notary reads, and its size.
     pub extra: Option<(Extra, u64)>,
+    /// Seconds of one core to run it.
     pub run_cpu_s: f64,
+    /// Seconds of one core to seal it.
     pub seal_cpu_s: f64,
 }
 
 impl JobModel {
+    /// The pipeline that the ledger is given for this job.
     pub fn pipeline(&self) -> Pipeline {
         let stage = |of: &StageModel| Stage {
             name: of.name.into(),
@@ -121,12 +142,13 @@ impl JobModel {
         }
     }
 
-    /// The same job with one cover throughout, as under weakened assurance or with a kernel that has no tally.
+    /// The same job with one proof method throughout, as under weakened assurance or with a kernel that has no tally.
     pub fn with_proof_method(mut self, proof_method: ProofMethod) -> Self {
         self.stages.iter_mut().for_each(|stage| stage.proof_method = proof_method);
         self
     }
 
+    /// The same job with this share of its commitments audited, newcomers' or not.
     pub fn with_audit_rate(self, rate: f64) -> Self {
         Self { audits: AuditPolicy::Fixed(rate), ..self }
     }

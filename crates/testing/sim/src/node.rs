@@ -17,6 +17,7 @@ use crate::{
 /// A runner's place in the simulation.
 pub type NodeIndex = usize;
 
+/// A worker or a notary.
 pub(crate) struct SimNode {
     pub id: NodeId,
     /// Keys its pseudo-random order of holders.
@@ -38,6 +39,7 @@ pub(crate) struct SimNode {
     pub prefetches: BTreeMap<AttemptId, Prefetching>,
 }
 
+/// An attempt, as its runner sees it.
 pub(crate) struct SimAttempt {
     pub assignment: Assignment,
     /// When its latest fetch capability was issued.
@@ -54,14 +56,14 @@ impl SimAttempt {
     }
 }
 
-/// Something that serves one request after another.
+/// A link or a CPU, which serves one request after another.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FifoServer {
     free_at: Duration,
 }
 
 impl FifoServer {
-    /// Joins the line with a request that takes this long, and returns when it will be done.
+    /// Queues a request that takes this long, and returns when it will be done.
     pub fn reserve(&mut self, now: Duration, seconds: f64) -> Duration {
         self.free_at = self.free_at.max(now) + Duration::from_secs_f64(seconds);
         self.free_at

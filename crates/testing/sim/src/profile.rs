@@ -1,4 +1,4 @@
-//! The Tidewater job on a whole fleet, with and without checks, liars and churn.
+//! Benchmark scenarios: the k-mer job on a whole fleet, with and without checks, liars and churn.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use assay_tidewater::{
 pub use crate::run::RunReport;
 use crate::{Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines};
 
-/// Two bits.
+/// A packed base takes two bits.
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// Nanoseconds of one core for each base of an upload, as measured on `natural` reads: the client's, to inflate, parse and
 /// pack it, and a notary's, to tally and store it.
@@ -24,28 +24,36 @@ const SUMMARY_FAN_IN: u32 = 1024;
 /// A worker's limit unless its owner sets another.
 const DEFAULT_DISK_BYTES: u64 = 20_000_000_000;
 
-/// A job, a fleet, and what befalls them.
+/// A scenario: a job, a fleet, and the faults and attacks that they meet.
 #[derive(Clone, Debug)]
 pub struct Profile {
+    /// The job to run.
     pub job: JobModel,
     /// What [`planned`](Self::planned) builds a job from.
     pub costs: Costs,
+    /// The simulation's step, and the network's delays.
     pub timing: Timing,
+    /// How many workers there are at any time, hostile ones included.
     pub workers: usize,
-    /// The median worker, and the spread of links about it: the deviation of their logarithm.
+    /// The median worker.
     pub worker: MachineModel,
+    /// How much workers' links vary about the median: the standard deviation of their logarithm.
     pub link_spread: f64,
+    /// How many notaries there are.
     pub notaries: usize,
+    /// Each notary's machine.
     pub notary: MachineModel,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
     /// A tenth of the lines are under a fifth of the median, a quarter halve in mid-job, and a tenth of the PCs sleep.
     pub has_failing_lines: bool,
+    /// The hostile workers.
     pub liars: Liars,
     /// Hostile workers that have no work hang up and come back this often, to seem new.
     pub liars_rejoin_every: Option<Duration>,
-    /// The cores that read the input, and whether they must send it over the notaries' modelled links.
+    /// The client's cores, which read and pack the input.
     pub upload_cores: u32,
+    /// Whether the upload is limited by the notaries' modelled links.
     pub is_upload_capped: bool,
     /// The least time that the upload takes, as over a submitter's slow line.
     pub upload_seconds_min: f64,
@@ -56,7 +64,7 @@ pub struct Profile {
 /// The hostile workers.
 #[derive(Clone, Debug)]
 pub enum Liars {
-    /// These, among the workers.
+    /// One worker for each of these behaviours.
     Listed(Vec<Behaviour>),
     /// This many collude, and each lies in one task, in a stage drawn for it.
     EachOnce(usize),
@@ -159,7 +167,7 @@ impl Profile {
         .planned(4e9, Overrides::default())
     }
 
-    /// Saturated equal, honest workers whose uplinks are full for minutes.
+    /// Forty equal, honest workers whose uplinks are full for minutes.
     pub fn saturated() -> Self {
         Self {
             workers: 40,
@@ -271,10 +279,13 @@ impl Profile {
 /// What the k-mer job moves and computes for each base of its input.
 #[derive(Clone, Copy, Debug)]
 pub struct Costs {
-    /// Bytes: of the mappers' pieces, of the tables' solid k-mers, of their witnesses, and of the result.
+    /// Bytes of the mappers' pieces.
     pub shuffle: f64,
+    /// Bytes of the solid k-mers in the reducers' tables.
     pub solid: f64,
+    /// Bytes of the tables' witnesses.
     pub witness: f64,
+    /// Bytes of the result.
     pub shard: f64,
     /// Nanoseconds to run a mapper, a reducer and a graph task.
     pub run_ns: [f64; 3],

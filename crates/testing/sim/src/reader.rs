@@ -42,6 +42,7 @@ pub(crate) enum HolderReply<'a> {
     Ended(&'a [SimPiece]),
 }
 
+/// One attempt's inputs, and its requests for them.
 pub(crate) struct Fetch {
     /// The stage that is read, unless it is the job's input, and the first of its tasks that is.
     pub stage: Option<u8>,
@@ -68,7 +69,7 @@ impl Fetch {
         self.inputs.iter().filter_map(|input| input.root)
     }
 
-    /// For a kind of attempt that runs the kernel: each producer, and what is wrong with its piece.
+    /// For an attempt that runs the kernel: each producer, and what is wrong with its piece.
     pub fn flaws(&self) -> impl Iterator<Item = (u32, PieceFlaw)> {
         (self.first..).zip(self.inputs.iter().filter_map(|input| input.here))
     }

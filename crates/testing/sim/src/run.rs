@@ -1,4 +1,4 @@
-//! One simulated run of a [`Profile`]: the fleet, what befalls it, and the figures.
+//! One simulated run of a [`Profile`]: its fleet, its faults, and its figures.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +13,7 @@ use crate::{
     profile::{Liars, Profile, tidewater_job},
 };
 
-/// A wider lie is nearly sure to fail its spot check, and a narrower one does less harm.
+/// The most harmful lie. A wider one is nearly sure to fail its spot check, and a narrower one spoils fewer reducers.
 const WORST_LIE: Spread = Spread::Pieces(63);
 /// A timeline has about this many lines for as long as the floor.
 const SAMPLES_PER_FLOOR: f64 = 16.0;
@@ -34,6 +34,7 @@ pub struct RunReport {
     pub correct: bool,
     /// From the start of the upload to the end of the job.
     pub seconds: f64,
+    /// The part of `seconds` that the upload took.
     pub upload_seconds: f64,
     /// What the links of this run's fleet allow.
     pub floor_seconds: f64,
@@ -41,16 +42,25 @@ pub struct RunReport {
     pub stage_seconds: Vec<f64>,
     /// How long the small job took, if there was one and it ended first.
     pub small_job_seconds: Option<f64>,
+    /// How good the scheduler's ETAs were.
     pub eta_errors: EtaErrors,
+    /// The ledger's counts for the job, at its end.
     pub progress: JobProgress,
     /// How many attempts were given to hostile workers.
     pub hostile_attempts: u64,
+    /// False outputs that workers made up.
     pub lies: u64,
+    /// Workers that the ledger convicted.
     pub convictions: usize,
+    /// Pieces that arrived whole, repeats included.
     pub pieces_fetched: u64,
+    /// Payload that workers sent to workers.
     pub bytes_between_workers: u64,
+    /// The part of it that went through the relay.
     pub bytes_relayed: u64,
+    /// Payload that notaries sent to workers.
     pub bytes_from_notaries: u64,
+    /// Payload that workers sent to notaries.
     pub bytes_to_notaries: u64,
     /// How many times over the notaries sent the job's input.
     pub input_sent_times: f64,
@@ -60,11 +70,15 @@ pub struct RunReport {
     pub full_disks: u64,
     /// The most that any worker had to keep on its disk.
     pub disk_bytes_max: u64,
+    /// Seconds of one core spent on kernels and seals, by all runners.
     pub cpu_seconds: f64,
-    /// Kernel time spent on making outputs again, over that of running each task once.
+    /// Kernel time spent on outputs whose holders had gone or were slow, over the time of running each task once.
     pub redone_for_churn: f64,
+    /// The same for outputs that were false, or were made from false inputs.
     pub redone_for_lies: f64,
+    /// Inventories and reports. Heartbeats are not modelled.
     pub messages_to_coordinators: u64,
+    /// The encoded size of the commands that the scheduler proposed.
     pub log_bytes: u64,
     /// In real time: the longest that one conviction held up the ledger.
     pub longest_conviction_ms: f64,
@@ -86,7 +100,7 @@ struct Running<'a> {
     workers: Vec<NodeIndex>,
     hostile: Vec<NodeIndex>,
     replaced: u32,
-    /// What is yet to befall the workers' lines, the last first, in seconds after the submission.
+    /// The faults that are yet to strike the workers' lines, the last first, in seconds after the submission.
     line_faults: Vec<(f64, NodeIndex, LineFault)>,
     /// Of liars who take turns: those who wait, and the one whose turn it is.
     dormant_liars: Vec<NodeIndex>,
@@ -241,10 +255,10 @@ impl<'a> Running<'a> {
     fn replace_workers(&mut self, seconds: f64) {
         let Profile { churn_per_hour, workers, .. } = *self.profile;
         while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
-            let seat = self.rng.random_range(0..workers);
+            let slot = self.rng.random_range(0..workers);
             let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
-            self.grid.kill(self.workers[seat], true);
-            self.workers[seat] = self.grid.add_worker(machine, Behaviour::Honest);
+            self.grid.kill(self.workers[slot], true);
+            self.workers[slot] = self.grid.add_worker(machine, Behaviour::Honest);
             self.replaced += 1;
         }
     }
@@ -263,7 +277,7 @@ impl<'a> Running<'a> {
         self.line_faults.sort_by(|one, other| other.0.total_cmp(&one.0));
     }
 
-    /// Everything that is due to befall the fleet, this long after the job was submitted.
+    /// Injects every fault and attack that is due, this long after the job was submitted.
     fn inject_faults(&mut self, job: JobId, seconds: f64) {
         let timing = self.profile.timing;
         self.replace_workers(self.profile.upload_seconds() + seconds);
@@ -291,13 +305,13 @@ impl<'a> Running<'a> {
         }
     }
 
-    /// A liar whose turn it is has had it once it is gone, or while it has no work to spoil.
+    /// The active liar's turn ends when it is gone, or has no work to spoil.
     fn has_had_its_turn(&self, who: NodeIndex) -> bool {
         let node = &self.grid.nodes[who];
         !node.is_up || (!node.has_lied && node.attempts.is_empty())
     }
 
-    /// Wakes the liar that can do the most harm now: the one with work in the earliest stage.
+    /// Activates the liar that can do the most harm now: the one with work in the earliest stage.
     fn activate_next_liar(&mut self) -> Option<NodeIndex> {
         let Self { grid, dormant_liars, .. } = self;
         if let Some(last) = self.active_liar.filter(|&last| grid.nodes[last].is_up) {

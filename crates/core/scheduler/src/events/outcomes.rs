@@ -39,7 +39,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             }
         }
         None => {}
-        // Liars that are caught in turn could otherwise make a job fail by overtaking its notaries.
+        // The notary's inputs were replaced under it. If that counted as a failure, liars that are caught one after
+        // another could make a job fail.
         Some(_) if pool == SlotPool::Notary && was_overtaken => {}
         Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
             *stale_answers += 1;

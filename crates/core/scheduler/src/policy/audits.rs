@@ -1,7 +1,8 @@
 //! Which commitments are audited, by whom, and what to do next about each drawn audit.
 //!
-//! A draw is uniform among *accounts*, and is made only when the commitment is in the ledger. So identities, speed and
-//! timing buy nothing. Nobody hears of a draw before it is logged too.
+//! A draw is uniform among *accounts*, and is made only once the commitment is in the ledger. So a worker cannot
+//! improve its chance of auditing a friend by having many keys, by being fast or by choosing its moment. No worker
+//! hears of a draw until that is in the ledger too.
 
 use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, TaskId};
@@ -20,11 +21,13 @@ use crate::{
 pub(crate) enum AuditStep {
     /// It is under way, or waits for its inputs.
     Nothing,
+    /// Give the audit to this worker of the drawn account.
     Assign(NodeId),
     /// The auditor is between coordinators.
     AwaitReturn,
     /// The auditor's disk is too full, and the job can finish without this audit.
     AwaitRoom,
+    /// Tell the ledger that the auditor will not answer, and why.
     End(Silence),
 }
 
@@ -47,8 +50,6 @@ pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) ->
 pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
-        // An auditor that agrees is a second holder. If uplinks are to spare, that is worth having where workers leave,
-        // or where it costs nothing: the shuffle then waits for the slowest pair of uplinks, and not for the slowest one.
         AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) && wants_second_holder(state, job, id) => 1.0,
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
@@ -59,12 +60,15 @@ pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, i
     wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
 }
 
+/// Whether to audit a mapper only because an auditor that agrees becomes a second holder of its output. If uplinks
+/// are to spare, that is worth having where workers leave, or where it costs nothing: the shuffle then waits for the
+/// slowest pair of uplinks, and not for the slowest one.
 fn wants_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
     (shuffle::has_churn(state, job) || prefetch::is_free_to_repeat(state, job, id))
         && estimate::are_uplinks_to_spare(state, job, id.stage)
 }
 
-/// Up to `count` accounts, uniformly from those that answer and have had no say on this output.
+/// Up to `count` accounts, uniformly from the eligible ones that have not signed, disputed or been drawn for this output.
 ///
 /// Where audits are the proof, accounts that lack the job's version of its program are drawn like any other, and a
 /// notary then takes the task. Otherwise colluders could keep a version that honest volunteers have left behind, and
@@ -88,6 +92,7 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
     draw_from(&state.fleet.eligible_accounts().iter().copied().filter(is_able).collect::<Vec<_>>())
 }
 
+/// Whether audits are what proves this task, and not just a sample.
 fn is_proof(job: &Job, id: TaskId) -> bool {
     matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(1..))
 }
@@ -98,6 +103,7 @@ fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
     workers.peek().is_some() && !workers.any(|worker| worker.build.runs(&job.pipeline.program))
 }
 
+/// What to do about the audit for which `auditor` has been drawn.
 pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId) -> AuditStep {
     let attempt =
         state.attempts_at(job.id, id).find(|it| it.kind == AttemptKind::Audit && it.account == Some(auditor));
@@ -106,7 +112,8 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     {
         return AuditStep::Nothing;
     }
-    // Once a seal has spoken, an audit is worth finishing, but not worth waiting or regenerating for.
+    // Once the output is sealed, its audit can still find a liar but proves nothing more. It may finish, but nothing
+    // is waited for or made again for its sake.
     if job.is_sealed(id) && (job.is_complete() || !needs::can_fetch(state, job, id, AttemptKind::Audit)) {
         return AuditStep::End(Silence::Overdue);
     }
@@ -119,14 +126,16 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         .fleet
         .of_account(auditor)
         .filter(|runner| runner.serves(pool) && runner.build.runs(&job.pipeline.program));
-    // One absence is waited out. An account can go from one to the next for ever.
+    // An auditor that is between coordinators is waited for only once, since an account could go from one to the next
+    // for ever.
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
     let lacks_room = |worker: &RunnerState| {
         worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk
     };
     match workers.min_by_key(|worker| RunnerRank::of(worker, pool)) {
-        // An audit that is given up goes to a notary, so one that a seal will make needless is better not begun.
+        // An auditor whose disk fills gives up, which sends the task to a notary. So where a seal will prove the
+        // output anyway, the audit waits for room, and is dropped once the seal is done.
         Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
         Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
         Some(worker) => AuditStep::Assign(worker.id()),
@@ -143,13 +152,17 @@ fn is_dispensable(job: &Job, id: TaskId) -> bool {
         && !is_outsized(job, id)
 }
 
-/// Skew may put a whole job's bytes in one task, so not every program can keep a liar from claiming as many, and
-/// pouring them onto a notary's disk. A notary reads such an output only once auditors have come to the same.
+/// Whether a notary must wait for the audits of an output before it reads it.
+///
+/// A liar could fill a notary's disk with one huge output. Not every program can limit its outputs' sizes, since skew
+/// may put a whole job's bytes in one task. So a notary reads an outsized output only once auditors have computed the
+/// same root.
 pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
     is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
 }
 
+/// Whether an output that awaits a seal is far larger than its task's share of the job's input.
 pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);
     let limit = OUTSIZED_BYTES_MIN.max(job.input.bytes / u64::from(stage.tasks) * OUTSIZED_SHARES);

@@ -53,7 +53,8 @@ pub(crate) fn reading(
         1 => Credibility::IfItLacksFew,
         _ => Credibility::Always,
     };
-    // A worker that cannot read its own copy after all runs late. A notary never does, so it always reports.
+    // A worker that holds its only input is taken to lack nothing. If it cannot read its own copy after all, it runs
+    // late and gets a rival. A notary's attempts never count as late, so a notary always has to report what it lacks.
     let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
     let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
     (!is_local).then(|| ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility))

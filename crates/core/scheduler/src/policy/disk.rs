@@ -9,12 +9,13 @@ use crate::{
     state::{RunnerState, State},
 };
 
+/// Whether a worker has so little free disk that it should give up its redundant copies.
 pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
 }
 
-/// Whether a worker's copy of an output is a spare: a holder that is no worse has it too, or all that derives from it is
-/// proven.
+/// Whether a worker's copy of an output is redundant: either a holder that is no worse has it too, or every task that
+/// reads it is proven.
 pub(crate) fn is_redundant(state: &State, job: &Job, id: TaskId, worker: &RunnerState) -> bool {
     let is_as_good = |other: &RunnerState| {
         let is_steady = other.takes_work() && !other.is_on_probation;

@@ -111,8 +111,8 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
         Some(_) if job.pipeline.shuffled_from(stage).is_none() => fresh_uplink(state),
         _ => fresh_uplink(state) * DOWNLINK_WIDTH as f64,
     };
-    // Until more accounts have finished a task than could be colluding, its time is partly a guess. Each rival that is
-    // started tests the guess, and doubles it.
+    // Until more accounts have finished a task than could be colluding, the stage's time is only a guess. Each rival
+    // that is started doubles the guess, so a stage of long tasks gets only a logarithmic number of needless rivals.
     let soft = state.stage(job.id, stage);
     let is_guess = soft.run_time.accounts()
         < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);

@@ -10,7 +10,7 @@ use crate::{
     state::{AttemptState, SlotPool, State},
 };
 
-/// The kinds of attempt that a task is waiting for. Audits are apart, as the ledger says whose they are.
+/// The attempts that a task is waiting for. Audits are not among them, since the ledger says who is to make those.
 #[derive(Clone, Copy)]
 pub(crate) struct TaskNeeds {
     /// Somebody has to run the task.
@@ -37,7 +37,8 @@ impl TaskNeeds {
         let (task, soft) = (job.task(id), state.task(job.id, id));
         let by_worker =
             |kind| if soft.failures < WORKER_FAILURES_MAX { kind } else { AttemptKind::Adjudicate };
-        // The output itself may be why notaries cannot read it. One is replaced long before the job would fail.
+        // A false output may be the very reason why notaries fail to read it. So a notary runs the task itself, long
+        // before such failures would fail the job.
         let is_unreadable =
             read.is_some() && !task.adjudicated && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
         let read = read.filter(|_| !is_unreadable);
@@ -61,7 +62,7 @@ impl TaskNeeds {
         Self { run, read, other }
     }
 
-    pub fn duties(self) -> impl Iterator<Item = AttemptKind> {
+    pub fn kinds(self) -> impl Iterator<Item = AttemptKind> {
         [self.run, self.read, self.other].into_iter().flatten()
     }
 
@@ -76,12 +77,12 @@ impl TaskNeeds {
                 AttemptKind::Restore => is_same_output && self.run.is_some(),
                 AttemptKind::Audit => attempt.account.is_some_and(|account| task.auditors.contains(&account)),
                 AttemptKind::Adjudicate => self.run == Some(AttemptKind::Adjudicate),
-                kind => is_same_output && self.duties().any(|needed| needed == kind),
+                kind => is_same_output && self.kinds().any(|needed| needed == kind),
             }
     }
 }
 
-/// Whether to start an attempt at a kind of attempt that the task needs.
+/// Whether to start an attempt of a kind that the task needs.
 pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Readiness {
     let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.kind == kind && !attempt.is_late);
     if is_met || !is_ready(state, job, id, kind) {
@@ -148,7 +149,9 @@ pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
         && (awaits_seal || need_to_read(job, id).is_some() || is_wanted(state, job, id))
 }
 
-/// Broken seals are diagnosed one at a time, and more at once as convictions show the causes to be separate.
+/// Whether an attempt should wait because many of the stage's seals have broken. One lying mapper is the likely cause
+/// of all, so notaries stop sealing, and run one of the broken tasks to find it. Each conviction shows that there was
+/// another cause, and allows one more such run at a time.
 fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     let counts = job.counts(id.stage);
     let is_widespread = counts.broken > BROKEN_SEALS_TOLERATED && counts.broken > counts.proven;
@@ -164,7 +167,8 @@ fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     }
 }
 
-/// Several branches of one lie may meet in a task with several inputs. Redone after each, it would be redone many times.
+/// Whether a task with several inputs should wait until earlier stages are repaired. One lie may have spoiled many of
+/// its inputs, and it would otherwise be redone after each of them.
 fn awaits_repairs(job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     let is_under_repair = |stage| job.counts(stage).current < job.counts(stage).committed;
     let earlier = |&stage: &u8| job.pipeline.producer_stage(stage);
@@ -186,7 +190,7 @@ fn needs_adjudication(job: &Job, id: TaskId) -> bool {
         }
 }
 
-/// The kind of attempt for which a notary has yet to read the task's output.
+/// Why a notary still has to read the task's output, if it has to.
 pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<AttemptKind> {
     let (task, stage) = (job.task(id), job.pipeline.stage(id.stage));
     match stage.proof_method {

@@ -1,7 +1,7 @@
 //! Which runner gets a queued task.
 //!
 //! A runner that already has the task's input is taken first. Otherwise the task goes where its output would reach its
-//! readers soonest, going by measured uplinks, among the workers that have a slot and disk for it. Mappers are dealt
+//! readers soonest, going by measured uplinks, among the workers that have a slot and disk for it. Mappers are assigned
 //! only as a worker's earlier ones are sent, so each worker ends up with a share of the shuffle in proportion to its
 //! uplink, even though nothing was known of it when the job began.
 
@@ -20,6 +20,7 @@ use crate::{
     state::{AttemptCost, Queued, RunnerState, SlotPool, State},
 };
 
+/// What to do with the task at the head of a queue.
 pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.
@@ -41,6 +42,7 @@ struct PlacementSearch<'a> {
     cost: AttemptCost,
 }
 
+/// Finds a runner for a queued task.
 pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> Placement {
     let Queued { task, kind, is_routine, .. } = queued;
     if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
@@ -73,11 +75,12 @@ impl<'a> PlacementSearch<'a> {
         if self.is_routine { 1 } else { OVERCOMMIT_FOR_REPAIR }
     }
 
+    /// Whether this runner could do any good at the task.
     fn may_take(&self, runner: &RunnerState) -> bool {
         let Self { state, job, task, kind, .. } = *self;
         let is_at_it =
             state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
-        // These kinds of attempt exist to add a holder.
+        // A restoration or a copy exists to add a holder, so it is no use on a runner that is one already.
         let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy)
             && state.holders(job, task).any(|holder| holder.id() == runner.id());
         !is_at_it && !adds_nothing
@@ -91,8 +94,9 @@ impl<'a> PlacementSearch<'a> {
         self.cost.disk <= runner.free_disk_bytes()
     }
 
-    /// A runner that has what the attempt reads, because it ran the task before or holds its only source. Or else one
-    /// that is connected to the holders.
+    /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran
+    /// the task before, a holder of its only input, the worker that has the neighbouring tiny task, and a member of
+    /// the shuffle group.
     fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
         let is_fit = |runner: &RunnerState, overcommit: u32| {
@@ -131,7 +135,8 @@ impl<'a> PlacementSearch<'a> {
         source.map(|source| self.state.holders(self.job, source)).into_iter().flatten()
     }
 
-    /// In a stage of very many tiny tasks, whoever is fetching for the task before from the same holder. That saves a dial.
+    /// In a stage of very many tiny tasks: the worker that has the previous task, if both tasks read from the same
+    /// holder. It has the connection already.
     fn neighbour(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, .. } = *self;
         let tasks = job.pipeline.stage(task.stage).tasks as usize;
@@ -198,8 +203,8 @@ impl<'a> PlacementSearch<'a> {
         timed.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, runner)| runner)
     }
 
-    /// A worker that is about to run out of pieces to send, unless it is so slow that `best` would deliver this task
-    /// sooner even after its share of all that are queued.
+    /// For a mapper: a worker whose uplink is about to run out of pieces to send. A very slow one is passed over, if
+    /// `best` would deliver this task sooner even after sending its share of all the queued mappers.
     fn about_to_idle(
         &self,
         runners: impl Iterator<Item = &'a RunnerState>,

@@ -59,8 +59,9 @@ pub(crate) fn serving(state: &State, pool: SlotPool) -> usize {
 
 /// The upload's next part, if one is worth prefetching in a fleet of this many workers.
 ///
-/// A part is read either where it lies or over its holder's uplink. In a fleet that is not much larger than the shuffle,
-/// the shuffle needs every uplink. Then only one part for each mapper is sure to be of use.
+/// A mapper reads a prefetched part either from its own disk or over the holder's uplink. In a fleet that is not much
+/// larger than the shuffle, the shuffle needs every uplink. Then only one part for each mapper is prefetched, since
+/// each mapper can be run where one of its parts is.
 pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Option<PrefetchOrder> {
     let (input, stage) = (state.prefetches.inputs.get(&upload.job)?, upload.draft.input_stage());
     let mappers = upload.draft.stage(stage).tasks as usize;

@@ -18,7 +18,8 @@ use crate::{
 
 /// Whether the task should wait and be tried again, with nothing counted against it.
 ///
-/// A worker's own trouble is mended by choosing another. So is a false claim of an outage, only more slowly.
+/// If the trouble is one worker's own, the task should go to another at once. A worker that falsely claims an outage
+/// gains only the back-off, since the retry avoids it too.
 pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: FailureKind) -> bool {
     let is_disk_crowded = || {
         let worker = state.fleet.get(attempt.runner);
@@ -34,6 +35,7 @@ pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: Failure
     }
 }
 
+/// The exponential back-off before the next try.
 pub(crate) fn delay(retries: u8) -> Duration {
     (RETRY_DELAY_MIN * (1 << retries.min(10))).min(RETRY_DELAY_MAX)
 }

@@ -58,11 +58,13 @@ pub(crate) fn has_churn(state: &State, job: &Job) -> bool {
     soft.shuffle_workers_lost * CHURN_ONE_IN > soft.shuffle_group.len()
 }
 
-/// The freest worker that is already in the job's shuffle and is fit, if it would be done sooner than a newcomer.
+/// The least loaded fit member of the job's shuffle group, if it would finish the task sooner than a worker from
+/// outside.
 ///
-/// Whoever joins a shuffle must dial all the rest. When pieces are megabytes that is nothing, and this never finds
-/// anybody. When they are small, the dials outweigh the data, and choosing so, task by task, stops the group at about
-/// the square root of the shuffle's bytes over a dial's.
+/// A worker that joins a shuffle must connect to (dial) every other member. When pieces are megabytes that cost is
+/// negligible, and this returns `None`. When they are small, the connections cost more than the data. Applied task by
+/// task, this rule stops the group's growth at about the square root of the shuffle's bytes divided by the bytes of
+/// one dial.
 pub(crate) fn least_loaded_member<'a>(
     state: &'a State,
     job: &Job,

@@ -11,11 +11,13 @@ use crate::{
     state::{RunnerState, State},
 };
 
-/// An output that is being redone is listed without holders, so that its readers wait for the new one.
+/// What readers are told of a task's output. One that is being redone is listed without holders, so that its readers
+/// wait for the new one.
 pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     let output = job.task(id).output.as_ref().filter(|output| output.root != Root::REJECTED)?;
     let mut holders: Vec<_> = state.holders(job, id).collect();
-    // An auditor from outside a shuffle of small pieces is not worth a dial from every reader, while a member serves.
+    // An auditor that agrees becomes a holder too. But where pieces are small and it is outside the shuffle group,
+    // every reader would have to connect to it. So it is left out while a member can serve.
     let is_member = |holder: &&RunnerState| state.jobs[&job.id].shuffle_group.contains(&holder.id());
     let is_sound_member =
         |holder: &&RunnerState| is_member(holder) && !holder.is_on_probation && !holder.leaving;

@@ -28,12 +28,15 @@ use crate::{
     state::{AttemptState, RateSample, RunnerState, SlotPool, State},
 };
 
-/// The rule itself. A fresh attempt has to make the output again, which is the waste, and to send what is still wanted.
+/// The rule itself. Waiting is expected to take `expected_s`. A fresh attempt needs `make_s` to make the output
+/// again, which is wasted work, and `send_s` to send what is still wanted.
 fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s: f64, send_s: f64) -> bool {
     expected_s > SPECULATION_MARGIN * (waste_factor(state, job, stage) * make_s + send_s)
 }
 
-/// It starts at 1, and grows by as much each time that the stage's budget for speculation is spent.
+/// How many times its true cost the making of an output is counted as. It starts at 1, and rises by 1 each time that
+/// the stage's budget for speculation is spent, so a stage that has been redone a lot is redone ever more
+/// reluctantly.
 fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
     let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
     1.0 + f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
@@ -72,7 +75,9 @@ fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     run_time.saturating_sub(FRESH_ATTEMPT_MIN).as_secs_f64() * (1.0 - IDLE_CORE_PRICE)
 }
 
-/// Since when nothing outside the worker has kept an attempt from finishing, going by what others have reported.
+/// When an attempt's clock starts: the moment since which nothing but its own worker can have held it up. `None` for
+/// a reducer whose mappers have not all committed. Only others' reports move this moment, so a worker cannot stop its
+/// own clock.
 pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
     let soft = &state.jobs[&job.id];
     let since = attempt.started.max(soft.notaries_out_at);
@@ -81,8 +86,8 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState)
     Some(since.max(produced).max(soft.flowing_at.min(attempt.overtaken_at.unwrap_or(Duration::MAX))))
 }
 
-/// Whether most of the reducers that finished last had started after this one. Holders serve the oldest reader first, so
-/// full uplinks then do not explain its delay. TCP's RACK finds lost packets in the same way.
+/// Whether most of the reducers that finished last had started after this one. Holders serve the oldest reader first,
+/// so busy uplinks cannot then be why this one is slow. TCP's RACK detects lost packets in the same way.
 pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
     let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
     attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
@@ -119,8 +124,9 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     state.holders(job, id).all(is_slow)
 }
 
-/// Whether holders that have been slow for this long are given up on. A line that pauses for a moment must not cost a
-/// task of many minutes, so they get as long as making the copy would take, and longer while there is no hurry.
+/// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must
+/// not cost a task of many minutes. So holders get as long as making the copy would take, and longer while the job
+/// has other transfers left.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
     let price = waste_factor(state, job, stage) * state.jobs[&job.id].sharing.jobs;
     let make_s = estimate::quickest_attempt_s(state, job, stage) * price;

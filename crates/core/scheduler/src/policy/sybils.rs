@@ -12,7 +12,7 @@ use crate::{
     state::{RunnerState, State},
 };
 
-/// The workers that should become surplus, or cease to be, and which.
+/// The workers whose `is_over_limit` should change, each with its new value.
 pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
     let mut sizes: Vec<_> = state.fleet.account_sizes().map(|(_, size)| size).collect();
     let middle = sizes.len() / 2;

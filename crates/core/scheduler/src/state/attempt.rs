@@ -1,4 +1,4 @@
-//! One runner's try at one kind of attempt.
+//! An attempt: one runner's try at one thing that a task needs.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use assay_protocol::{AttemptId, AttemptKind};
 
 use super::{ReadProgress, SlotPool};
 
+/// An open attempt, from its assignment until its outcome is logged or it is ended.
 pub(crate) struct AttemptState {
     pub id: AttemptId,
     pub job: JobId,
@@ -23,7 +24,8 @@ pub(crate) struct AttemptState {
     /// How many of the job's outputs had been replaced by then.
     pub recomputed: u64,
     pub started: Duration,
-    /// Since when it has had all its inputs, by its own word. It says how long tasks compute, and buys the attempt nothing.
+    /// When it reported that it had all its inputs. This is the worker's own word, so it is used only to learn how
+    /// long tasks compute, and never gives the attempt more time.
     pub fetched: Option<Duration>,
     pub capability_expires: UnixTime,
     pub cost: AttemptCost,
@@ -31,11 +33,12 @@ pub(crate) struct AttemptState {
     pub reading: Option<ReadProgress>,
     /// Whether it may be reading from other workers, who could make it fail.
     pub reads_from_workers: bool,
-    /// Something that it reads has had to be made again. That is allowed for once, however often it happens.
+    /// One of its inputs has had to be made again. The attempt gets extra time for that only once, or attackers could
+    /// extend it for ever by losing inputs.
     pub has_waited_for_repair: bool,
     /// When reducers that started after it began to finish before it.
     pub overtaken_at: Option<Duration>,
-    /// It may go on, but is no longer counted on.
+    /// It has run late. It may go on, and may still finish first, but the task gets a rival.
     pub is_late: bool,
     /// Its outcome is on its way into the log.
     pub is_reported: bool,
@@ -51,7 +54,7 @@ pub(crate) struct AttemptCost {
 }
 
 impl AttemptState {
-    /// Whether a worker is counted on to make the task's output by it.
+    /// Whether the scheduler is counting on this attempt to make the task's output.
     pub fn is_making(&self) -> bool {
         matches!(self.kind, AttemptKind::Produce | AttemptKind::Restore) && !self.is_late
     }

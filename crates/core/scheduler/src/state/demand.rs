@@ -1,8 +1,8 @@
 //! How much of each output its readers still wait for, and how much has just reached them.
 //!
-//! This is how holders are measured by others. Readers may lie too, so the sums keep apart what can be believed: a
-//! notary's word, or a replacement's, stands by itself, and ordinary workers count only when more of them agree than
-//! could all be colluding.
+//! This is how a holder's speed is measured without asking the holder. Readers may lie too, so the sums keep apart
+//! what can be believed. A notary's report is believed by itself, and so is that of a late attempt's rival. Ordinary
+//! workers are believed only when more of them agree than could all be colluding (a quorum).
 
 use std::collections::BTreeSet;
 
@@ -34,9 +34,11 @@ pub(crate) struct OutputDemand {
     pub readers: u32,
     /// The sum of their weights, however little each lacks.
     waiting: u64,
+    /// The sum, over those readers, of weight times the share that each lacks.
     awaited: u64,
     /// The part of `awaited` that is believed without a quorum.
     credible: u64,
+    /// What has arrived since the last tick, in the same unit.
     delivered: u64,
     was_believed: bool,
 }
@@ -47,9 +49,11 @@ impl OutputDemand {
         self.awaited as f64 / WHOLE_OUTPUT as f64
     }
 
-    /// The share that they can be believed to wait for. Workers' words count only if they may have been told of it.
+    /// The share of the output that readers can be believed to wait for. Workers' reports count only if the output
+    /// `is_announced`: until then they lack it through no fault of its holder.
     pub fn believed(self, is_announced: bool) -> f64 {
-        // The quorum is one of readers and not of bytes, or a holder could keep back the last bytes of every piece.
+        // The quorum counts readers and not bytes. Otherwise a holder could keep back the last bytes of every piece,
+        // and stay below it.
         let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(UNBELIEVED_ONE_IN));
         let by_quorum =
             if is_announced && self.readers > 1 { self.awaited / self.waiting * beyond_quorum } else { 0 };
@@ -111,10 +115,12 @@ pub(crate) struct ReadProgress {
 /// When a reader is believed without a quorum.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Credibility {
+    /// It is an ordinary worker's first try.
     Never,
-    /// It replaces a late attempt, which a holder may have starved. If it is hostile too, it can accuse only a few.
+    /// It is the rival of a late attempt, which a holder may have starved. It is believed only about a few sources,
+    /// so a hostile rival can get few honest holders blamed.
     IfItLacksFew,
-    /// It follows several late attempts.
+    /// Several attempts at the task have run late before it.
     Always,
     /// It is a notary's, so it is even believed when it lacks again what it had.
     Trusted,
@@ -248,7 +254,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replacement_is_believed_once_it_lacks_few() {
+    fn a_rival_is_believed_once_it_lacks_few() {
         let demand = &mut Demand::new(MAPPERS);
         let mut reading = reducer(demand, Credibility::IfItLacksFew);
         let believed = [11, 10].map(|sources| {

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
+/// Every runner that has a session or is between coordinators, and every account that has had one in this term.
 #[derive(Default)]
 pub(crate) struct FleetState {
     runners: BTreeMap<NodeId, RunnerState>,
@@ -29,6 +30,7 @@ pub(crate) struct FleetState {
     accounts: BTreeMap<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     eligible_accounts: Vec<AccountId>,
+    /// Counts assignments, to record when each runner last got one.
     turns: u64,
     arrivals: u64,
     pub uplinks: FleetUplinks,
@@ -39,8 +41,9 @@ pub(crate) struct FleetState {
 pub(crate) struct FleetUplinks {
     /// The median.
     pub typical_rate: f64,
-    /// The slowest of the fastest third. Being faster than this attracts no task to an idle worker, or liars with
-    /// fast lines would get the whole of a shuffle. A third holds 2% of liars to 6%.
+    /// The slowest rate among the fastest third of the workers. Placement counts no uplink as faster than this, or
+    /// attackers with very fast lines would be given the whole of a shuffle. This way, 2% of hostile workers get at
+    /// most 6% of it.
     pub fast_rate: f64,
     pub total_rate: f64,
     /// The seconds that the whole fleet needs for all that it has yet to send.
@@ -75,10 +78,12 @@ struct AccountState {
     has_been_sampled: bool,
 }
 
-/// The least is considered first.
+/// A runner's place in the order in which runners are considered for work. The fields are compared in turn, and the
+/// least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RunnerRank {
     is_on_probation: bool,
+    /// The share of its slots that is taken, in 1,024ths.
     fullness: u32,
     /// In seconds, on a logarithmic scale, so that workers with about the same backlog take turns.
     backlog: u8,
@@ -135,14 +140,15 @@ impl FleetState {
         self.accounts.iter().map(|(&id, account)| (id, account.workers.len())).filter(|&(_, size)| size > 0)
     }
 
+    /// The accounts from which auditors are drawn: each that has a willing worker, once.
     pub fn eligible_accounts(&self) -> &[AccountId] {
         &self.eligible_accounts
     }
 
     /// Adds a runner that does not take work yet.
     ///
-    /// A new account's first turns are drawn by lot. Were they in order of name, one could choose a name that comes
-    /// first, and the same few workers would get both sides of a shuffle.
+    /// A new account's place among equally idle workers is random. If ties went by name, an attacker could choose a
+    /// name that comes first, and the same few workers would get both sides of a shuffle.
     pub fn insert(
         &mut self,
         peer: Peer,

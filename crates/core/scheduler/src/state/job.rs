@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{Outage, forecast::Forecaster};
 
+/// One running job.
 pub(crate) struct JobState {
     pub stages: Vec<StageState>,
     /// Needs that wait for a runner, by pool. The least goes first.
@@ -36,7 +37,8 @@ pub(crate) struct JobState {
     pub forecaster: Forecaster,
 }
 
-/// What it means for a job that holders serve all jobs in turns, until its last byte is sent. Both figures are 1 when it is alone.
+/// How much a job is slowed because holders share their uplinks evenly among all jobs, from now until this job's last
+/// byte is sent. Both figures are 1 when the job is alone.
 #[derive(Clone, Copy)]
 pub(crate) struct UplinkSharing {
     /// How many jobs send in that time, on average, and so how much slower each one goes.
@@ -48,7 +50,8 @@ pub(crate) struct UplinkSharing {
 impl UplinkSharing {
     const ALONE: Self = Self { jobs: 1.0, share_of_backlog: 1.0 };
 
-    /// For a job with `own` bytes unsent, among `all` jobs, itself included. No other gets more bytes sent than it does.
+    /// The figures for a job with `own` bytes unsent, given the unsent bytes of `all` jobs, its own included. While
+    /// it lasts, no other job gets more bytes sent than it does.
     pub fn among(own: f64, all: &[f64]) -> Self {
         if own <= 0.0 {
             return Self::ALONE;
@@ -58,8 +61,8 @@ impl UplinkSharing {
     }
 }
 
-/// What one worker has to send for one job, and how fast it does. Jobs take turns on an uplink, so what it owes to
-/// another job does not stand in this one's way, and what it sends to another is of no use to this one.
+/// What one worker still has to send for one job, and how fast it is sending. It is kept for each job, because a
+/// holder could otherwise serve a large job well to hide that it withholds from a small one.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SendBacklog {
     pub meter: RateMeter,
@@ -74,6 +77,7 @@ pub(crate) struct SendBacklog {
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Queued {
+    /// It is a first try, or other work that can wait for a free slot.
     pub is_routine: bool,
     stage: u8,
     /// For a notary's first read of an output, its place in the [`ReadOrder`]. Zero for everything else.
@@ -89,6 +93,7 @@ impl Queued {
     }
 }
 
+/// One stage of a running job.
 #[derive(Default)]
 pub(crate) struct StageState {
     pub tasks: Vec<TaskState>,
@@ -141,6 +146,7 @@ pub(crate) struct StageTraffic {
 /// of 2,000 producers wakes none of 2,000 readers.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct StageSummary {
+    /// Enough of the stage's outputs exist for reducers to start.
     pub is_worth_reading: bool,
     pub all_current: bool,
     pub all_available: bool,
@@ -148,6 +154,7 @@ pub(crate) struct StageSummary {
     pub is_undisputed: bool,
 }
 
+/// One task of a running job. The ledger's `Task` has the facts that outlive a leader.
 #[derive(Clone, Default)]
 pub(crate) struct TaskState {
     /// Runners that say they hold an output of the task. Only those with the ledger's root count.
@@ -155,12 +162,14 @@ pub(crate) struct TaskState {
     /// The account behind each holder that came of an inventory, and not of an attempt.
     pub claims: Vec<AccountId>,
     pub attempts: Vec<AttemptId>,
+    /// This leader has seen an attempt at it, so the next is not a first try.
     pub was_tried: bool,
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
     pub avoided: Vec<Principal>,
     pub failures: u8,
     /// How many of those failures were attempts that ran late.
     pub late_attempts: u8,
+    /// How many answers the ledger has refused, and the scheduler has forgiven.
     pub stale_answers: u8,
     pub notary_failures: u8,
     /// How often it has backed off, and the time before which nobody tries again.
@@ -175,13 +184,14 @@ pub(crate) struct TaskState {
     pub holders_changed: bool,
     /// It has a readable output, and a holder.
     pub is_held: bool,
-    /// It is held, and cleared for its readers.
+    /// It is held, and may be read: it has passed its spot check, if it needs one.
     pub available: bool,
     /// When an attempt last gave it a holder. Nothing measured before then is about this output.
     pub held_since: Duration,
-    /// For how much longer its holders have lately been too slow than not. A short burst now and then does not clear it.
+    /// For how long its holders have been too slow. Time in which they were fast enough is subtracted, so an
+    /// occasional burst does not reset it.
     pub slow_for: Duration,
-    /// They have been so for long enough, and it is to get another holder.
+    /// Its holders have been too slow for long enough, so another worker is to make it again.
     pub wants_copy: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.
     pub read_tag: Option<Duration>,

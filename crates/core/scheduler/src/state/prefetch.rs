@@ -10,6 +10,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::{AttemptId, PrefetchItem};
 
+/// Every open prefetch, and where each job's input is as a result.
 #[derive(Default)]
 pub(crate) struct Prefetches {
     /// For uploads that are still open, and for the jobs that they have become.
@@ -43,7 +44,7 @@ pub(crate) struct PrefetchedInput {
     pub waiting: VecDeque<PieceRef>,
     /// Workers that have prefetched the attachments, or have run one of the job's tasks.
     pub attachment_holders: BTreeSet<NodeId>,
-    /// The place, among the accounts that answer, of the next to be offered a prefetch.
+    /// The place, among the eligible accounts, of the next to be offered a prefetch.
     pub next_account: usize,
     /// The task that reads each part. It is empty until the job is acknowledged.
     pub readers: BTreeMap<PieceRef, TaskId>,

@@ -14,7 +14,7 @@ use assay_protocol::AttemptKind;
 
 use crate::params::READ_TURN;
 
-/// Tags are in virtual time. The read with the least tag goes first.
+/// The fair queue of one stage's outputs. Each read gets a tag in virtual time, and the least tag goes first.
 #[derive(Default)]
 pub(crate) struct ReadOrder {
     /// The greatest tag of a read that has been started.
@@ -38,7 +38,7 @@ impl ReadOrder {
     }
 }
 
-/// Whether the kind of attempt is a notary's routine read of a whole output.
+/// Whether such an attempt is a notary's routine read of a whole output.
 pub(crate) fn is_ordered_read(kind: AttemptKind) -> bool {
     matches!(kind, AttemptKind::Seal | AttemptKind::Persist)
 }

@@ -24,6 +24,7 @@ pub(crate) enum SlotPool {
     Narrow,
     /// Workers' tasks that read across a shuffle.
     Wide,
+    /// All that notaries do.
     Notary,
 }
 
@@ -45,27 +46,31 @@ impl SlotPool {
     }
 }
 
-/// Who answers for a runner. A failure counts against the account, or its next identity would get the retry.
+/// Who is held responsible for a runner's failures. For a worker that is its account, or the account's next key would
+/// get the retry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Principal {
     Account(AccountId),
     Notary(NodeId),
 }
 
+/// A worker or notary that has a session, or is between coordinators.
 pub(crate) struct RunnerState {
     pub peer: Peer,
     /// Its release, and the programs that it can run.
     pub build: Arc<Build>,
     /// `None` for a notary.
     pub account: Option<AccountId>,
+    /// By its own word. Zero while it is paused.
     pub cores: u32,
     pub disk_bytes: u64,
+    /// It has asked to leave, and is handing over its outputs.
     pub leaving: bool,
     /// It has no session, and counts as gone at this time.
     pub away_until: Option<Duration>,
     /// Its account has lately caused a delay, and gets work only if others have no room.
     pub is_on_probation: bool,
-    /// Its account has as many other workers at work as it may.
+    /// It gets no work, because its account has as many other workers at work as it may (`policy::sybils`).
     pub is_over_limit: bool,
     /// Counts the runners that came before it.
     pub arrival: u64,
@@ -143,8 +148,9 @@ impl RunnerState {
         self.account.map_or(Principal::Notary(self.id()), Principal::Account)
     }
 
-    /// Whether its account can be drawn for it. When a coordinator dies, attackers can reconnect at once while honest
-    /// workers come back gradually, so being between coordinators must not matter.
+    /// Whether it makes its account eligible to be drawn as an auditor. That includes a worker that is between
+    /// coordinators: when a coordinator dies, attackers can reconnect at once while honest workers come back
+    /// gradually, and a draw among the connected would favour the attackers.
     pub(super) fn is_willing(&self) -> bool {
         self.cores > 0 && !self.leaving
     }
@@ -153,6 +159,7 @@ impl RunnerState {
         self.is_willing() && self.away_until.is_none()
     }
 
+    /// Whether it may be given work from this pool now.
     pub fn serves(&self, pool: SlotPool) -> bool {
         self.takes_work() && !self.is_over_limit && (pool == SlotPool::Notary) == self.is_notary()
     }

@@ -10,6 +10,7 @@ use assay_protocol::AttemptId;
 
 use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
 
+/// What a new leader must remember while it takes over its predecessor's jobs.
 pub(crate) struct Takeover {
     pub has_inherited_jobs: bool,
     listen_until: Duration,
@@ -27,6 +28,7 @@ impl Takeover {
         Self { has_inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new(), assignments: 0 }
     }
 
+    /// Whether the leader is still collecting inventories, and so must not act yet.
     pub fn is_listening(&self, now: Duration) -> bool {
         now < self.listen_until
     }

@@ -1,7 +1,7 @@
 //! Telling readers who holds what they read.
 //!
-//! One loss is one event: it marks the lost outputs, and those that are wanted get one restoration each. Readers are
-//! sent updates when holders change, and never ask.
+//! Readers never ask where an output is. They are sent an update when its holders change, so a lost holder causes one
+//! restoration and one message to each reader, however many readers miss it.
 
 use std::{collections::BTreeSet, sync::Arc};
 

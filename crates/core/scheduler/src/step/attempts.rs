@@ -37,7 +37,7 @@ pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
     }
 }
 
-/// Deals with the head of a queue. Returns false if there is none, or it has to wait for capacity.
+/// Places the head of a queue. Returns false if there is none, or it has to wait for capacity.
 fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
     let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
     let Queued { task, kind, .. } = queued;
@@ -69,7 +69,7 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
 
 /// A queue is not kept up to date, so each entry is checked again when its turn comes.
 fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Readiness {
-    let is_needed = TaskNeeds::of(state, job, task).duties().any(|needed| needed == kind);
+    let is_needed = TaskNeeds::of(state, job, task).kinds().any(|needed| needed == kind);
     if is_needed { needs::start(state, job, task, kind) } else { Readiness::No }
 }
 

@@ -1,7 +1,8 @@
 //! From the readers' reports to what each holder owes, and how fast it delivers.
 //!
-//! Readers say what they lack, and not who sent the rest. So an output with several holders is shared among them in
-//! proportion to their rates. One that a notary holds is nobody's debt, since its readers can always turn there.
+//! Readers report what they lack, and not who sent the rest. So the bytes of an output with several holders are
+//! attributed to them in proportion to their rates. No worker owes an output that a notary holds, since its readers
+//! can always fetch it there.
 
 use std::collections::BTreeMap;
 
@@ -165,7 +166,8 @@ fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes
     let (mut uplink, fleet) =
         (UplinkEstimate { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
     if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
-        // What a shared output yields is only attributed by the records, and says nothing new about them.
+        // A record is lowered only by outputs that the worker alone holds. The bytes of a shared output are
+        // attributed by the records themselves, so they would only confirm an error.
         if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
             let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);
             uplink.record = Some((record + RATE_SMOOTHING * (sample.bytes_per_second - record), state.now));

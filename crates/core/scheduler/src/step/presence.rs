@@ -1,4 +1,4 @@
-//! The end of a runner's stay.
+//! Removing a runner that has gone.
 
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use crate::state::State;
 
 /// Forgets a runner, with all that it runs and holds.
 pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
-    // What it had reported stands or falls in the log. It has failed either way, as the output went with it.
-    // Were that not counted, it could answer and hang up for ever, and always be first in line for the retry.
+    // An answer that is on its way into the log may still be accepted, but the attempt counts as failed, since the
+    // output left with its runner. Otherwise a worker could answer and hang up for ever, and always be first in line
+    // for the retry.
     for attempt in state.attempts_of(id) {
         state.attempts.entry(attempt).and_modify(|attempt| attempt.is_reported = false);
     }

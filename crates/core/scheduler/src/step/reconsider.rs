@@ -52,7 +52,7 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     set_wants_inputs(state, job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());
     draw_auditors(state, rng, ledger, job, id);
     pursue_audits(state, job, id);
-    for kind in needs.duties() {
+    for kind in needs.kinds() {
         match needs::start(state, job, id, kind) {
             Readiness::Now => {
                 let is_routine = needs::is_routine(state, job, id, kind);

@@ -35,6 +35,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     state.next_tick = state.now + TICK_MIN.max(TICK_EACH * visited as u32);
 }
 
+/// Drops runners that have stayed away, releases those that may leave, and applies the limits on disks and accounts.
 fn review_runners(state: &mut State, ledger: &Ledger) {
     let those = |state: &State, test: &dyn Fn(&RunnerState) -> bool| -> Vec<NodeId> {
         state.fleet.iter().filter(|runner| test(runner)).map(RunnerState::id).collect()
@@ -65,6 +66,7 @@ fn discard_redundant_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
     }
 }
 
+/// Asks for another copy of each awaited output whose holders have been too slow for too long.
 fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
     for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
         let id = TaskId::new(stage, index);
@@ -81,6 +83,7 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
     }
 }
 
+/// Marks an output to be made again elsewhere, and puts its holders on probation.
 fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     let share = state.stage(job.id, id.stage).demand.of(id.index).believed(job.is_cleared(id));
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
@@ -98,7 +101,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
             uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
         });
     }
-    // A notary that gets nowhere may be the one that is cut off, so another tries, and measures the holders afresh.
+    // A notary that receives nothing may be the one that is cut off, so another tries, and measures the holders afresh.
     let is_starved = |it: &&AttemptState| {
         it.pool == SlotPool::Notary
             && !it.kind.runs_kernel()
@@ -116,6 +119,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     state.dirty.insert((job.id, id));
 }
 
+/// Renews an attempt's capability when that is due, and gives the task a rival if the attempt has run late.
 fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let Some(job) = ledger.running_job(attempt.job) else { return };
