@@ -32,6 +32,9 @@ struct Options {
     attackers: Option<usize>,
     #[arg(long)]
     workers: Option<usize>,
+    /// Each worker's cores
+    #[arg(long)]
+    cores: Option<u32>,
     #[arg(long)]
     notaries: Option<usize>,
     #[arg(long)]
@@ -72,6 +75,8 @@ enum Name {
     Saturated,
     Second,
     TenMinutes,
+    /// A job that is bound by CPU, with two long tasks for each core in each stage
+    Computing,
     Terabyte,
     Home,
     /// A tenth of the full-size job and fleet, with tasks of the same size
@@ -113,6 +118,7 @@ impl Options {
             Name::Saturated => Profile::saturated(),
             Name::Second => Profile::second(),
             Name::TenMinutes => Profile::ten_minutes(),
+            Name::Computing => Profile::computing(),
             Name::Terabyte => Profile::terabyte(),
             Name::Home => Profile::home(600, 600, 30.0),
             Name::Tenth => Profile::tenth(),
@@ -128,6 +134,7 @@ impl Options {
         if let Some((all, leg)) = self.real() {
             profile = like(profile, &all, &leg);
         }
+        profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
         profile = match self.leg {
             Leg::Unchecked => profile.unchecked(),

@@ -200,6 +200,13 @@ impl Profile {
         .planned(2e9, Overrides::default())
     }
 
+    /// A job that is bound by CPU, on 100 honest workers with one core each. Its first two stages have 196 tasks of 280 s.
+    pub fn computing() -> Self {
+        let mut job = tidewater_job(1e9, 196, 196, 196);
+        (job.stages[0].run_cpu_s, job.stages[1].run_cpu_s) = (196.0 * 280.0, 196.0 * 280.0);
+        Self { job: job.with_audit_rate(0.0), worker: Self::pilot().worker, ..Self::ten_minutes() }
+    }
+
     /// A terabyte of FASTQ on 160 workers, of whom four lie and about eight are replaced.
     pub fn terabyte() -> Self {
         let home = Self::home(1, 1, f64::INFINITY);

@@ -739,18 +739,10 @@ mod two_accounts {
         });
     }
 
-    /// Ten minutes of computing, in two stages of one task a core.
-    fn computing() -> Profile {
-        let mut job = tidewater_job(1e9, 196, 196, 196);
-        (job.stages[0].run_cpu_s, job.stages[1].run_cpu_s) = (196.0 * 280.0, 196.0 * 280.0);
-        let pilot = Profile::pilot().calm();
-        Profile { job: job.with_audit_rate(0.0), worker: pilot.worker, ..Profile::ten_minutes() }
-    }
-
     /// Without backup tasks, each stage waits three times as long as its tasks take, and the job four times in all.
     #[test]
     fn backup_tasks_halve_the_delay_that_stallers_cause_in_a_job_that_computes() {
-        let profile = computing();
+        let profile = Profile::computing();
         let [calm, attacked] = [Behaviour::Honest, Behaviour::Stalls].map(|behaviour| {
             let mut scenario = scenario(&profile, 1, 2, behaviour);
             let job = scenario.grid.submit(profile.job.clone());
@@ -759,17 +751,17 @@ mod two_accounts {
         assert!(attacked <= 2.5 * calm, "{attacked:.0} s against {calm:.0}");
     }
 
+    /// When each burst of transfers reset the stallers' clocks, this took 2.1 times the calm time.
     #[test]
-    #[ignore = "an open weakness: see journal/slowness.md"]
     fn two_stallers_in_a_job_that_computes() {
-        let profile = computing();
+        let profile = Profile::computing();
         assert_bounded(&profile, scenario(&profile, 1, 2, Behaviour::Stalls), |_, _| {});
     }
 
     /// The first sample would be the stage's median, if one account's word were enough.
     #[test]
     fn a_worker_that_says_it_computed_in_no_time_makes_nobody_late() {
-        let mut profile = computing();
+        let mut profile = Profile::computing();
         profile.job.stages[1].run_cpu_s = 196.0;
         profile.job.stages[0].run_cpu_s *= 2.0;
         let mut scenario = scenario(&profile, 1, 64, Behaviour::Honest);

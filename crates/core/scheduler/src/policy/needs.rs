@@ -179,6 +179,7 @@ fn awaits_repairs(job: &Job, id: TaskId, kind: AttemptKind) -> bool {
         && std::iter::successors(earlier(&id.stage), earlier).any(is_under_repair)
 }
 
+/// Whether a notary has to run the task: to settle a dispute, or because nothing else can prove its output.
 fn needs_adjudication(job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
     task.disputed

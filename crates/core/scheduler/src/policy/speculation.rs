@@ -83,14 +83,22 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState)
     let since = attempt.started.max(soft.notaries_out_at);
     let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
     let produced = if attempt.pool == SlotPool::Wide { soft.stage(producers).all_committed? } else { since };
-    Some(since.max(produced).max(soft.flowing_at.min(attempt.overtaken_at.unwrap_or(Duration::MAX))))
+    Some(since.max(produced).max(attempt.clock_start))
 }
 
-/// Whether most of the reducers that finished last had started after this one. Holders serve the oldest reader first,
+/// Where an attempt's clock starts after this tick. While the job's bytes flow, the attempt may be waiting its turn at a busy
+/// holder, so its clock is paused. It is not reset: in a job that mostly computes, each short burst of transfers would then
+/// give a staller its whole time again.
+pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &AttemptState) -> Duration {
+    let pause = if is_overtaken(state, attempt) { Duration::ZERO } else { state.jobs[&job.id].newly_flowed };
+    unhindered_since(state, job, attempt).map_or(attempt.clock_start, |since| state.now.min(since + pause))
+}
+
+/// Whether most of the reducers that finished last had started after this one, now or at any earlier time. Holders serve the oldest reader first,
 /// so busy uplinks cannot then be why this one is slow. TCP's RACK detects lost packets in the same way.
 pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
     let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
-    attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
+    attempt.is_overtaken || attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
 }
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.

@@ -36,8 +36,10 @@ pub(crate) struct AttemptState {
     /// One of its inputs has had to be made again. The attempt gets extra time for that only once, or attackers could
     /// extend it for ever by losing inputs.
     pub has_waited_for_repair: bool,
-    /// When reducers that started after it began to finish before it.
-    pub overtaken_at: Option<Duration>,
+    /// Reducers that started after it have finished before it, so its clock is no longer paused for busy uplinks.
+    pub is_overtaken: bool,
+    /// The moment from which it counts as waited for. A pause of its clock moves this forward.
+    pub clock_start: Duration,
     /// It has run late. It may go on, and may still finish first, but the task gets a rival.
     pub is_late: bool,
     /// Its outcome is on its way into the log.

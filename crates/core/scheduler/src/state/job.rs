@@ -29,8 +29,10 @@ pub(crate) struct JobState {
     pub outage: Option<Outage>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
-    /// The last moment at which its outputs were flowing to readers that can be believed. Until then, waiting was normal.
+    /// The last moment at which its outputs were flowing to readers that can be believed.
     pub flowing_at: Duration,
+    /// How much time of such flow the latest tick has found. Attempts' clocks are paused for that long.
+    pub newly_flowed: Duration,
     /// The workers that have some of its bytes to send.
     pub backlogs: BTreeMap<NodeId, SendBacklog>,
     pub sharing: UplinkSharing,
@@ -216,6 +218,7 @@ impl JobState {
             outage: None,
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,
+            newly_flowed: Duration::ZERO,
             backlogs: BTreeMap::new(),
             sharing: UplinkSharing::ALONE,
             forecaster: Forecaster::default(),

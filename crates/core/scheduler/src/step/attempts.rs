@@ -128,7 +128,8 @@ pub(crate) fn begin(
         reading: claims::reading(state, job, task, kind, on),
         reads_from_workers: true,
         has_waited_for_repair: false,
-        overtaken_at: None,
+        is_overtaken: false,
+        clock_start: state.now,
         is_late: false,
         is_reported: false,
     };

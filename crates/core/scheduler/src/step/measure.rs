@@ -4,7 +4,7 @@
 //! attributed to them in proportion to their rates. No worker owes an output that a notary holds, since its readers
 //! can always fetch it there.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
@@ -43,6 +43,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
     let (mut sums, mut outputs) = (BTreeMap::<NodeId, HolderBytes>::new(), 0);
     for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
         let mut of_job = BTreeMap::new();
+        state.job_mut(job.id).newly_flowed = Duration::ZERO;
         for stage in 0..job.stages.len() as u8 {
             outputs += measure_stage(state, job, stage, &mut of_job);
             count_unsent_mappers(state, job, stage);
@@ -119,6 +120,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         traffic.rate = Some(sample.bytes_per_second);
         traffic.peak_rate = traffic.peak_rate.max(sample.bytes_per_second);
         if sample.bytes_per_second >= half_a_line && owed > 0.0 {
+            soft.newly_flowed = soft.newly_flowed.max(now - sample.since.max(soft.flowing_at));
             soft.flowing_at = now;
         }
     }

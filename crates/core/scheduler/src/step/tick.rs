@@ -127,10 +127,11 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let has_waited_for_repair = attempt.has_waited_for_repair
         || speculation::unhindered_since(state, job, attempt).is_some()
             && !needs::can_fetch(state, job, task, kind);
-    let overtaken_at =
-        attempt.overtaken_at.or_else(|| speculation::is_overtaken(state, attempt).then_some(state.now));
+    let is_overtaken = speculation::is_overtaken(state, attempt);
+    let clock_start = speculation::clock_start_after_pause(state, job, attempt);
     state.attempts.entry(id).and_modify(|attempt| {
-        (attempt.has_waited_for_repair, attempt.overtaken_at) = (has_waited_for_repair, overtaken_at);
+        attempt.has_waited_for_repair = has_waited_for_repair;
+        (attempt.is_overtaken, attempt.clock_start) = (is_overtaken, clock_start);
     });
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
         let capability = FetchCapability::new(&job.pipeline, (job.id, task), id, kind, runner, state.date());
