@@ -1,5 +1,6 @@
-//! Colluders with random *steady* habits. Random misuse never keeps anything up for long enough to stop a clock.
-//! `ASSAY_SEED=N` replays one seed, and `ASSAY_SEEDS=N` runs more.
+//! Colluders that each repeat a random misuse at a fixed period. Misuse at random moments (`attacks/sessions.rs`)
+//! never lasts long enough to keep a task from being redone. `ASSAY_SEED=N` replays one seed, and `ASSAY_SEEDS=N`
+//! runs more.
 
 mod common;
 
@@ -15,7 +16,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// Half of all seeds need under four minutes. The slowest of 60,000 needs 19 hours, as waits of hours add up.
 const LIMIT: Duration = Duration::from_secs(24 * 3600);
 
-/// The tricklers are just above the rates at which a reader hangs up, and on either side of that at which it complains.
+/// The slow senders' rates are on either side of the fixed thresholds that an earlier design had.
 const BEHAVIOURS: [Behaviour; 9] = [
     Behaviour::Honest,
     Behaviour::Withholds,
@@ -32,7 +33,7 @@ type Misuse = fn(&mut Sim, NodeIndex);
 
 const MISUSES: [Misuse; 6] = [Sim::rejoin, flap, pause, blame_all, drop_an_output, lose_the_disk];
 
-/// A worker plays a trick every so many ticks.
+/// A worker repeats a misuse every so many ticks.
 struct PeriodicMisuse {
     who: NodeIndex,
     misuse: Misuse,
@@ -44,13 +45,13 @@ fn no_periodic_misuse_keeps_a_job_from_finalizing() {
     common::for_each_seed(SEEDS, run);
 }
 
-/// Tricklers made a stage's mean three hours. A stalling auditor got that twelve times over, and then longer.
+/// Slow senders made a stage's mean three hours. A stalling auditor got that twelve times over, and then longer.
 #[test]
 fn an_auditors_wait_of_hours_is_not_multiplied() {
     run(15_792);
 }
 
-/// Three drippers in turn kept a notary at one spot check, for 15 hours each.
+/// Three slow senders in turn kept a notary at one spot check, for 15 hours each.
 #[test]
 fn a_notarys_wait_of_hours_is_not_multiplied() {
     run(44_087);
@@ -83,7 +84,7 @@ fn run(seed: u64) {
     assert!(grid.is_right(job), "seed {seed}: {:?} {:?}", grid.job(job).ending, grid.job(job).stages);
 }
 
-/// Up to 13, who share a few conducts: it takes several of a kind to pass a task round.
+/// Up to 13, who share a few behaviours: it takes several of a kind to pass a task round.
 fn add_colluders(grid: &mut Sim, rng: &mut StdRng) -> Vec<PeriodicMisuse> {
     let kinds = rng.random_range(1..4);
     let behaviours: Vec<_> = BEHAVIOURS.sample(rng, kinds).copied().collect();

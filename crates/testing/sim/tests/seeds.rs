@@ -22,13 +22,13 @@ fn every_promise_holds_when_uploads_take_time() {
     common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true));
 }
 
-/// Three stallers took turns at one task, and each failure doubled the patience with the next.
+/// Three stallers took turns at one task, and each failure doubled the next one's timeout.
 #[test]
 fn stallers_cannot_pass_a_task_among_themselves() {
     run(31308);
 }
 
-/// Readers kept leaving a slow holder for one that had already failed them, and so never complained of either.
+/// Readers kept leaving a slow holder for one that had already failed them, and so neither was ever replaced.
 #[test]
 fn a_slow_holder_beside_a_withholder_is_replaced() {
     run(6499);

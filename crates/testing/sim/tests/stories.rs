@@ -284,7 +284,7 @@ fn a_new_leader_hands_out_work_at_a_measured_pace_until_all_have_had_time_to_ret
         _ = grid.add_worker(MachineModel { cores: 64, ..MachineModel::HOME }, Behaviour::Honest)
     });
     grid.step();
-    // Without a shuffle, whose mappers are dealt only as uplinks drain, nothing else sets the pace.
+    // Without a shuffle, whose mappers are assigned only as uplinks drain, nothing else sets the pace.
     let mut model =
         tidewater_job(1e13, 6000, 1, 1).with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
     model.stages[1].edge = Edge::FanIn;

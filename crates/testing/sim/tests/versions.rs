@@ -10,7 +10,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 const NOTARIES: [NodeIndex; 3] = [0, 1, 2];
 const LIAR: Behaviour = Behaviour::Lies(1.0, Spread::Pieces(1));
 
-/// Three notaries, and then a worker for each conduct.
+/// Three notaries, and then a worker for each behaviour.
 fn grid(seed: u64, workers: impl IntoIterator<Item = Behaviour>) -> Sim {
     let mut grid = Sim::new(seed, Timing::default());
     NOTARIES.iter().for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));

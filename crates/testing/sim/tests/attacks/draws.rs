@@ -1,0 +1,94 @@
+//! Attempts to bias or hold up the draw of auditors, and to win more than one account's share of the work.
+
+use super::*;
+
+/// To the grid, an auditor whose inputs are sent very slowly looks just like one that stalls.
+#[test]
+fn a_holder_that_starves_an_auditor_gets_no_new_draw() {
+    let (mut grid, _) = grid(5, Behaviour::Honest);
+    let job = grid.submit(tidewater_job(1e9, 1, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
+    let auditors = |grid: &Sim| grid.job(job).task(TaskId::new(1, 0)).auditors.clone();
+    grid.run_until(HOUR, |grid| !auditors(grid).is_empty());
+    let drawn = auditors(&grid);
+    let is_drawn = |&who: &NodeIndex| grid.ledger().members().account_of(grid.id_of(who)) == Some(drawn[0]);
+    let starved = grid.workers().into_iter().find(is_drawn).unwrap();
+    grid.set_behaviour(starved, Behaviour::Stalls);
+    assert!(grid.run_until(100 * HOUR, |grid| auditors(grid) != drawn));
+    assert!(grid.job(job).task(TaskId::new(1, 0)).disputed && auditors(&grid).is_empty());
+}
+
+#[test]
+fn an_auditor_that_is_always_about_to_return_is_not_waited_for_for_ever() {
+    let (mut grid, attacker) = grid(2, Behaviour::Honest);
+    let job = grid.submit(tidewater_job(1e8, 6, 1, 1).with_proof_method(ProofMethod::FullAudit(2)));
+    // The draws for the first commitments are made, but not yet logged.
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current > 0);
+    withstand(&mut grid, job, HOUR, |grid| {
+        grid.send_inventory(attacker, Inventory { cores: 0, ..grid.inventory(attacker) });
+        grid.step_away(attacker);
+    });
+}
+
+#[test]
+fn a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers() {
+    let (mut grid, _) = grid(18, Behaviour::Honest);
+    let sybils: Vec<_> =
+        (0..1000).map(|_| grid.add_identity("sybil", MachineModel::HOME, Behaviour::Honest)).collect();
+    grid.step();
+    let job = grid.submit(tidewater_job(1e9, 20, 1, 1).with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 20);
+    let sybil = grid.ledger().members().account_of(grid.id_of(sybils[0])).unwrap();
+    assert_eq!(grid.job(job).tasks().filter(|(_, task)| task.involves(sybil)).count(), 1);
+}
+
+#[test]
+fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
+    let (mut grid, _) = grid(19, Behaviour::Honest);
+    let job = grid.submit(
+        tidewater_job(1e9, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    grid.fail_over();
+    let drawn = |grid: &Sim| grid.job(job).tasks().filter(|(_, task)| task.promised.is_some()).count();
+    let before = drawn(&grid);
+    // The slowest take four heartbeats of 400 ms.
+    grid.run_for(Duration::from_millis(1600));
+    assert!(before < grid.job(job).counts(0).committed as usize, "nothing was left to draw");
+    assert_eq!(drawn(&grid), before);
+    withstand(&mut grid, job, HOUR, |_| {});
+}
+
+/// The honest workers of a dead coordinator reconnect gradually, while colluders are back at once.
+#[test]
+fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
+    let (mut grid, _) = grid(19, Behaviour::Honest);
+    let job = grid.submit(
+        tidewater_job(1e9, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    let paced = grid.workers().split_off(10);
+    paced.iter().for_each(|&who| grid.lose_coordinator(who, Duration::from_millis(1600)));
+    grid.step();
+    let undrawn: Vec<_> =
+        grid.job(job).tasks().filter(|(_, task)| task.promised.is_none()).map(|(id, _)| id).collect();
+    grid.run_for(Duration::from_millis(1400));
+    let drawn: Vec<_> = undrawn.iter().flat_map(|&id| grid.job(job).task(id).auditors.clone()).collect();
+    let accounts = paced.iter().filter_map(|&who| grid.ledger().members().account_of(grid.id_of(who)));
+    let of_the_paced: usize = accounts.map(|one| drawn.iter().filter(|&&other| other == one).count()).sum();
+    assert!(drawn.len() >= 10 && of_the_paced * 3 > drawn.len(), "{of_the_paced} of {}", drawn.len());
+    withstand(&mut grid, job, HOUR, |_| {});
+    assert!(grid.job(job).tasks().all(|(_, task)| task.silences == 0), "they are waited for");
+}
+
+#[test]
+fn workers_that_are_always_between_coordinators_do_not_hold_up_the_draws() {
+    let (mut grid, _) = grid(9, Behaviour::Honest);
+    let flappers = grid.workers().split_off(5);
+    let job = grid.submit(tidewater_job(1e8, 6, 2, 2).with_proof_method(ProofMethod::FullAudit(2)));
+    withstand(&mut grid, job, HOUR / 30, |grid| {
+        for &who in &flappers {
+            grid.send_inventory(who, grid.inventory(who));
+            grid.step_away(who);
+        }
+    });
+}

@@ -1,0 +1,70 @@
+//! Workers and notaries that run short of disk.
+
+use super::*;
+
+#[test]
+fn a_worker_is_given_nothing_that_its_disk_cannot_hold() {
+    let mut grid = grid(5);
+    add(&mut grid, 5, MachineModel { disk_bytes: 1_000_000, ..MachineModel::HOME });
+    run(&mut grid, job(1e9, 20, 20));
+    assert_eq!(grid.totals().full_disks, 0);
+}
+
+#[test]
+fn a_worker_short_of_disk_gives_up_redundant_copies_and_no_others() {
+    let mut grid = grid_of(10, MachineModel { disk_bytes: 130_000_000, ..MachineModel::HOME });
+    let (job, mut last_held, mut discards) = (grid.submit(job(1e9, 100, 100).with_audit_rate(1.0)), 0, 0);
+    wait(&mut grid, |grid| {
+        let held: usize = grid.workers().into_iter().map(|who| grid.inventory(who).holding.len()).sum();
+        (discards, last_held) = (discards + usize::from(held < last_held), held);
+        grid.job(job).counts(1).committed == 100
+    });
+    finish(&mut grid, job);
+    let regenerated = grid.job(job).progress.regenerated;
+    assert!(discards > 0 && regenerated < 10, "{discards} and {regenerated}");
+}
+
+#[test]
+fn audits_that_crowd_the_disks_send_no_task_to_a_notary() {
+    for megabytes in [100, 110, 120, 130] {
+        let mut grid = grid_of(10, MachineModel { disk_bytes: megabytes * 1_000_000, ..MachineModel::HOME });
+        let job = run(&mut grid, job(1e9, 100, 100).with_audit_rate(1.0));
+        assert_eq!(grid.job(job).progress.notary_runs, 1, "{megabytes} MB: {:?}", grid.totals());
+    }
+}
+
+#[test]
+fn disks_that_are_full_of_another_jobs_outputs_are_waited_for() {
+    let mut grid = grid_of(6, MachineModel { disk_bytes: 200_000_000, ..MachineModel::HOME });
+    grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, Behaviour::StallsIn(1)));
+    let mut model = job(1e6, 6, 1);
+    model.stages[0].forward_bytes = 720_000_000;
+    let large = grid.submit(model.with_proof_method(ProofMethod::FullAudit(0)));
+    wait(&mut grid, |grid| grid.job(large).counts(0).current == 6);
+    grid.workers().into_iter().for_each(|who| grid.set_behaviour(who, Behaviour::GivesUp));
+    let small = grid.submit(job(1e6, 1, 1));
+    grid.run_for(MINUTE / 2);
+    assert!(
+        attempts(&grid, small, 0, AttemptKind::Produce).len() > 5
+            && attempts(&grid, small, 0, AttemptKind::Adjudicate).is_empty()
+    );
+}
+
+#[test]
+fn an_output_that_fills_the_notaries_disks_is_doubted_only_if_it_is_far_larger_than_its_input() {
+    let is_adjudicated = |times_the_input: u64| {
+        let (mut grid, mut model) = (grid_of(3, MachineModel::NOTARY), job(2e7, 1, 1));
+        model.stages[1].forward_bytes = times_the_input * model.input_bytes;
+        let job = grid.submit(model);
+        grid.set_store_fault(Some(FailureKind::DiskFull));
+        grid.run_until(HOUR / 2, |grid| !attempts(grid, job, 1, AttemptKind::Adjudicate).is_empty())
+    };
+    assert!(is_adjudicated(20) && !is_adjudicated(2));
+}
+
+#[test]
+fn a_task_that_fits_on_no_worker_is_run_by_a_notary() {
+    let mut grid = grid_of(3, MachineModel { disk_bytes: 1_000_000, ..MachineModel::HOME });
+    let job = run(&mut grid, job(1e8, 1, 1));
+    assert_eq!(attempts(&grid, job, 0, AttemptKind::Adjudicate).len(), 1);
+}

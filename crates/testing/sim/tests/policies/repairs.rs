@@ -1,0 +1,94 @@
+//! What is run again after a lie, a loss or a failure, and when.
+
+use super::*;
+
+#[test]
+fn when_one_mapper_breaks_every_seal_a_notary_diagnoses_only_a_few() {
+    let mut grid = grid(100);
+    let mut model = job(1e9, 10, 100);
+    // Many seals break in the minute that one diagnosis takes.
+    model.stages[1].run_cpu_s = 100.0 * 60.0;
+    let job = grid.submit(model);
+    let liar = producer(&mut grid, job, FIRST_MAPPER);
+    grid.set_behaviour(liar, Behaviour::LiesOnce(0, Spread::EveryPiece));
+    finish(&mut grid, job);
+    let diagnosed = attempts(&grid, job, 1, AttemptKind::Adjudicate).len();
+    assert!(diagnosed <= 12, "{diagnosed}");
+}
+
+#[test]
+fn a_task_in_which_the_branches_of_a_lie_meet_is_redone_once() {
+    let mut grid = grid(20);
+    let mut model =
+        tidewater_job(1e9, 20, 20, 20).with_proof_method(ProofMethod::FullAudit(0)).with_audit_rate(0.0);
+    let last = model.stages[3].clone();
+    model.stages.insert(3, assay_sim::StageModel { extra: None, forward_bytes: 1000, ..last });
+    model.stages[4].run_cpu_s = 300.0;
+    let job = grid.submit(model);
+    let liar = producer(&mut grid, job, FIRST_MAPPER);
+    grid.set_behaviour(liar, Behaviour::LiesOnce(0, Spread::EveryPiece));
+    wait(&mut grid, |grid| grid.job(job).counts(3).current == 1);
+    grid.set_behaviour(liar, Behaviour::Lies(1.0, Spread::Pieces(1)));
+    while !grid.is_convicted(liar) {
+        run(&mut grid, tidewater_job(1e5, 20, 20, 20).with_audit_rate(1.0));
+    }
+    finish(&mut grid, job);
+    assert_eq!(attempts(&grid, job, 3, AttemptKind::Produce).len(), 2);
+}
+
+#[test]
+fn a_job_does_not_fail_at_a_task_whose_input_may_yet_prove_to_be_a_lie() {
+    let (mut grid, mut model) = (grid(20), job(1e6, 1, 1).with_proof_method(ProofMethod::FullAudit(1)));
+    // The reducer's audit takes an hour, and meanwhile no notary can store what was derived from it.
+    model.stages[1].run_cpu_s = 3600.0;
+    let job = grid.submit(model);
+    grid.set_store_fault(Some(FailureKind::Program));
+    wait(&mut grid, |grid| {
+        attempts(grid, job, 2, AttemptKind::Persist).len() > 30 || grid.job(job).ending.is_some()
+    });
+    grid.set_store_fault(None);
+    finish(&mut grid, job);
+}
+
+#[test]
+fn an_outage_is_retried_ever_less_often() {
+    let mut grid = grid(3);
+    grid.set_store_fault(Some(FailureKind::Unavailable));
+    let job = grid.submit(job(1e6, 1, 1));
+    grid.run_for(10 * MINUTE);
+    assert!((10..40).contains(&attempts(&grid, job, 1, AttemptKind::Seal).len()));
+}
+
+#[test]
+fn a_strangers_claim_to_hold_an_output_does_not_put_off_its_restoration() {
+    let mut grid = grid(10);
+    let job = grid.submit(job(1e10, 4, 4));
+    let holder = producer(&mut grid, job, FIRST_MAPPER);
+    wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
+    let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
+    let holding =
+        vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
+    grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
+    grid.kill(holder, true);
+    assert!(grid.run_until(Duration::from_secs(3), |grid| {
+        !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+    }));
+}
+
+#[test]
+fn a_new_leader_restores_nothing_that_a_slow_returner_holds() {
+    let mut grid = grid(10);
+    let job = grid.submit(job(1e10, 10, 10));
+    wait(&mut grid, |grid| grid.job(job).counts(0).current == 10);
+    let late: BTreeSet<_> = grid.workers().into_iter().take(3).collect();
+    late.into_iter().for_each(|who| grid.cut_off(who, Duration::from_millis(1550)));
+    grid.fail_over();
+    finish(&mut grid, job);
+    assert_eq!(
+        (
+            attempts(&grid, job, 0, AttemptKind::Restore).len(),
+            attempts(&grid, job, 1, AttemptKind::Produce).len()
+        ),
+        (0, 10)
+    );
+}
