@@ -12,3 +12,5 @@ pub(crate) mod shuffle;
 pub(crate) mod sources;
 pub(crate) mod speculation;
 pub(crate) mod sybils;
+#[cfg(test)]
+mod tests;

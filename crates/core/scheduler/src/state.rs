@@ -21,6 +21,8 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_protocol::{AttemptId, Missing, ToRunner, Welcome};
 
+#[cfg(test)]
+pub(crate) use self::job::SendBacklog;
 pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},

@@ -18,6 +18,7 @@ use crate::{
 };
 
 /// The next step of a drawn audit.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum AuditStep {
     /// It is under way, or waits for its inputs.
     Nothing,

@@ -22,7 +22,7 @@ pub(crate) struct TaskNeeds {
 }
 
 /// Whether an attempt can be started now.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Readiness {
     Now,
     /// When time has passed, or something that wakes no task has changed. Ask again at the next tick.

@@ -21,6 +21,7 @@ use crate::{
 };
 
 /// What to do with the task at the head of a queue.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.

@@ -98,7 +98,8 @@ pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &Attemp
 /// so busy uplinks cannot then be why this one is slow. TCP's RACK detects lost packets in the same way.
 pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
     let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
-    attempt.is_overtaken || attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
+    attempt.is_overtaken
+        || attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
 }
 
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.

@@ -1,0 +1,56 @@
+//! Which copies a worker that is short of disk may give up.
+
+use super::*;
+use crate::policy::disk;
+
+fn is_redundant(fixture: &Fixture, task: TaskId) -> bool {
+    disk::is_redundant(&fixture.state, &fixture.job, task, fixture.runner(0))
+}
+
+#[test]
+fn a_worker_is_short_of_disk_below_a_quarter() {
+    let mut fixture = Fixture::sealed(1);
+    fixture.commit(0, MAPPER, 80 * MB);
+    let is_short = [110, 100].map(|disk_mb| {
+        fixture.change(0, |worker| worker.disk_bytes = disk_mb * MB);
+        disk::is_short_of_disk(fixture.runner(0))
+    });
+    assert_eq!(is_short, [false, true]);
+}
+
+#[test]
+fn a_copy_is_given_up_only_for_a_holder_that_is_no_worse() {
+    let with_other_holder = |holder, change: fn(&mut RunnerState)| {
+        let mut fixture = Fixture::sealed(1);
+        fixture.commit_stage(0);
+        assert!(!is_redundant(&fixture, MAPPER), "it is the only copy");
+        fixture.hold(holder, MAPPER);
+        fixture.change(holder, change);
+        is_redundant(&fixture, MAPPER)
+    };
+    assert!(with_other_holder(1, |_| {}) && with_other_holder(NOTARY, |it| it.uplink.rate = 1.0));
+    assert!(!with_other_holder(1, |it| it.uplink.rate = 1.0));
+    assert!(!with_other_holder(1, |it| it.is_on_probation = true));
+    assert!(!with_other_holder(1, |it| it.leaving = true));
+}
+
+#[test]
+fn the_only_copy_is_given_up_once_its_readers_are_proven() {
+    let mut fixture = Fixture::sealed(1);
+    (0..3).for_each(|stage| fixture.commit_stage(stage));
+    fixture.seal(REDUCER);
+    assert!(is_redundant(&fixture, MAPPER) && !is_redundant(&fixture, REDUCER));
+    fixture.seal(SHARD);
+    assert!(is_redundant(&fixture, REDUCER));
+}
+
+#[test]
+fn a_copy_is_kept_while_a_task_on_the_same_worker_reads_it() {
+    let mut fixture = Fixture::sealed(2);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    fixture.hold(NOTARY, REDUCER);
+    fixture.begin(0, TaskId::new(2, 1), AttemptKind::Produce);
+    assert!(is_redundant(&fixture, REDUCER));
+    fixture.begin(0, SHARD, AttemptKind::Produce);
+    assert!(!is_redundant(&fixture, REDUCER));
+}

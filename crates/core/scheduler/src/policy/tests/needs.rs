@@ -1,0 +1,59 @@
+//! What is asked of the notaries, whose links and cores are the scarcest.
+
+use super::*;
+use crate::{
+    params::{BROKEN_SEALS_TOLERATED, WORKER_FAILURES_MAX},
+    policy::needs::{self, Readiness, TaskNeeds},
+};
+
+fn needs_of(fixture: &Fixture, task: TaskId) -> Vec<AttemptKind> {
+    TaskNeeds::of(&fixture.state, &fixture.job, task).kinds().collect()
+}
+
+#[test]
+fn a_notary_takes_a_task_after_five_failures() {
+    let mut fixture = Fixture::sealed(1);
+    let needs = [WORKER_FAILURES_MAX - 1, WORKER_FAILURES_MAX].map(|failures| {
+        fixture.state.task_mut(JOB, MAPPER).failures = failures;
+        needs_of(&fixture, MAPPER)
+    });
+    assert_eq!(needs, [[AttemptKind::Produce], [AttemptKind::Adjudicate]]);
+}
+
+#[test]
+fn an_output_is_sealed_once_and_only_when_its_seal_would_prove_it() {
+    let mut fixture = Fixture::sealed(1);
+    assert_eq!(needs_of(&fixture, REDUCER), [AttemptKind::Produce]);
+    (0..3).for_each(|stage| fixture.commit_stage(stage));
+    assert_eq!((needs_of(&fixture, REDUCER), needs_of(&fixture, SHARD)), (vec![AttemptKind::Seal], vec![]));
+    fixture.seal(REDUCER);
+    assert_eq!((needs_of(&fixture, REDUCER), needs_of(&fixture, SHARD)), (vec![], vec![AttemptKind::Seal]));
+}
+
+#[test]
+fn sealing_stops_while_most_seals_break() {
+    let readiness = |(broken, proven)| {
+        let mut fixture = Fixture::sealed(1);
+        (0..2).for_each(|stage| fixture.commit_stage(stage));
+        (fixture.job.stages[1].broken, fixture.job.stages[1].proven) = (broken, proven);
+        needs::start(&fixture.state, &fixture.job, REDUCER, AttemptKind::Seal)
+    };
+    let many = BROKEN_SEALS_TOLERATED + 1;
+    let expected = [Readiness::Now, Readiness::Later, Readiness::Now];
+    assert_eq!([(many - 1, 0), (many, 0), (many, many)].map(readiness), expected);
+}
+
+/// The run would read the very mapper that may be about to be replaced, and would have to be repeated.
+#[test]
+fn a_broken_seal_is_not_diagnosed_while_a_mapper_is_disputed() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    let is_ready = |it: &Fixture| needs::is_ready(&it.state, &it.job, REDUCER, AttemptKind::Adjudicate);
+    fixture.stage(MAPPER).summary.is_undisputed = false;
+    assert!(is_ready(&fixture));
+    let finding = Finding::Sealed { root: fixture.root(REDUCER), tally_round: 0, holds: false };
+    fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
+    assert!(!is_ready(&fixture));
+    fixture.stage(MAPPER).summary.is_undisputed = true;
+    assert!(is_ready(&fixture));
+}

@@ -1,0 +1,42 @@
+//! What a failure counts for.
+
+use assay_protocol::FailureKind;
+
+use super::*;
+use crate::{Outage, policy::retry};
+
+/// An auditor that was waited for could hold up a full audit for ever, by always claiming an outage.
+#[test]
+fn a_workers_claim_of_an_outage_is_waited_out_unless_it_is_an_auditor() {
+    let mut fixture = Fixture::fully_audited(1);
+    let is_waited_out = [AttemptKind::Produce, AttemptKind::Audit].map(|kind| {
+        let attempt = fixture.begin(1, MAPPER, kind);
+        retry::is_waited_out(&fixture.state, &fixture.state.attempts[&attempt], FailureKind::Unavailable)
+    });
+    assert_eq!(is_waited_out, [true, false]);
+}
+
+/// While the notaries are out, no attempt runs late. So a worker must not be able to say that they are.
+#[test]
+fn only_a_notarys_recent_word_shows_that_the_notaries_are_out() {
+    let are_out = |is_from_notary, kind: FailureKind, age_s| {
+        let Fixture { mut state, .. } = Fixture::sealed(1);
+        let (error, date) = (kind.because("it says so"), state.date());
+        state.job_mut(JOB).outage = Some(Outage { error, is_from_notary, since: date, latest: date });
+        state.now = seconds(age_s);
+        retry::are_notaries_out(&state, JOB)
+    };
+    assert!(are_out(true, FailureKind::Unavailable, 60) && !are_out(true, FailureKind::Unavailable, 61));
+    assert!(!are_out(false, FailureKind::Unavailable, 0) && !are_out(true, FailureKind::DiskFull, 0));
+}
+
+/// A lie must not be able to fail a job, but a task that is sealed against the job's input cannot wait for its mappers' proof.
+#[test]
+fn a_job_cannot_fail_at_a_task_until_its_inputs_are_proven() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    assert!(retry::reads_unproven_input(&fixture.job, SHARD));
+    assert!(!retry::reads_unproven_input(&fixture.job, REDUCER));
+    fixture.seal(REDUCER);
+    assert!(!retry::reads_unproven_input(&fixture.job, SHARD));
+}
