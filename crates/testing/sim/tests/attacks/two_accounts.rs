@@ -259,6 +259,20 @@ fn two_stallers_in_a_job_that_computes() {
     assert_bounded(&profile, scenario(&profile, 1, 2, Behaviour::Stalls), |_, _| {});
 }
 
+/// This misses the bound of 1.5 times, and must. A stall shows only when the honest tasks are done, and a rival then needs
+/// as long again (journal/slowness.md).
+#[test]
+fn two_stallers_at_most_double_a_job_of_one_long_task_for_each_core() {
+    let mut profile = Profile::computing();
+    profile.worker.cores = 2;
+    let [calm, attacked] = [Behaviour::Honest, Behaviour::Stalls].map(|behaviour| {
+        let mut scenario = scenario(&profile, 1, 2, behaviour);
+        let job = scenario.grid.submit(profile.job.clone());
+        scenario.time(job, 1e5, |_, _| {})
+    });
+    assert!(attacked <= 2.0 * calm + 30.0, "{attacked:.0} s against {calm:.0}");
+}
+
 /// The first sample would be the stage's median, if one account's word were enough.
 #[test]
 fn a_worker_that_says_it_computed_in_no_time_makes_nobody_late() {
