@@ -63,7 +63,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
-| [shuffle-group](shuffle-group.md) | Who takes part in a shuffle, and what the price of trust in `home` is made of. |
+| [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
 | [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |

@@ -20,7 +20,7 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 
 | Attack | Cost | Why it stands |
 |---|---|---|
-| Stall a stage that is one long task for each core. | Simulated, two accounts in a hundred took a job from 1,429 s to 2,954, against an aim of 2,174. `two_stallers_in_a_job_that_computes` is kept, and ignored. | A stall shows only when the honest tasks have finished. Only running every task twice would avoid that. |
+| Stall a stage that is one long task for each core. | Simulated, two accounts in a hundred [make the job take 1.85 times as long](slowness.md#stallers-in-a-job-that-is-bound-by-cpu), against an aim of 1.5 times. With two tasks for each core they stay just within the aim. | A stall shows only when the honest tasks have finished. Only running every task twice would avoid that. |
 | Stall the same task from several accounts in turn. | About three times the task's time for each. Five accounts can put any task that they are given on the notaries. | Slowness cannot be proven, so it earns only probation. |
 | Stall as an auditor whose inputs come from workers. | A notary runs the task. By arithmetic, 2% of accounts can put 11% of tasks there at six auditors a task. | A new draw would let the inputs' holder choose the auditor. |
 | Earn many workers by honest work, and then turn them all at once. | They stall as much work as they attract. | They look just like a room full of PCs. |

@@ -5,12 +5,12 @@
 - **Result.** Simulated, the job took 1.56 to 1.67 hours without its upload, or 1.06 to 1.12 times as long as with no checks. That ratio flatters the design,
   since the unchecked job was itself slow.
 - **Status.** Replaced. [The scheduler](slowness.md) and [the model of the network](simulated-network.md) have both been rewritten, and
-  [prefetch.md](prefetch.md) has later figures.
+  [slowness.md](slowness.md#figures) has later figures.
 
 `T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
 runs that a benchmark compares.
 
-This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](slowness.md#figures) has the present figure, 2.55 hours in all.
+This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](slowness.md#figures) has the present figures.
 
 **Every figure here is simulated,** except real time and the ledger's stall. The ledger and the scheduler are the real
 ones; runners, links and bytes are a model.
@@ -28,7 +28,7 @@ ones; runners, links and bytes are a model.
 | of which relayed | 1.7 | 1.7 | 1.7 | 1.7 | 1.8 | 7.7 |
 | TB from notaries | 5.9 | 6.0 | 5.8 | 5.9 | 5.4 | 23.8 |
 | TB to notaries | 1.5 | 1.5 | 1.6 | 1.4 | 1.6 | 6.4 |
-| Redone for churn, slow holders and spares | 23% | 32% | 26% | 24% | 123% | 20% |
+| Redone for churn, slow holders and extra replicas | 23% | 32% | 26% | 24% | 123% | 20% |
 | Redone for lies | 0.6% | 2.1% | 2.5% | 0.0% | 11.1% | 2.6% |
 | Convictions | 144 | 156 | 165 | 9 | 202 | 604 |
 | Longest stall for a conviction, real ms | 0.6 | 0.6 | 0.8 | 0.3 | 1.0 | 0.7 |
@@ -43,8 +43,8 @@ sealed run's auditors are second holders. With 8,000 mappers `T` is nearer its f
 trust: half an hour for the input to leave the notaries, half an hour for the last mappers' uplinks, and the rest for tables
 and shards to reach the notaries, with the rounds that churn adds at the end.
 
-[Spares](tail.md) buy time with volunteers' CPU. Before them the usual plan took 1.66 to 1.70 hours and redid 12 to 14%. With 8,000 mappers it took
-1.65 hours and redid 42%; spares alone made that 1.45 and 88%, and we have not traced the rest of the 123%.
+[Extra replicas](tail.md) buy time with volunteers' CPU. Before them the usual plan took 1.66 to 1.70 hours and redid 12 to 14%. With 8,000 mappers it took
+1.65 hours and redid 42%; replicas alone made that 1.45 and 88%, and we have not traced the rest of the 123%.
 
 ## How far to trust the model
 `assay lab bench home-simulated` gives `T` of 30.0 to 30.5 s and a sealed run of 39.1 to 40.6 s: a price of 1.31 to 1.34.
@@ -57,15 +57,15 @@ fuller, and their size and speed were not measured.
 It took 2.37, 2.91 and 2.38 hours, with `T` at 1.8, and with 8,000 mappers its price was 2.16. It sent 11 TB from the notaries, and redid
 31% to 48% of the job for churn and 31% to 96% for lies. Not all of the gain is the grid's: that model served each link
 strictly in turn, and its tables were half as large again as the real ones. With the model held still, at a fifth of
-full size, one change took the sealed run from 107-115 minutes to 91-111, and `T` from 82 to 70: **a slow holder's relief is no
-longer called off.** A holder that was complained of was shunned for 20 s, a second was ordered, and when the 20 s were
+full size, one change took the sealed run from 107-115 minutes to 91-111, and `T` from 82 to 70: **the copy of a slow holder's output is no
+longer cancelled.** A holder that readers had reported as slow was blocked for 20 s, a copy was ordered, and when the 20 s were
 over the order was cancelled, before its input had even arrived.
 
 ## What the first version taught
 - **A conviction stalled the ledger for 85 to 250 ms,** and 2.2 s at four times the size, on a busy machine. It visited
   every task. An index of tasks by account made it single milliseconds.
-- **The first model had patient readers,** which never gave up on a slow holder. `T` was 2.8 to 3.6 hours, and the price
-  0.7 to 1.2. Real readers complain after two minutes of crawling, and the output is made again elsewhere. With that
+- **The first model had readers that never gave up** on a slow holder. `T` was 2.8 to 3.6 hours, and the price
+  0.7 to 1.2. Real readers complain after two minutes of a slow transfer, and the output is made again elsewhere. With that
   modelled, `T` nearly halves, and "redone for churn" goes from 2% to 40%: most of it is moving work off slow uplinks,
   all of a holder's outputs at a time. We blamed that, wrongly: at full size a holder has one output.
 - **Mappers' audits come too late.** Notaries serve producers first, so the second round of audits ends after many

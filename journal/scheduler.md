@@ -5,7 +5,7 @@
 - **Decision.** Make the scheduler level-triggered. Events only record facts and mark tasks as dirty, and one function derives what each dirty task needs. A new
   leader simply marks every task.
 - **Result.** The simulator found two stalls, in 3,000 and 40,000 seeds, both in the timeouts. The tests caught each of 13 planted bugs.
-- **Status.** The structure is current, in [`schedule/policy/needs`](../crates/core/scheduler/src/policy/needs.rs). The timeouts, called *patience* here, are replaced
+- **Status.** The structure is current, in [`scheduler/policy/needs`](../crates/core/scheduler/src/policy/needs.rs). The timeouts are replaced
   by [one rule for slowness](slowness.md).
 
 ## The problem
@@ -19,18 +19,18 @@ soft state; attempts that serve no need are ended, and needs with no attempt are
 dirty. The handler-for-each-event design was not built.
 
 The risk of this design is waking too much. A change to one of 2,000 mappers must not wake 2,000 reducers, so readers
-across a shuffle watch five booleans about their producers' stage (`Outlook`), and wake only when one flips.
+across a shuffle watch five booleans about their producers' stage (`StageSummary`), and wake only when one flips.
 
 ## What the simulator found
 The first version passed 2,999 of 3,000 random seeds, and the second 39,999 of 40,000. Both failures were stalls, and
-both were in how patience grows.
+both were in how timeouts grew.
 
-1. **Seed 498.** Patience with an auditor was based on its stage's mean time, which included time spent waiting for
-   producers, and doubled with the *producers'* failures. A stalling auditor held a job for over four hours. Patience now
+1. **Seed 498.** An auditor's timeout was based on its stage's mean time, which included time spent waiting for
+   producers, and doubled with the *producers'* failures. A stalling auditor held a job for over four hours. The timeout now
    counts only time after the inputs could be fetched, and an audit's back-off is its own.
 2. **Seed 31308.** A late worker was demoted for a fixed time. Three stallers came back in turn, each just as the last
-   ran out its doubled patience. A late worker now stays last in line until it has finished something, and only lateness
-   doubles patience: a lost machine says nothing of how long a task takes.
+   ran out its doubled timeout. A late worker now stays last in line until it has finished something, and only lateness
+   doubles the timeout: a lost machine says nothing of how long a task takes.
 
 Reading the fix showed a third: failures were remembered by identity, so an account with 500 stalling identities got
 every retry, and pushed whole stages onto the notaries. They are remembered by account now.
@@ -49,7 +49,7 @@ Each of these was planted in turn, and the tests of `assay-ledger` and `assay-si
 | Keep signers when their inputs change | the random seeds (an honest worker is convicted), and 1 other |
 | Ignore the manifest | the random seeds, and at least 3 others |
 | Any agreeing worker vouches, drawn or not | 1 of the ledger's |
-| A convict's word stands | 3 |
+| A convicted worker's signature still counts | 3 |
 | Taint every reader of a replaced output | the late-conviction story |
 | Draw by identity instead of account | the fair-draw story |
 | Show an auditor the root | nearly all |

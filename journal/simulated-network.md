@@ -9,12 +9,12 @@
   faster than six real runs.
 - **Status.** Current.
 
-[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*.
+[The glossary](../docs/glossary.md#measuring) defines *floor* and *leg*. The *storm* is [the old scheduler's](slowness.md#how-we-knew) endless regeneration of outputs whose honest holders were merely busy.
 
 ## Why the old model could not see the storm
 
-A real uplink shared itself evenly among all its readers, so with 120 of them each saw a crawl, and after two minutes
-complained. The old model gave each request the whole link in turn, and let a reader peek at every holder's queue. Both
+A real uplink shared itself evenly among all its readers, so with 120 of them each got very little, and after two minutes
+reported its holder as too slow. The old model gave each request the whole link in turn, and let a reader peek at every holder's queue. Both
 the sharing and the reader's reaction to it were missing, and the storm is made of exactly those two.
 
 ## The model
@@ -107,7 +107,7 @@ pipeline has no such limit.
 ## A test for every rule
 
 Half of the old scheduler's special cases could be switched off without any test noticing. So the new scheduler's rules
-were put behind switches, in a scratch copy, and switched off one at a time. `tests/policies.rs` has a story for each
+were put behind switches, in a scratch copy, and switched off one at a time. `tests/policies` has a story for each
 rule that the other tests did not guard. Of 79 switches, 78 now fail a test. The one that does not keeps a holder from being
 asked to copy its own output, which other rules seem always to prevent first. The switches covered `policy` and the
 accounts' records, and only some of the arithmetic in `step` and `state`.

@@ -39,7 +39,7 @@ pub const ATTACKS: [(&str, Behaviour); 19] = [
     ("blame", Behaviour::Blames(8)),
 ];
 
-/// How a worker behaves. In all that its conduct does not mention, it is honest.
+/// How a worker behaves. In all that a variant does not mention, it is honest.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behaviour {
     /// Does all that the protocol asks.

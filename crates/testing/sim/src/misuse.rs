@@ -1,4 +1,4 @@
-//! What a hostile worker can do with its session, beyond its [`Behaviour`](crate::Conduct) in a task.
+//! What a hostile worker can do with its session, beyond its [`Behaviour`](crate::Behaviour) in a task.
 
 use assay_dataflow::TaskId;
 use assay_protocol::{AttemptId, Inventory, Missing, Progress, Report};
