@@ -43,6 +43,8 @@ mod wire;
 
 use serde::{Serialize, de::DeserializeOwned};
 
+#[cfg(feature = "fuzzing")]
+pub use crate::storage::fuzzing;
 pub use crate::{
     error::{ProposeError, StartError, Unavailable},
     feed::{Feed, Lagged},

@@ -21,6 +21,8 @@ mod bucket;
 mod error;
 mod folders;
 mod format;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod garbage;
 mod health;
 mod inventory;

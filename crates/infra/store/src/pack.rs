@@ -23,7 +23,7 @@ use crate::{
 
 /// Opening a pack reads all of it: for 400,000 objects, 6.6 GB at the very most.
 pub(crate) const PACKED_BYTES_MAX: usize = 16 << 10;
-const FILE_NAME: &str = "pack";
+pub(crate) const FILE_NAME: &str = "pack";
 const MARKER: [u8; 4] = *b"\xF5obj";
 const HEADER_BYTES: usize = MARKER.len() + size_of::<u32>() + size_of::<Hash>();
 const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;

@@ -15,7 +15,7 @@ mod allowance;
 mod overload;
 mod session;
 mod uplink;
-mod validation;
+pub(crate) mod validation;
 
 use std::{
     collections::HashMap,

@@ -16,6 +16,8 @@ pub mod cli;
 mod clock;
 mod config;
 mod folder_format;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod gateway;
 mod heartbeat;
 mod http;

@@ -12,6 +12,8 @@ mod attempt_table;
 #[cfg(feature = "lab")]
 mod fault_hooks;
 mod fetch;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod kernel;
 mod links;
 mod node;

@@ -26,4 +26,6 @@ mod worker;
 
 pub use limits::{Hours, Rate};
 pub use self_test::{KnownAnswer, SelfTestError};
+#[cfg(feature = "fuzzing")]
+pub use update::fuzzing;
 pub use worker::{Closed, Config, Error, Worker};

@@ -2,6 +2,8 @@
 
 mod applier;
 mod disk;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod log;
 mod snapshots;
 

@@ -18,7 +18,7 @@ const RUNNING_MAX: usize = 8192;
 const REASON_BYTES_MAX: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ProtocolViolation {
+pub(crate) enum ProtocolViolation {
     #[error(transparent)]
     Signature(#[from] BadSignature),
     #[error("it spoke in the name of {0}")]
@@ -29,7 +29,7 @@ pub(super) enum ProtocolViolation {
     TooMany(&'static str),
 }
 
-pub(super) async fn validate_inventory(
+pub(crate) async fn validate_inventory(
     roster: &Roster,
     runner: NodeId,
     inventory: &mut Inventory,
@@ -54,7 +54,7 @@ pub(super) async fn validate_inventory(
     Ok(())
 }
 
-pub(super) fn validate_report(
+pub(crate) fn validate_report(
     roster: &Roster,
     runner: NodeId,
     report: &mut Report,

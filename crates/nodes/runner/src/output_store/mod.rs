@@ -8,7 +8,7 @@ mod budget;
 mod input_cache;
 mod output;
 mod prefetched;
-mod record;
+pub(crate) mod record;
 mod writer;
 
 use std::{

@@ -22,6 +22,8 @@ use std::{
 
 use assay_net::Limiter;
 use release::Publisher;
+#[cfg(feature = "fuzzing")]
+pub use release::fuzzing;
 use semver::Version;
 use store::Store;
 use tokio::{process::Command, time::timeout};

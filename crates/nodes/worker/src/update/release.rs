@@ -60,7 +60,7 @@ impl Publisher {
                 Err(Error::Status { status: StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, .. }) => continue,
                 other => other?,
             };
-            if let Some(version) = self.signed_version(&checksums, &signature) {
+            if let Some(version) = signed_version(&self.keys, &checksums, &signature) {
                 return Ok(SignedRelease { version, checksums });
             }
         }
@@ -87,14 +87,6 @@ impl Publisher {
         Ok(())
     }
 
-    /// The version in the signature's trusted comment, which is `assay VERSION`. A file that the same key signed
-    /// for another purpose has another comment.
-    fn signed_version(&self, checksums: &str, signature: &str) -> Option<Version> {
-        let signature = Signature::decode(signature).ok()?;
-        self.keys.iter().find(|key| key.verify(checksums.as_bytes(), &signature, false).is_ok())?;
-        signature.trusted_comment().strip_prefix("assay ")?.parse().ok()
-    }
-
     async fn metadata(&self, name: &str) -> Result<String, Error> {
         let (mut body, mut bytes) = (self.get(name, METADATA_BYTES_MAX, METADATA_TIMEOUT).await?, Vec::new());
         while let Some(chunk) = body.chunk().await? {
@@ -112,6 +104,32 @@ impl Publisher {
             }
             status => Err(Error::Status { url, status }),
         }
+    }
+}
+
+/// The version in the signature's trusted comment, which is `assay VERSION`. A file that the same key signed
+/// for another purpose has another comment.
+fn signed_version(keys: &[PublicKey], checksums: &str, signature: &str) -> Option<Version> {
+    let signature = Signature::decode(signature).ok()?;
+    keys.iter().find(|key| key.verify(checksums.as_bytes(), &signature, false).is_ok())?;
+    signature.trusted_comment().strip_prefix("assay ")?.parse().ok()
+}
+
+/// What `assay-fuzz` needs of this crate's private code.
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    use super::{PublicKey, SignedRelease, signed_version};
+
+    /// If `key` signed these checksums: the release's version, and the checksum of its file `name`.
+    pub fn verify_release(
+        key: &str,
+        checksums: &str,
+        signature: &str,
+        name: &str,
+    ) -> Option<(String, Option<String>)> {
+        let version = signed_version(&[PublicKey::from_base64(key).ok()?], checksums, signature)?;
+        let release = SignedRelease { version, checksums: checksums.to_owned() };
+        Some((release.version().to_string(), release.checksum(name).map(str::to_owned)))
     }
 }
 

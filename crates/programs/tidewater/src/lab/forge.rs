@@ -68,6 +68,13 @@ pub fn forge(
     .ok()
 }
 
+/// Decodes a table or a shard, and writes its k-mers again as an honest task would. An output is canonical exactly if
+/// this gives the same bytes, so this is the reference against which the seal's faster check is tested.
+pub fn rewrite(pipeline: &Pipeline, task: TaskId, output: &[Piece]) -> Option<Vec<Vec<u8>>> {
+    let job = Job::new(pipeline).ok().filter(|_| output.len() == pipeline.pieces(task) as usize)?;
+    Contents::of(&job, task, output).and_then(|contents| contents.encode(&job, task)).ok()
+}
+
 struct Forger<'a> {
     job: &'a Job,
     random: Random,

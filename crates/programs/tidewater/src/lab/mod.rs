@@ -6,7 +6,7 @@ mod natural;
 pub(crate) mod reads;
 mod stream;
 
-pub use forge::{Lie, forge};
+pub use forge::{Lie, forge, rewrite};
 pub use loci::{first_reducers_pieces, spectrum_of};
 pub use reads::{Read, Reads, Shape};
 pub use stream::{Encoding, write_reads};

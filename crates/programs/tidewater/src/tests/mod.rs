@@ -144,10 +144,8 @@ impl Grid {
             Err(Fault::Rejected(_)) => None,
             Err(Fault::Local(cause)) => panic!("{cause}"),
         };
-        let is_rewritten = output.len() == self.job.pipeline.pieces(task) as usize
-            && Contents::of(&self.job, task, output)
-                .and_then(|contents| contents.encode(&self.job, task))
-                .is_ok_and(|again| pieces(again).iter().map(Piece::name).eq(output.iter().map(Piece::name)));
+        let is_rewritten = crate::lab::rewrite(&self.job.pipeline, task, output)
+            .is_some_and(|again| pieces(again).iter().map(Piece::name).eq(output.iter().map(Piece::name)));
         assert_eq!(tally.is_some(), is_rewritten, "the seal, and writing it again");
         tally
     }

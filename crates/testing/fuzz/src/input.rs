@@ -1,0 +1,106 @@
+//! A job's input files, which notaries read when they import from a stranger's bucket.
+
+use std::io::{self, Cursor, Read, Write};
+
+use assay_program::{CutError, Cutting, InputFile, Tally, collect_parts, text::Contents};
+use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
+
+use crate::{Target, kmers::JOBS};
+
+/// A few bytes of bzip2 can stand for gigabytes of text, which would only waste the fuzzer's time.
+const TEXT_BYTES_MAX: u64 = 256 << 10;
+
+/// FASTA, FASTQ and BAM, plain or compressed. A file that is read in slices must give the same k-mers as when it is
+/// read from start to end, and our gzip decoder must give the same text as another.
+pub const FILES: Target = Target { name: "input-file", run, seeds };
+
+fn run(bytes: &[u8]) -> bool {
+    let file = InputFile::in_memory("reads", bytes);
+    let mut text = Vec::new();
+    let read =
+        Contents::open(&file).map(|mut file| file.reader().take(TEXT_BYTES_MAX).read_to_end(&mut text));
+    if text.len() as u64 == TEXT_BYTES_MAX {
+        return false;
+    }
+    if matches!(read, Ok(Ok(_))) && bytes.starts_with(&[0x1f, 0x8b]) {
+        let mut expected = Vec::new();
+        MultiGzDecoder::new(bytes).read_to_end(&mut expected).expect("we accept damaged gzip data");
+        assert!(text == expected || expected.starts_with(b"BAM\x01"), "the two gzip decoders differ");
+    }
+    let owned = bytes.to_vec();
+    let pipe = InputFile::new("reads", move || Ok(Box::new(Cursor::new(owned.clone()))));
+    let (whole, sliced) = (cut(pipe), cut(file));
+    // A file that was made to mislead the search for a record's start may be refused, but never miscounted.
+    assert!(sliced.is_none() || sliced == whole, "the slices differ from the whole file");
+    sliced.is_some()
+}
+
+/// The number of records, and the tally of all k-mers.
+fn cut(file: InputFile) -> Option<(u64, Tally)> {
+    let (job, mut records) = (&JOBS[1], 0);
+    let cutting = Cutting { slice_bytes_min: 128, ..Cutting::new(32) };
+    let parts = collect_parts(|emit| {
+        job.program.cut(&[file], &cutting, emit).map(|summaries| records = summaries[0].records)
+    });
+    match parts {
+        Ok(parts) => {
+            Some((records, job.tally_part(&parts.concat()).expect("a notary refuses our own parts")))
+        }
+        Err(CutError::Malformed { .. }) => None,
+        Err(other) => panic!("a damaged file is taken for a passing failure: {other}"),
+    }
+}
+
+fn seeds() -> Vec<Vec<u8>> {
+    const READ: &str = "GATTACAGGCCATGACGTTCANTGACCGTAAGCTTacgt";
+    let record =
+        |number| format!("@r{number}\n{}\n+\n{}\n", &READ[number..], "@".repeat(READ.len() - number));
+    let fastq: String = (0..8).map(record).collect();
+    let fasta = format!(">a b\r\n{READ}\r\n{READ}\r\n\r\n>c\n{READ}\n").repeat(3);
+    let text = fastq.as_bytes();
+    let mut xz = lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+    xz.write_all(text).unwrap();
+    let mut bzip2 = Vec::new();
+    io::copy(&mut bzip2::read::BzEncoder::new(text, bzip2::Compression::fast()), &mut bzip2).unwrap();
+    let zstd = zstd::encode_all(text, 1).unwrap();
+    vec![
+        text.into(),
+        fasta.into(),
+        gzip(text),
+        bgzip(text),
+        bam(),
+        bgzip(&bam()),
+        zstd,
+        xz.finish().unwrap(),
+        bzip2,
+    ]
+}
+
+fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// Gzip members that each say how long they are.
+fn bgzip(text: &[u8]) -> Vec<u8> {
+    let block = |text: &[u8]| {
+        let member = gzip(text);
+        let size = (member.len() as u16 + 7).to_le_bytes();
+        [b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0", &size[..], &member[10..]].concat()
+    };
+    text.chunks(150).chain([&[][..]]).flat_map(block).collect()
+}
+
+/// One read of 16 bases: mapped forwards, backwards, and a second time. It is not compressed, so no checksum stands
+/// between the fuzzer and the parser.
+fn bam() -> Vec<u8> {
+    let record = |flags: u16| {
+        let mut fixed = [0; 32];
+        (fixed[8], fixed[12], fixed[16]) = (2, 1, 16);
+        fixed[14..16].copy_from_slice(&flags.to_le_bytes());
+        [&[62, 0, 0, 0][..], &fixed, b"r\0", b"P\0\0\0", &[0x12, 0x48].repeat(4), &[30; 16]].concat()
+    };
+    let header = b"BAM\x01\x03\0\0\0@CO\x01\0\0\0\x02\0\0\0c\0\x09\0\0\0";
+    [&header[..], &[0, 0x10, 0x100].map(record).concat()].concat()
+}

@@ -1,0 +1,240 @@
+//! The k-mer job's formats, each through the kernel and the seal that read it.
+//!
+//! The first byte of an input chooses k and the least solid count. Jobs here have one task a stage.
+
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
+
+use assay_commitment::{Hash, Piece};
+use assay_dataflow::{Pipeline, TaskId};
+use assay_program::{Cutting, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
+use assay_tidewater::{
+    Export, Params, export,
+    lab::{self, Shape},
+    plan::{self, Fleet, Overrides},
+    query, root_of,
+};
+
+use crate::{Folder, Target, piece, room, unless_rejected};
+
+const MAPPER: TaskId = TaskId::new(0, 0);
+const REDUCER: TaskId = TaskId::new(1, 0);
+const GRAPH: TaskId = TaskId::new(2, 0);
+const SUMMARY: TaskId = TaskId::new(3, 0);
+const MEMORY_BYTES: usize = 16 << 20;
+
+/// Packed reads from a submitter. A notary and a mapper must agree on whether they are valid, and if they are, every
+/// honest task must pass its seal.
+pub const PART: Target = Target {
+    name: "kmer-part",
+    seeds: || seeds(|job| job.part.clone()),
+    run: |input| {
+        let (job, part) = Job::choose(input);
+        let (implied, output) = (job.tally_part(part), job.run(MAPPER, part));
+        assert_eq!(implied.is_some(), output.is_some(), "the notary and the mapper disagree");
+        let (Some(implied), Some(output)) = (implied, output) else { return false };
+        let tally = job.spot_check(&output[0]).expect("a spot check refuses an honest mapper");
+        assert!(tally.has_same_runs(implied), "an honest mapper fails its spot check");
+        assert!(output[0].len() as u64 <= job.seal().input_bytes_max(REDUCER, implied));
+        job.assert_is_proven(&job.run(REDUCER, &output[0]).unwrap(), Some(implied));
+        true
+    },
+};
+
+/// A mapper's piece. No piece may make an honest reducer's table look malformed, and only the honest piece may pass a
+/// spot check.
+pub const PIECE: Target = Target {
+    name: "kmer-piece",
+    seeds: || seeds(|job| job.honest[0][0].clone()),
+    run: |input| {
+        let (job, bytes) = Job::choose(input);
+        let tally = job.spot_check(bytes);
+        let passes = tally.is_some_and(|tally| tally.has_same_runs(job.tally_part(&job.part).unwrap()));
+        assert_eq!(passes, bytes == job.honest[0][0], "the spot check");
+        job.run(REDUCER, bytes).inspect(|table| job.assert_is_proven(table, tally)).is_some()
+    },
+};
+
+/// A reducer's table and its witness. The graph task reads the table before it is sealed, so it gets any bytes too.
+pub const TABLE: Target = Target {
+    name: "kmer-table",
+    seeds: || seeds(|job| join(&job.honest[1])),
+    run: |input| {
+        let (job, bytes) = Job::choose(input);
+        let table = split(bytes);
+        let is_well_formed = job.check_form(REDUCER, &table);
+        if is_well_formed {
+            job.assert_is_proven(&table, None);
+        } else {
+            job.run(GRAPH, &table[0]);
+        }
+        is_well_formed
+    },
+};
+
+/// A graph task's digest and shard.
+pub const SHARD: Target = Target {
+    name: "kmer-shard",
+    seeds: || seeds(|job| join(&job.honest[2])),
+    run: |input| {
+        let (job, bytes) = Job::choose(input);
+        job.check_form(GRAPH, &split(bytes))
+    },
+};
+
+/// A digest, as a summarize task reads it before it is sealed.
+pub const DIGEST: Target = Target {
+    name: "kmer-digest",
+    seeds: || seeds(|job| job.honest[2][0].clone()),
+    run: |input| {
+        let (job, digest) = Job::choose(input);
+        job.run(SUMMARY, digest).is_some()
+    },
+};
+
+/// A downloaded result's summary and shard. Only the honest files may have the honest root.
+pub const RESULT: Target = Target {
+    name: "kmer-result",
+    seeds: || seeds(|job| join(&job.result_files())),
+    run: |input| {
+        let (job, bytes) = Job::choose(input);
+        let (files, folder) = (split(bytes), Folder::new());
+        folder.write("spectrum.histo", &job.honest[3][0]);
+        folder.write("summary.json", &files[0]);
+        folder.write("graph/0000000.shard", &files[1]);
+        for what in [Export::Kmers, Export::Graph, Export::Gfa { memory_bytes_max: 1 << 20 }] {
+            let _ = export(what, folder.path(), &mut io::sink());
+        }
+        let _ = query(folder.path(), &[&"GATTACAGGCCATGACGTTCATTGACCGTAA"[..job.k]]);
+        let root = root_of(folder.path()).ok();
+        let honest_root = Hash(job.honest[3][2][..].try_into().unwrap());
+        assert_eq!(root == Some(honest_root), files == job.result_files(), "the root");
+        root.is_some()
+    },
+};
+
+type Output = Vec<Vec<u8>>;
+
+/// A small job, and what an honest run of it gives.
+pub struct Job {
+    k: usize,
+    pipeline: Pipeline,
+    pub program: Arc<dyn Program>,
+    part: Vec<u8>,
+    /// The output of each stage's one task.
+    honest: Vec<Output>,
+}
+
+/// Short k-mers overlap by chance, and so make branches and palindromes.
+pub static JOBS: LazyLock<[Job; 3]> = LazyLock::new(|| [Job::new(31, 2), Job::new(11, 3), Job::new(17, 1)]);
+
+impl Job {
+    fn new(k: u32, min_count: u64) -> Self {
+        let mut reads = Vec::new();
+        lab::write_reads(Shape::Hot, 750, 1, &mut reads).unwrap();
+        let widths = Overrides { mappers: Some(1), reducers: Some(1), graph_tasks: Some(1) };
+        let draft = plan::draft(Params::new(k, min_count).unwrap(), 0, Fleet::default(), widths);
+        // So large a part that no input of the fuzzer's exceeds the job's limits.
+        let pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
+        let program = assay_tidewater::load(&pipeline).unwrap();
+        let files = [InputFile::in_memory("reads", &reads)];
+        let part = collect_parts(|emit| program.cut(&files, &Cutting::new(1 << 20), emit)).unwrap().concat();
+        let mut job = Self { k: k as usize, pipeline, program, part, honest: Vec::new() };
+        for task in [MAPPER, REDUCER, GRAPH, SUMMARY] {
+            let output = job.run(task, job.honest.last().map_or(&job.part, |output| &output[0]));
+            job.honest.push(output.unwrap());
+        }
+        job
+    }
+
+    fn choose(input: &[u8]) -> (&'static Self, &[u8]) {
+        let (&choice, rest) = input.split_first().unwrap_or((&0, &[]));
+        (&JOBS[usize::from(choice) % JOBS.len()], rest)
+    }
+
+    fn result_files(&self) -> Output {
+        vec![self.honest[3][1].clone(), self.honest[2][1].clone()]
+    }
+
+    /// Runs a task twice, the second time with no memory to spare. If the two runs differed, a liar could have an
+    /// honest worker convicted by feeding it this input.
+    fn run(&self, task: TaskId, input: &[u8]) -> Option<Output> {
+        let [roomy, cramped] = [MEMORY_BYTES, 0].map(|memory_bytes| {
+            let mut output = vec![Vec::new(); self.pipeline.pieces(task) as usize];
+            unless_rejected(self.program.run(task, &[piece(input)], &mut output, &room(memory_bytes)))?;
+            Some(output)
+        });
+        assert!(roomy == cramped, "two runs of {task:?} differ");
+        roomy
+    }
+
+    fn seal(&self) -> &dyn Seal {
+        self.program.seal().unwrap()
+    }
+
+    pub fn tally_part(&self, part: &[u8]) -> Option<Tally> {
+        unless_rejected(self.seal().tally_part(&tally_key(), &piece(part))).map(|tallies| tallies[0])
+    }
+
+    fn spot_check(&self, bytes: &[u8]) -> Option<Tally> {
+        unless_rejected(self.seal().tally_input(&tally_key(), REDUCER, &piece(bytes)))
+    }
+
+    fn tally_output(&self, task: TaskId, output: &Output) -> Option<Tallied> {
+        unless_rejected(self.seal().tally_output(&tally_key(), task, &pieces(output), &room(MEMORY_BYTES)))
+    }
+
+    /// Asserts that a table is well formed, with the `expected` tally if one is given, and that the shard which an
+    /// honest worker makes of it passes its seal.
+    fn assert_is_proven(&self, table: &Output, expected: Option<Tally>) {
+        let tallied = self.tally_output(REDUCER, table).expect("the seal refuses an honest table");
+        assert!(expected.is_none_or(|expected| expected == tallied.tally), "an honest table breaks its seal");
+        let shard = self.run(GRAPH, &table[0]).expect("a graph task refuses a well-formed table");
+        let shard = self.tally_output(GRAPH, &shard).expect("the seal refuses an honest shard");
+        assert!(shard.tally == tallied.implied[0], "an honest shard breaks its seal");
+    }
+
+    /// Whether the seal finds an output well formed. By definition it must do so exactly if decoding the output and
+    /// writing it again gives the same bytes. And only the honest output may have the honest tally.
+    fn check_form(&self, task: TaskId, output: &Output) -> bool {
+        let tallied = self.tally_output(task, output);
+        let rewritten = lab::rewrite(&self.pipeline, task, &pieces(output));
+        assert_eq!(tallied.is_some(), rewritten.as_ref() == Some(output), "the seal, and writing it again");
+        let Some(tallied) = tallied else { return false };
+        let honest = &self.honest[usize::from(task.stage)];
+        assert_eq!(
+            tallied.tally == self.tally_output(task, honest).unwrap().tally,
+            output == honest,
+            "the tally"
+        );
+        true
+    }
+}
+
+fn tally_key() -> TallyKey {
+    TallyKey::new([7; 16])
+}
+
+fn pieces(output: &Output) -> Vec<Piece> {
+    output.iter().map(|bytes| piece(bytes)).collect()
+}
+
+fn seeds(of_job: fn(&Job) -> Vec<u8>) -> Vec<Vec<u8>> {
+    (0..).zip(&*JOBS).map(|(choice, job)| [vec![choice], of_job(job)].concat()).collect()
+}
+
+/// Stands between the two pieces of an input. Unlike a length, it lets the fuzzer insert bytes into the first.
+const SEPARATOR: &[u8; 4] = b"\xfe--\xfe";
+
+fn join(two: &Output) -> Vec<u8> {
+    two.join(&SEPARATOR[..])
+}
+
+fn split(bytes: &[u8]) -> Output {
+    match bytes.array_windows().position(|window| window == SEPARATOR) {
+        Some(at) => vec![bytes[..at].to_vec(), bytes[at + SEPARATOR.len()..].to_vec()],
+        None => vec![bytes.to_vec(), Vec::new()],
+    }
+}
