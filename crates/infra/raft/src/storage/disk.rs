@@ -15,6 +15,8 @@ const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 const VOTE: &str = "vote";
 const PURGED: &str = "purged";
 const WHOLE: &str = "whole";
+/// The version of redb's file format that our first release wrote.
+const FIRST_REDB_FORMAT: u8 = 3;
 /// Only the pages being written are ever wanted again.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -78,6 +80,8 @@ impl Disk {
         let opened = catch_unwind(open).map_err(|_| damage("the log makes redb panic"))?;
         let mut disk = Self(opened.map_err(|error| match error {
             DatabaseError::DatabaseAlreadyOpen => io::ErrorKind::ResourceBusy.into(),
+            // redb reads the version before it checks the header's checksum, and no release wrote one so old.
+            DatabaseError::UpgradeRequired(..FIRST_REDB_FORMAT) => damage("the log's header is damaged"),
             DatabaseError::Storage(StorageError::Corrupted(why)) => damage(why),
             DatabaseError::Storage(StorageError::Io(error))
                 if error.kind() == io::ErrorKind::UnexpectedEof =>
