@@ -12,15 +12,17 @@ use std::{
 /// descriptors.
 #[derive(Clone)]
 pub struct Extent {
-    /// Lives as long as any piece in it, so its owner may delete the file when it is dropped.
+    /// The file's path. It lives as long as any piece in the file, so its owner may delete the file when it is dropped.
     pub file: Arc<dyn AsRef<Path> + Send + Sync>,
+    /// Where the piece begins, in bytes from the start of the file.
     pub offset: u64,
-    /// For a piece that is not contiguous, the ranges that it is made of, counted from `offset`. Several pieces may share a
-    /// range. Such an extent is only read.
+    /// For a piece that is not contiguous, the ranges that it is made of, counted from `offset`. Several pieces may
+    /// share a range. Such an extent is only read.
     pub ranges: Option<Arc<[Range<u64>]>>,
 }
 
 impl Extent {
+    /// The bytes of `file` from its start.
     pub fn start_of(file: impl AsRef<Path> + Send + Sync + 'static) -> Self {
         Self::at(Arc::new(file), 0)
     }

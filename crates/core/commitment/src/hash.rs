@@ -9,11 +9,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Hash(pub [u8; 32]);
 
+/// The error of parsing a hash or a node's id from text.
 #[derive(Debug, thiserror::Error)]
 #[error("expected 64 hexadecimal digits")]
 pub struct BadHex;
 
 impl Hash {
+    /// The plain BLAKE3 hash of these bytes, as `b3sum` gives it.
     pub fn of(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
     }

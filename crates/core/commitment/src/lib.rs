@@ -4,6 +4,8 @@
 //! [`PieceTable`], and the hash of that table is the [`Root`] that a worker signs. Bytes reach a kernel only as
 //! a [`Piece`], which cannot be made from bytes that differ from its name.
 
+#![warn(missing_docs)]
+
 mod extent;
 mod hash;
 mod piece;

@@ -26,12 +26,14 @@ pub struct Piece {
     is_sent_unchecked: bool,
 }
 
+/// Where a piece's bytes are.
 #[derive(Clone)]
 pub(crate) enum PieceStorage {
     Memory(Bytes),
     Disk(Extent),
 }
 
+/// The error for bytes that differ from the piece that they should be, which it names.
 #[derive(Debug, thiserror::Error)]
 #[error("the bytes do not match piece {}", .0.hash)]
 pub struct Mismatch(pub PieceRef);
@@ -50,7 +52,7 @@ impl From<Mismatch> for io::Error {
 }
 
 impl Piece {
-    /// Names bytes that we made ourselves.
+    /// Makes a piece of bytes that this node produced, by hashing them.
     pub fn from_bytes(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
         if bytes.len() <= CHUNK_BYTES {
@@ -65,19 +67,19 @@ impl Piece {
         Self::assemble(name, PieceStorage::Memory(bytes), tree)
     }
 
-    /// Checks bytes that someone else gave us.
+    /// Makes a piece of bytes that came from elsewhere, if they match `name`.
     pub fn verify(name: PieceRef, bytes: Bytes) -> Result<Self, Mismatch> {
         Self::from_bytes(bytes).named(name)
     }
 
-    /// Names a stretch of a file, by reading it once.
+    /// Makes a piece of `bytes` bytes of a file, by reading and hashing them once.
     pub fn from_file(at: Extent, bytes: u64) -> io::Result<Self> {
         let file = BufReader::with_capacity(WINDOW_BYTES, at.open(0)?.take(bytes));
         let (name, tree) = Tree::build(file, bytes)?;
         Ok(Self::assemble(name, PieceStorage::Disk(at), tree))
     }
 
-    /// Checks a stretch of a file, by reading it once.
+    /// Makes a piece of part of a file, if it matches `name`. It reads the bytes once.
     pub fn verify_file(name: PieceRef, at: Extent) -> io::Result<Self> {
         // The tree is allocated up front, so a claimed size must be backed by real bytes first.
         if at.bytes()? < name.bytes {
@@ -104,12 +106,13 @@ impl Piece {
         Self { body: PieceStorage::Disk(copy), is_sent_unchecked: false, ..self.clone() }
     }
 
-    /// Lets an [`Encoder`](crate::Encoder) send the piece from its file without hashing it once more, for a sender that has
-    /// just checked the file. The receiver checks every chunk anyway, and so does every other way of reading it.
+    /// Lets an [`Encoder`](crate::Encoder) send the piece from its file without hashing it once more, for a sender that
+    /// has just checked the file. The receiver checks every chunk anyway, and so does every other way of reading it.
     pub fn sent_unchecked(self) -> Self {
         Self { is_sent_unchecked: true, ..self }
     }
 
+    /// The piece's hash and length.
     pub fn name(&self) -> PieceRef {
         self.name
     }
@@ -127,11 +130,12 @@ impl Piece {
         self.window(0, usize::MAX)
     }
 
-    /// Reads from the start. Bytes that have rotted on disk give an I/O error, never wrong data.
+    /// Reads from the start. Bytes that were corrupted on disk give an I/O error, never wrong data.
     pub fn reader(&self) -> PieceReader {
         self.reader_at(0)
     }
 
+    /// Like [`reader`](Self::reader), but from `offset` on. An offset past the end gives no bytes.
     pub fn reader_at(&self, offset: u64) -> PieceReader {
         PieceReader { piece: self.clone(), window: Bytes::new(), next: offset.min(self.name.bytes) }
     }

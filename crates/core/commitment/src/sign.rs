@@ -12,10 +12,12 @@ use crate::{BadHex, Hash, hash::encode};
 pub struct NodeId(Hash);
 
 impl NodeId {
+    /// Wraps an Ed25519 public key. An invalid one is accepted here, and verifies no signature.
     pub const fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(Hash(bytes))
     }
 
+    /// The Ed25519 public key.
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0.0
     }
@@ -40,18 +42,22 @@ impl FromStr for NodeId {
 pub struct SecretKey(SigningKey);
 
 impl SecretKey {
+    /// The key with this Ed25519 seed.
     pub fn from_bytes(seed: [u8; 32]) -> Self {
         Self(SigningKey::from_bytes(&seed))
     }
 
+    /// The seed, which must be kept secret.
     pub fn to_bytes(&self) -> [u8; 32] {
         self.0.to_bytes()
     }
 
+    /// The public half.
     pub fn id(&self) -> NodeId {
         NodeId::from_bytes(self.0.verifying_key().to_bytes())
     }
 
+    /// Signs `body` under its type's [domain](Statement::DOMAIN).
     pub fn sign<T: Statement>(&self, body: T) -> Signed<T> {
         let signature = self.0.sign(&encode(T::DOMAIN, &body));
         Signed {
@@ -80,19 +86,25 @@ impl<'de> Deserialize<'de> for SecretKey {
     }
 }
 
-/// Something that can be signed. The domain keeps a signature on one kind from passing for another.
+/// Something that can be signed.
 pub trait Statement: Serialize {
+    /// A string that is signed along with the value, so that a signature on one type is never valid for another. It
+    /// must be unique, and can never change.
     const DOMAIN: &'static str;
 }
 
 /// A statement, with who is said to have made it. Call [`Signed::verify`] where it enters a process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed<T> {
+    /// The statement. It is only a claim until it has been verified.
     pub body: T,
+    /// Who is said to have signed it.
     pub signer: NodeId,
+    /// The two halves of the Ed25519 signature, R and S.
     pub signature: [Hash; 2],
 }
 
+/// The error for a statement that the expected signer, whom it names, did not sign.
 #[derive(Debug, thiserror::Error)]
 #[error("the signature is not that of {0}")]
 pub struct BadSignature(pub NodeId);

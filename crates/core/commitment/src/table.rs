@@ -1,4 +1,4 @@
-//! Piece tables, and the root that pins one.
+//! Piece tables, which list an output's pieces, and roots, which are their hashes.
 
 use std::fmt;
 
@@ -11,11 +11,14 @@ const DOMAIN: &str = "assay piece table";
 /// The name of some bytes: their hash, and how many there are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PieceRef {
+    /// The BLAKE3 hash of the bytes.
     pub hash: Hash,
+    /// How many there are.
     pub bytes: u64,
 }
 
 impl PieceRef {
+    /// The name of these bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self { hash: Hash::of(bytes), bytes: bytes.len() as u64 }
     }
@@ -26,6 +29,7 @@ impl PieceRef {
 pub struct PieceTable(pub Vec<PieceRef>);
 
 impl PieceTable {
+    /// The hash that commits to every piece, and to their order.
     pub fn root(&self) -> Root {
         Root(Hash::of_value(DOMAIN, self))
     }
@@ -35,6 +39,7 @@ impl PieceTable {
         encode(DOMAIN, self)
     }
 
+    /// Reads what [`encode`](Self::encode) wrote, or returns `None` if the bytes are anything else.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (domain, table): (&str, Self) = postcard::from_bytes(bytes).ok()?;
         (domain == DOMAIN).then_some(table)

@@ -16,7 +16,7 @@ const FLUSH_BYTES: usize = 8 * CHUNK_BYTES;
 
 type Walk = Box<dyn Iterator<Item = TreeItem> + Send + Sync>;
 
-/// Turns a piece into bytes to send. It holds none of them between calls, however long a reader dawdles.
+/// Turns a piece into bytes to send. It buffers nothing between calls, so a slow reader costs no memory.
 pub struct Encoder {
     piece: Piece,
     offset: u64,
@@ -25,6 +25,7 @@ pub struct Encoder {
 }
 
 impl Encoder {
+    /// An encoder at the start of `piece`.
     pub fn new(piece: Piece) -> Self {
         Self { offset: 0, walk: Box::new(walk(piece.name().bytes)), parents_sent: 0, piece }
     }

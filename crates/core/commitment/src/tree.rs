@@ -1,4 +1,4 @@
-//! The BLAKE3 tree over one piece, so that any 16 KiB of it can be checked alone.
+//! The BLAKE3 Merkle tree over one piece, so that any 16 KiB of it can be checked alone.
 
 use std::io::{self, BufRead};
 
@@ -98,7 +98,8 @@ fn hash_chunk(index: usize, chunk: &[u8]) -> ChainingValue {
     blake3::Hasher::new().set_input_offset(offset).update(chunk).finalize_non_root()
 }
 
-/// Learns a tree from the root down, in the order of [`walk`]. Each node is vouched for by the one above it.
+/// Verifies a tree from the root down as it arrives, in the order of [`walk`]. Each node must match the hash that its
+/// parent gave.
 pub(crate) struct TreeVerifier {
     expected: Vec<ChainingValue>,
     pub tree: Tree,

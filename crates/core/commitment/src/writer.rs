@@ -20,6 +20,7 @@ pub struct PieceWriter {
 }
 
 impl PieceWriter {
+    /// A writer that moves to a temporary file in `spill_dir` once it has more than `memory_bytes_max`.
     pub fn new(spill_dir: impl Into<PathBuf>, memory_bytes_max: usize) -> Self {
         let spill_dir = spill_dir.into();
         Self { spill_dir, memory_bytes_max, expected: None, memory: Vec::new(), file: None, bytes: 0 }
@@ -31,7 +32,7 @@ impl PieceWriter {
         Self { expected: Some(name), memory, ..self }
     }
 
-    /// Hashes all that was written, so call it where blocking is allowed.
+    /// Returns the piece. It hashes all that was written, so call it where blocking is allowed.
     pub fn finish(self) -> io::Result<Piece> {
         let piece = match self.file {
             None => Piece::from_bytes(self.memory),

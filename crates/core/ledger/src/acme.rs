@@ -13,17 +13,22 @@ use crate::UnixTime;
 /// The latest value of each [`AcmeUpdate`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Acme {
+    /// The grid's account with the authority, once it has one.
     pub account: Option<AcmeAccount>,
     /// The answer to the latest HTTP-01 challenge: its token, a dot, and the thumbprint of the account's key.
     pub key_authorization: Option<String>,
+    /// The certificate that every coordinator presents.
     pub certificate: Option<PublicCertificate>,
 }
 
 /// One step of an order.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AcmeUpdate {
+    /// The leader has registered an account.
     Account(AcmeAccount),
+    /// The authority has set a challenge, and this is the answer.
     KeyAuthorization(String),
+    /// The authority has issued a certificate.
     Certificate(PublicCertificate),
 }
 
@@ -39,12 +44,17 @@ pub struct AcmeAccount {
 /// A certificate for the public page, with its private key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PublicCertificate {
+    /// The name that it is valid for.
     pub domain: String,
     /// The URL of the ACME directory of the authority that issued it.
     pub directory: String,
+    /// The certificate, followed by those of its issuers.
     pub chain_pem: String,
+    /// Its private key.
     pub key_pem: String,
+    /// When it becomes valid.
     pub not_before: UnixTime,
+    /// When it expires.
     pub not_after: UnixTime,
 }
 

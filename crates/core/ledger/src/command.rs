@@ -1,4 +1,4 @@
-//! What goes into the log, and what comes out.
+//! The commands that change the ledger, and what applying one returns.
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{JobId, TaskId};
@@ -11,14 +11,19 @@ use crate::{AccountId, AcmeUpdate, Admin, Format, Quota, Retention, SignUp, Subm
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
 pub type UnixTime = u64;
 
-/// Applying a command twice is harmless, so one whose fate is unknown may be proposed again.
+/// One entry of the replicated log. Applying a command twice is harmless, so one whose fate is unknown may be proposed
+/// again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
+    /// An operator's change to accounts, invitations or tokens.
     Admin(Admin),
-    /// Binds a worker to the account of an invitation, named by the hash of its secret.
+    /// Binds a worker to the account of an invitation.
     Enroll {
+        /// The worker's key.
         worker: NodeId,
+        /// The hash of the invitation's secret.
         invitation: Hash,
+        /// Compared with the invitation's expiry.
         at: UnixTime,
     },
     /// Starts an upload, or finds the upload or job that has the same key.
@@ -29,137 +34,196 @@ pub enum Command {
     Submit(Box<Submission>),
     /// Ends a job without a result: it was cancelled, or even the notaries cannot do one of its tasks.
     Fail {
+        /// The job to end.
         job: JobId,
+        /// What its submitter is told.
         reason: String,
+        /// Recorded as the time of its end.
         at: UnixTime,
     },
-    /// A worker's signed answer.
+    /// Records a worker's signed answer.
     Answer {
+        /// The answer. Its signatures have been checked.
         answer: Box<Answer>,
+        /// What its attempt was for. That affects only the job's statistics.
         kind: AttemptKind,
     },
-    /// A notary's word on a task.
+    /// Records what a notary found.
     Finding {
+        /// The job that the task belongs to.
         job: JobId,
+        /// The task that the finding is about. For a listing, any task of the job.
         task: TaskId,
+        /// The finding. The proposer has checked that it comes from a notary.
         finding: Finding,
+        /// Recorded as the time of any conviction or ending that follows.
         at: UnixTime,
     },
-    /// Who audits a commitment, if anybody. Only the first draw to be logged counts.
+    /// Records who was drawn to audit a commitment. Only the first draw to be logged counts.
     Draw {
+        /// The job that the task belongs to.
         job: JobId,
+        /// The task to audit.
         task: TaskId,
+        /// The output that the draw was made for. If the task has another by now, the draw is stale.
         root: Root,
+        /// Empty if the output was not chosen for an audit.
         auditors: Vec<AccountId>,
     },
     /// Ends an audit that has no answer.
     EndAudit {
+        /// The job that the task belongs to.
         job: JobId,
+        /// The task that was to be audited.
         task: TaskId,
+        /// The account that did not answer.
         auditor: AccountId,
+        /// Decides whether another auditor is drawn.
         why: Silence,
     },
     /// Replaces the project's description.
     SetProject(Box<Project>),
+    /// Changes the queue of requests for accounts.
     SignUp(SignUp),
+    /// Records a step in ordering the public page's certificate.
     Acme(Box<AcmeUpdate>),
     /// Migrates the ledger to the format after the active one. The proposer has checked that every node supports it.
     Activate(Format),
     /// Frees all that the store holds for a job that has ended.
     Delete(JobId),
+    /// Sets how long results are kept. `None` keeps them until they are deleted.
     SetRetention(Option<Retention>),
     /// Moves the retention clock on, and deletes the results that are due.
     Expire {
+        /// The leader's time, which the retention clock follows at a bounded pace.
         now: UnixTime,
     },
     /// Replaces the limits of the submitter with this name.
     SetQuota {
+        /// The name of the submitter's tokens.
         owner: String,
+        /// The new limits.
         quota: Quota,
     },
     /// Counts a part or an attachment against its submitter's quota, before a notary stores it.
     Charge {
+        /// The upload that the piece belongs to.
         upload: JobId,
+        /// The part or attachment. Each is charged once, however often it is sent.
         piece: PieceRef,
     },
 }
 
 impl Command {
-    /// Whether this is one of the two commands by which jobs usually end, and let go of their tasks.
+    /// Whether this is one of the two commands by which jobs usually end, and free their tasks.
     pub fn may_end_a_job(&self) -> bool {
         matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. })
     }
 }
 
+/// Why an audit ended without an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Silence {
     /// The auditor left, or failed for a reason that no other worker could have given it. The audit is still owed.
     Unanswered,
-    /// The auditor failed while it read from workers, who may have seen to that, or it lacks the job's program. A new
-    /// draw would favour colluders, so a notary takes the task.
+    /// The auditor failed while it read from workers, who may have caused that, or it lacks the job's program. A new
+    /// draw would favour colluders, so a notary runs the task.
     Starved,
     /// The audit is late, and a seal has proven the output meanwhile.
     Overdue,
 }
 
+/// What applying a command returns to its proposer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
+    /// The command has taken effect, now or earlier.
     Done,
     /// The upload or job that the key names, which may be older than the command.
     Opened(JobId),
-    /// The command is about a state of affairs that has passed. Nothing changed.
+    /// The command is about a state that has since changed. It had no effect.
     Stale,
+    /// The command is not allowed. It had no effect.
     Refused(Refusal),
 }
 
+/// Why the ledger refused a command. Each message is written for the user who caused it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
+    /// No upload or job has this id.
     #[error("there is no such job")]
     UnknownJob,
+    /// The job is finalized or has failed, and can no longer change.
     #[error("the job has already ended")]
     JobEnded,
+    /// The idempotency key belongs to a different request.
     #[error("this key was used for other input or parameters, or by another submitter; choose another key")]
     KeyReused,
+    /// The pipeline or its input is invalid, for this reason.
     #[error("the job cannot run: {0}")]
     InvalidJob(String),
+    /// The worker's key is bound to no account.
     #[error("this worker has not enrolled")]
     UnknownWorker,
+    /// No invitation has this secret.
     #[error("this grid does not know the invitation; ask its operator for one")]
     UnknownInvitation,
+    /// The invitation admits no new workers, because of its age.
     #[error("the invitation has expired; ask the operator for a new one")]
     InvitationExpired,
+    /// The invitation was revoked, or the worker's own was and this one is for another account.
     #[error("the invitation was revoked; ask the operator for a new one")]
     InvitationRevoked,
+    /// The invitation has reached its limit of workers.
     #[error("the invitation has admitted all the workers that it may; ask the operator for a new one")]
     InvitationSpent,
+    /// The account was suspended by a conviction.
     #[error("the account is suspended, because one of its workers signed a wrong result; ask the operator")]
     Suspended,
+    /// No account has this name.
     #[error("there is no such account")]
     UnknownAccount,
+    /// No token has this hash or name.
     #[error("there is no such token")]
     UnknownToken,
+    /// The account was suspended by hand.
     #[error("the grid's operator has suspended the account; ask the operator")]
     SuspendedByOperator,
+    /// The operator has turned requests for accounts off.
     #[error("this project is not taking requests for accounts at present")]
     SignUpClosed,
+    /// The applicant's address or provider has reached its limit of pending requests.
     #[error(
         "many requests from your network are waiting already; try again once the operator has answered them"
     )]
     TooManyRequestsFromNetwork,
+    /// The queue of requests for accounts is full.
     #[error("the queue of requests is full; try again in a few days")]
     TooManyRequests,
+    /// A job can be deleted only after it has ended.
     #[error("the job is still running; wait for it to end, or cancel it")]
     JobRunning,
+    /// The submitter has as many jobs and uploads as the quota allows.
     #[error(
         "your quota allows {limit} running jobs and unfinished uploads at a time; `assay quota list` shows them, and \
          `assay job delete` gives up an upload"
     )]
-    OverJobQuota { limit: u32 },
+    OverJobQuota {
+        /// The most that the quota allows at a time.
+        limit: u32,
+    },
+    /// The submitter's quota has no room for the bytes.
     #[error(
         "your quota is {} and you use {}, counting what you have uploaded so far. That leaves no room for {} more; free \
          some with `assay job delete`, or ask the grid's operator", ByteSize(*.limit).display().si(), ByteSize(*.used).display().si(), ByteSize(*.wanted).display().si()
     )]
-    OverByteQuota { used: u64, wanted: u64, limit: u64 },
+    OverByteQuota {
+        /// The bytes that count against the quota now.
+        used: u64,
+        /// The further bytes that were asked for.
+        wanted: u64,
+        /// The quota, in bytes.
+        limit: u64,
+    },
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.
@@ -167,6 +231,7 @@ pub enum Refusal {
 pub enum Change {
     /// A job began or ended, or an upload was abandoned.
     Job(JobId),
+    /// Something about this task has changed.
     Task(JobId, TaskId),
     /// Some of the account's workers may no longer be admitted.
     Account(AccountId),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Change, Ledger, Outcome, UnixTime};
 
-/// Enough tasks to draw a picture of a taint. Its counts are always whole.
+/// Enough tasks to draw a picture of a taint. Its counts include every task, however many there are.
 const TAINT_SAMPLE_MAX: usize = 256;
 
 /// Two signed commitments to different roots, for one task on the same input pieces. One is a notary's.
@@ -15,10 +15,15 @@ const TAINT_SAMPLE_MAX: usize = 256;
 /// Their manifests differ if a producer's output was replaced in between, in pieces that this task does not read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conviction {
+    /// The account of the worker that lied.
     pub account: AccountId,
+    /// The worker's commitment.
     pub lie: Signed<Commitment>,
+    /// The notary's commitment.
     pub truth: Signed<Commitment>,
+    /// Why a notary ran the task.
     pub caught_by: CaughtBy,
+    /// When the notary's verdict was proposed.
     pub at: UnixTime,
     /// The name of the task's stage. The ledger may forget the job, but other jobs' receipts can cite this conviction.
     pub stage: String,
@@ -34,11 +39,12 @@ pub enum CaughtBy {
     SpotCheck,
     /// The task's own seal broke, or that of a task which reads it.
     Seal,
-    /// A notary ran it for another reason: its stage's cover, a rejection, or its auditors' silence.
+    /// A notary ran it for another reason: its stage's proof method, a rejection, or its auditors' silence.
     NotaryRun,
 }
 
 impl Conviction {
+    /// The worker that signed the lie.
     pub fn worker(&self) -> NodeId {
         self.lie.signer
     }
@@ -49,10 +55,11 @@ impl Conviction {
 pub struct Taint {
     /// Its place in [`Ledger::convictions`].
     pub conviction: usize,
+    /// The worker that was convicted.
     pub worker: NodeId,
     /// For each stage, how many outputs had to be made again.
     pub tainted: Vec<u32>,
-    /// The first of those.
+    /// The first 256 of those tasks.
     pub sample: Vec<TaskId>,
     /// The account's outputs that stood, because a seal, a notary or another worker had confirmed them.
     pub spared: u32,
@@ -68,7 +75,7 @@ impl Taint {
 }
 
 impl Ledger {
-    /// Suspends the account, and withdraws its word from every job that is not final.
+    /// Suspends the account, and removes its answers from every running job.
     pub(crate) fn convict(&mut self, conviction: Conviction, changes: &mut Vec<Change>) {
         let (number, account, worker) = (self.convictions.len(), conviction.account, conviction.worker());
         self.convictions.push_back(conviction);

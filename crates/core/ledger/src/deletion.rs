@@ -1,8 +1,8 @@
 //! Deleting jobs, on request or by age, and keeping the ledger's memory of them bounded.
 //!
-//! Deletion is a fact in the ledger, and never a message to the notaries. Each of them keeps comparing its disk with the
-//! ledger, so one that was down, or that comes back with an old disk, frees its copies too. Repair copies only what the
-//! ledger lists, so it cannot bring them back. No object is shared between jobs, so no other job is affected.
+//! Deletion is a fact in the ledger, and never a message to the notaries. Each of them keeps comparing its disk with
+//! the ledger, so one that was down, or that comes back with an old disk, frees its copies too. Repair copies only what
+//! the ledger lists, so it cannot bring them back. No object is shared between jobs, so no other job is affected.
 
 use std::sync::Arc;
 
@@ -45,8 +45,9 @@ impl Tombstones {
 
 /// How long results are kept.
 ///
-/// Expiry cannot be undone, so it does not go by any one host's date: a leader whose clock jumped ten years would delete
-/// everything. The ledger has a clock of its own, which follows the leader's but can gain only two periods for each that passes.
+/// Expiry cannot be undone, so it does not go by any one host's date: a leader whose clock jumped ten years would
+/// delete everything. The ledger has a clock of its own, which follows the leader's but can gain only two periods for
+/// each that passes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// Counted from a job's finalization.

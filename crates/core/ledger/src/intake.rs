@@ -13,39 +13,52 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
 
+/// A job whose input is still being sent to the notaries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
+    /// The id that the job will have.
     pub job: JobId,
     /// The name of the token that opened it. A token that replaces another under its name inherits its jobs.
     pub owner: String,
     /// The client's idempotency key.
     pub key: String,
-    /// Stands for the request, so that a retry can be told from a reuse of the key.
+    /// A hash of the request, so that a retry can be told from a reuse of the key.
     pub fingerprint: Hash,
+    /// The pipeline as planned before the input was read. Notaries tally the parts for it.
     pub draft: Arc<Pipeline>,
+    /// When it began. The leader abandons uploads that are a week old.
     pub opened: UnixTime,
-    /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at once.
+    /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at
+    /// once.
     pub expected_bytes: u64,
 }
 
-/// The proposer has checked that every part and attachment is saved.
+/// What turns an [`Upload`] into a [`Job`]. The proposer has checked that every part and attachment is saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
+    /// The upload's id.
     pub job: JobId,
+    /// The final pipeline. It must have the draft's program, and be able to use the draft's tallies.
     pub pipeline: Pipeline,
+    /// The parts of the input, in the order in which the first stage reads them.
     pub parts: Vec<PieceRef>,
+    /// The names and sizes of the input files, as the client reports them.
     pub inputs: Vec<InputSummary>,
+    /// How the job's commitments are to be sampled for audit.
     pub audits: AuditPolicy,
+    /// Recorded as the time of submission.
     pub at: UnixTime,
     /// What the submitter calls the job. Names need not be unique.
     pub name: Option<String>,
 }
 
 impl Ledger {
+    /// An upload that is still open: neither submitted nor abandoned.
     pub fn upload(&self, id: JobId) -> Option<&Upload> {
         self.uploads.get(&id)
     }
 
+    /// Every open upload.
     pub fn uploads(&self) -> impl Iterator<Item = &Upload> {
         self.uploads.values()
     }

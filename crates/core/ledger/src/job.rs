@@ -13,33 +13,45 @@ use crate::{
     AccountId, OutputStatus, SealState, Submission, Taint, Task, UnixTime, Upload, task::SignedRuns,
 };
 
+/// An acknowledged job: its pipeline, the state of each task, and how it ended.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
+    /// The id that its upload was given.
     pub id: JobId,
     /// Its place in the order of submission.
     pub number: u64,
     /// What its submitter calls it. Names need not be unique.
     pub name: Option<String>,
     pub(crate) owner: String,
+    /// The [fingerprint](Upload::fingerprint) of its upload.
     pub fingerprint: Hash,
     /// What its upload was cut by. A retry under the same key must cut alike to recognise its input.
     pub draft: Arc<Pipeline>,
+    /// When it was acknowledged.
     pub submitted: UnixTime,
+    /// Its stages and program. They never change.
     pub pipeline: Arc<Pipeline>,
+    /// The names and sizes of its input files.
     pub inputs: Arc<Vec<InputSummary>>,
-    /// Empty once the job has ended.
+    /// The parts of its input, in order. Empty once the job has ended.
     pub parts: Arc<Vec<PieceRef>>,
     /// The hash of the list of parts, and their size in all.
     pub input: PieceRef,
+    /// How its commitments are sampled for audit.
     pub audits: AuditPolicy,
+    /// How far it has come.
     pub phase: Phase,
+    /// Its result or its failure. Once set, it never changes.
     pub ending: Option<Ending>,
+    /// Its totals.
     pub progress: JobProgress,
+    /// The counts for each stage, in order.
     pub stages: Vec<StageCounts>,
     /// One for each conviction that was made in this job, or touched it. It only grows.
     pub taints: Vector<Taint>,
     /// Counts the changes to outputs that belong to the result, so that a listing can be dated.
     pub revision: u64,
+    /// Which tally key is in force. It rises when a seal breaks and nobody has lied.
     pub tally_round: u8,
     pub(crate) program: Hash,
     /// By stage, then by index. Empty once the job has ended.
@@ -50,8 +62,9 @@ pub struct Job {
     pub(crate) earnings: OrdMap<AccountId, Earned>,
     /// The client's idempotency key.
     pub(crate) key: String,
-    /// How many files its input had, and their size in all. `inputs` keeps only the first once the job has no data.
+    /// How many files its input had. `inputs` keeps only the first once the job has no data.
     pub input_files: u64,
+    /// The total size of those files.
     pub input_file_bytes: u64,
     /// One copy of its input while it runs, and then of its result.
     pub(crate) stored_bytes: u64,
@@ -59,6 +72,7 @@ pub struct Job {
     pub is_deleted: bool,
 }
 
+/// The runs for which one account will be credited, and the size of their outputs.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Earned {
     pub tasks: u64,
@@ -75,27 +89,47 @@ pub enum AuditPolicy {
     Fixed(f64),
 }
 
-/// It only moves rightwards.
+/// How far a job has come. It only ever moves to a later variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
+    /// It is acknowledged, and no task has a commitment yet.
     Accepted,
+    /// Some of its tasks have had a commitment.
     Running,
     /// Every task has had a commitment.
     Verifying,
+    /// Its whole result is proven and stored.
     Finalized,
+    /// It has ended without a result.
     Failed,
 }
 
+/// How a job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    Finalized { root: Hash, listing: PieceRef, at: UnixTime },
-    Failed { reason: String, at: UnixTime },
+    /// With a result, all of which is proven and stored.
+    Finalized {
+        /// The checksum of the whole result.
+        root: Hash,
+        /// The name in the store of the list of the result's files.
+        listing: PieceRef,
+        /// When it was finalized. Retention counts from here.
+        at: UnixTime,
+    },
+    /// Without a result: it was cancelled, or cannot be computed.
+    Failed {
+        /// Why, in words for its submitter.
+        reason: String,
+        /// When it ended.
+        at: UnixTime,
+    },
 }
 
-/// Figures that never fall.
+/// A job's totals. None of them ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobProgress {
+    /// How many tasks the pipeline has.
     pub tasks: u64,
     /// Tasks that have ever had a commitment.
     pub committed: u64,
@@ -107,26 +141,36 @@ pub struct JobProgress {
     pub recomputed: u64,
     /// Outputs made again, because they were lost.
     pub regenerated: u64,
+    /// Runs by a notary.
     pub notary_runs: u64,
 }
 
-/// How many of a stage's tasks are in each state. The last three figures never fall.
+/// How many of a stage's tasks are in each state. `committed`, `recomputed` and `convictions` never fall.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageCounts {
-    /// Committed, and neither stale nor void.
+    /// Tasks whose output is [current](OutputStatus::Current).
     #[serde(rename = "standing")]
     pub current: u32,
+    /// Tasks that are [proven](Task::proven).
     pub proven: u32,
+    /// Tasks whose output is [in the store](Task::stored).
     pub stored: u32,
+    /// Tasks whose output a notary's own run gave.
     #[serde(rename = "judged")]
     pub adjudicated: u32,
+    /// Tasks that wait for an auditor's answer.
     pub auditing: u32,
+    /// Tasks that wait for a notary to run them.
     pub disputed: u32,
+    /// Tasks whose seal is broken.
     pub broken: u32,
     /// The size of the current outputs.
     pub bytes: u64,
+    /// Tasks that have ever had an output.
     pub committed: u32,
+    /// How often an output was replaced.
     pub recomputed: u32,
+    /// Convictions for lies in this stage.
     pub convictions: u32,
     /// The size of the outputs that notaries have sealed or stored.
     pub held_bytes: u64,
@@ -223,28 +267,31 @@ impl Job {
         Some(PersistedOutput { task, root: output.root, table: output.table.clone() })
     }
 
+    /// The counts of one stage.
     pub fn counts(&self, stage: u8) -> &StageCounts {
         &self.stages[usize::from(stage)]
     }
 
-    /// The figures for people. No task that the next stage's seals cover is ever proven by itself, so once those
-    /// all hold, its whole stage is shown as proven.
+    /// The counts to show to people. A task that relies on the next stage's seals is never proven by itself, so once
+    /// those all hold, its whole stage is shown as proven.
     pub fn shown_counts(&self, stage: u8) -> StageCounts {
         let (plan, counts) = (self.pipeline.stage(stage), *self.counts(stage));
         if self.is_proven_by_next(stage) { StageCounts { proven: plan.tasks, ..counts } } else { counts }
     }
 
+    /// Whether this stage relies on the next stage's seals, and all of those tasks are proven.
     pub fn is_proven_by_next(&self, stage: u8) -> bool {
         self.pipeline.stage(stage).proof_method == ProofMethod::NextSeal
             && self.pipeline.consumer_stage(stage).is_some_and(|next| self.stage_proven(next))
     }
 
-    /// An input part, dressed as the output of a task so that the first stage reads like any other.
+    /// An input part as a table of one piece, so that the first stage can read it like any task's output.
     pub fn part(&self, index: u32) -> PieceTable {
         PieceTable(vec![self.parts[index as usize]])
     }
 
-    /// The manifest that an answer must have signed. There is none until all that the task reads is pinned.
+    /// The manifest that an answer must have signed. There is none until every producer of the task has a readable
+    /// output.
     pub fn manifest(&self, task: TaskId) -> Option<Hash> {
         let producers = self.pipeline.reads(task).producers;
         let Some(stage) = self.pipeline.producer_stage(task.stage) else {
@@ -256,7 +303,7 @@ impl Job {
         producers.map(|index| pinned(tasks.index(index as usize))).collect::<Option<Vec<_>>>().map(manifest)
     }
 
-    /// Whether all that the task reads is proven. The job's input is.
+    /// Whether all that the task reads is proven. The job's own input counts as proven.
     pub fn inputs_proven(&self, task: TaskId) -> bool {
         if let Some(mappers) = self.pipeline.shuffled_from(task.stage) {
             return self.stage_proven(mappers);
@@ -264,6 +311,7 @@ impl Job {
         self.pipeline.producers(task).all(|producer| self.task(producer).proven)
     }
 
+    /// Whether every task of the stage is proven.
     pub fn stage_proven(&self, stage: u8) -> bool {
         self.counts(stage).proven == self.pipeline.stage(stage).tasks
     }
@@ -283,7 +331,7 @@ impl Job {
         }
     }
 
-    /// An ended job keeps its figures and its evidence, a few kilobytes, and lets go of the rest.
+    /// Frees the tasks of a job that has ended. It keeps its counts and its taints, which take a few kilobytes.
     pub(crate) fn drop_tasks(&mut self) {
         (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
         if self.phase == Phase::Failed {
@@ -291,7 +339,8 @@ impl Job {
         }
     }
 
-    /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job stored.
+    /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job
+    /// stored.
     pub(crate) fn drop_data(&mut self) -> u64 {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
         std::mem::take(&mut self.stored_bytes)

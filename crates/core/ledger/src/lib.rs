@@ -1,11 +1,13 @@
 //! The replicated state machine: every fact that the grid's promises rest on.
 //!
 //! The ledger is pure. It has no clock, no randomness and no I/O, so every coordinator that applies the same
-//! [`Command`]s holds the same ledger. It grows with tasks and workers, never with pieces, and it knows nothing
-//! of who is alive or who holds what. Signatures are checked before a command is proposed, and kept here only as
-//! evidence; everything else in a command is doubted, and one that no longer fits is [`Outcome::Stale`].
+//! [`Command`]s holds the same ledger. It grows with tasks and workers, never with pieces, and it knows nothing of who
+//! is alive or who holds what. Signatures are checked before a command is proposed, and kept here only as evidence;
+//! everything else in a command is checked against the ledger, and a command that no longer fits is [`Outcome::Stale`].
 //!
 //! Cloning a ledger is cheap, so readers and snapshots never hold up the log.
+
+#![warn(missing_docs)]
 
 mod acme;
 mod command;
@@ -40,6 +42,7 @@ pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
+/// The state that coordinators replicate: jobs, commitments, convictions, accounts and tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// First, so that a snapshot of a later format is rejected before any of it is misread.
@@ -100,6 +103,7 @@ impl Ledger {
         }
     }
 
+    /// The accounts, invitations, workers and tokens.
     pub fn members(&self) -> &Members {
         &self.members
     }
@@ -114,19 +118,23 @@ impl Ledger {
         &self.acme
     }
 
+    /// An acknowledged job, whether or not it has ended.
     pub fn job(&self, id: JobId) -> Option<&Job> {
         self.jobs.get(&id).map(Arc::as_ref)
     }
 
-    /// Every acknowledged job, but for the oldest of those that have no data ([`STATUSES_KEPT_MAX`]). [`Job::number`] gives the order of submission.
+    /// Every acknowledged job, but for the oldest of those that have no data ([`STATUSES_KEPT_MAX`]). [`Job::number`]
+    /// gives the order of submission.
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
         self.jobs.values().map(Arc::as_ref)
     }
 
+    /// The job, unless it has ended.
     pub fn running_job(&self, id: JobId) -> Option<&Job> {
         self.job(id).filter(|job| job.ending.is_none())
     }
 
+    /// Every job that has not ended, in the order of their ids.
     pub fn running_jobs(&self) -> impl Iterator<Item = &Job> {
         self.running.iter().filter_map(|&id| self.job(id))
     }

@@ -1,6 +1,6 @@
 //! Who may take part: volunteers' accounts, their invitations and workers, and clients' tokens.
 //!
-//! Identities are free, so nothing that matters is decided by identity. The operator admits *accounts*.
+//! A worker's key costs nothing to make, so nothing that matters is decided by key. The operator admits *accounts*.
 
 use assay_commitment::{Hash, NodeId};
 use imbl::{OrdMap, Vector};
@@ -11,18 +11,25 @@ use crate::{Change, Outcome, Refusal, UnixTime, job::Earned};
 /// Keeps one account from filling the ledger with identities: 10,000 take under a megabyte.
 const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
 
+/// An account's number. Accounts are numbered from 0, and never removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AccountId(pub u32);
 
+/// A volunteer whom the operator has admitted, with any number of workers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
+    /// Unique within the grid.
     pub name: String,
+    /// Whether its workers are refused, after a conviction or on the operator's order.
     pub suspended: bool,
     last_conviction: Option<usize>,
+    /// How many workers have ever enrolled in it.
     pub workers: u32,
-    /// Runs whose output went into a finalized result, and the bytes that they wrote.
+    /// How many of its runs gave an output that went into a finalized result.
     pub proven_tasks: u64,
+    /// The total size of those outputs.
     pub proven_bytes: u64,
+    /// The team that its credit also counts for, if any.
     pub team: Option<String>,
     /// Whether the public page leaves out its name.
     pub anonymous: bool,
@@ -43,68 +50,93 @@ impl Account {
     }
 }
 
+/// What the ledger keeps of an invitation. It never has the secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InvitationRecord {
+    /// The account that workers join with it.
     pub account: AccountId,
     /// It admits no new worker after this. Those already enrolled stay.
     pub expires: Option<UnixTime>,
-    /// Revoking it also turns away the workers that it admitted.
+    /// Whether the operator has revoked it, which also turns away the workers that it admitted.
     pub revoked: bool,
+    /// How many workers it has admitted.
     pub workers: u32,
 }
 
-/// Each scope includes those before it.
+/// What a token allows. Each scope includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
+    /// Watching jobs and the grid, and fetching results.
     Read,
+    /// Submitting jobs, and changing one's own.
     Submit,
+    /// Everything.
     Admin,
 }
 
+/// What the ledger keeps of a client's token. It never has the secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Token {
+    /// Identifies the submitter. Tokens with one name share their jobs and their quota.
     pub name: String,
+    /// What it allows.
     pub scope: Scope,
+    /// Whether the operator has revoked it. That cannot be undone.
     pub revoked: bool,
 }
 
 /// What an operator can do. Invitations and tokens are named by `Hash::of` their secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Admin {
-    /// Creates the account too, if the name is new.
+    /// Issues an invitation. It creates the account too, if the name is new.
     Invite {
+        /// The hash of the invitation's secret.
         invitation: Hash,
+        /// The account's name.
         account: String,
+        /// When it stops admitting new workers, if ever.
         expires: Option<UnixTime>,
     },
+    /// Turns away an invitation, and the workers that it admitted.
     RevokeInvitation(Hash),
     /// Lifts a suspension. The convictions stay on record.
     Pardon {
+        /// The account's name.
         account: String,
         /// How many convictions the ledger held when the pardon was given. If it is delayed, it lifts no later one.
         convictions: usize,
         /// Likewise, the account's [`Account::suspensions`] at that time.
         suspensions: u32,
     },
+    /// Issues a token. It does nothing if the token exists, even if it is revoked.
     IssueToken {
+        /// The hash of the token's secret.
         token: Hash,
+        /// As in [`Token::name`].
         name: String,
+        /// What it allows.
         scope: Scope,
     },
+    /// Refuses a token from now on.
     RevokeToken(Hash),
     /// Turns away the account's workers until a pardon. Unlike a conviction, it voids none of their work.
     Suspend {
+        /// The account's name.
         account: String,
     },
     /// Changes those fields of an account that are given.
     EditAccount {
+        /// The account's name.
         account: String,
+        /// The new team. `Some(None)` takes the account out of its team.
         team: Option<Option<String>>,
+        /// Whether the public page is to leave out the name.
         anonymous: Option<bool>,
     },
 }
 
+/// Everybody who may use the grid or work for it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Members {
     accounts: Vector<Account>,
@@ -129,7 +161,7 @@ impl Members {
 
     /// Whether the worker is a member, or could become one at `at` with the invitation that has this hash.
     ///
-    /// A worker keeps its first account for life, so a fresh invitation does not launder a conviction.
+    /// A worker keeps its first account for life, so a fresh invitation does not let it escape a conviction.
     pub fn would_admit(&self, worker: NodeId, invitation: &Hash, at: UnixTime) -> Result<AccountId, Refusal> {
         match self.admit(worker) {
             Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
@@ -145,6 +177,7 @@ impl Members {
         }
     }
 
+    /// The account with this id. It panics on an id that this ledger did not give out.
     pub fn account(&self, id: AccountId) -> &Account {
         &self.accounts[id.0 as usize]
     }
@@ -154,14 +187,17 @@ impl Members {
         self.by_name.get(name).copied()
     }
 
+    /// Every account, oldest first.
     pub fn accounts(&self) -> impl Iterator<Item = (AccountId, &Account)> {
         (0..).map(AccountId).zip(&self.accounts)
     }
 
+    /// Every invitation ever issued, by the hash of its secret.
     pub fn invitations(&self) -> &OrdMap<Hash, InvitationRecord> {
         &self.invitations
     }
 
+    /// Every token ever issued, by the hash of its secret.
     pub fn tokens(&self) -> &OrdMap<Hash, Token> {
         &self.tokens
     }
@@ -236,7 +272,8 @@ impl Members {
         Outcome::Done
     }
 
-    /// Invites a stranger to an account that is always new: asking for somebody else's name must not give their account.
+    /// Invites a stranger to an account that is always new: asking for somebody else's name must not give their
+    /// account.
     pub(crate) fn invite_newcomer(&mut self, invitation: Hash, mut name: String, team: Option<String>) {
         while self.by_name.contains_key(&name) {
             name = format!("{name}#{}", self.accounts.len());

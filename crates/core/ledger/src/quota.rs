@@ -1,8 +1,8 @@
 //! Limits on what one submitter may have on the grid. A submitter is a token's name, so a token that replaces another
 //! inherits its quota along with its jobs.
 //!
-//! A client is not believed about sizes. Before a notary stores a part for a submitter with a limit on bytes, it has the
-//! ledger charge for it. So the limit holds for uploads that are never acknowledged, and however many run at once.
+//! A client is not believed about sizes. Before a notary stores a part for a submitter with a limit on bytes, it has
+//! the ledger charge for it. So the limit holds for uploads that are never acknowledged, and however many run at once.
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, PARTS_MAX};
@@ -26,7 +26,9 @@ pub struct Quota {
 /// What counts against a [`Quota`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
+    /// The size of the submitter's uploads, running jobs and results.
     pub bytes: u64,
+    /// How many running jobs and open uploads the submitter has.
     pub jobs: u32,
 }
 
@@ -142,8 +144,8 @@ impl Ledger {
         Outcome::Done
     }
 
-    /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven outputs
-    /// count, so no worker can bring this about by lying.
+    /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven
+    /// outputs count, so no worker can bring this about by lying.
     pub(crate) fn fail_if_over_quota(&mut self, id: JobId, at: UnixTime, changes: &mut Vec<Change>) {
         let is_over = |owner| self.quota(owner).bytes.is_some_and(|limit| self.usage(owner).bytes > limit);
         if self.running_job(id).is_some_and(|job| job.can_write_without_bound() && is_over(&job.owner)) {

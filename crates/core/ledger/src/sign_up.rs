@@ -17,7 +17,8 @@ use crate::{Ledger, Outcome, Refusal, UnixTime};
 
 /// A household or a small office.
 const PENDING_PER_ADDRESS_MAX: usize = 20;
-/// Many addresses from one provider are cheap: an IPv6 /32 holds 65,536 subscribers. It takes 50 providers to fill the queue.
+/// Many addresses from one provider are cheap: an IPv6 /32 holds 65,536 subscribers. It takes 50 providers to fill the
+/// queue.
 const PENDING_PER_PROVIDER_MAX: usize = 500;
 /// A whole fleet may apply on one day. At under 450 bytes a request, that is 11 MB.
 const PENDING_MAX: usize = 25_000;
@@ -25,18 +26,22 @@ const PENDING_MAX: usize = 25_000;
 /// What an applicant asked for. The coordinator has checked the text's length and characters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountRequest {
+    /// The wanted name. If an account has it already, approval adds a number to it.
     pub name: String,
+    /// The team to join, if any.
     pub team: Option<String>,
     /// For the operator's eyes only.
     pub note: String,
     /// Where it came from, as [`assay_protocol::network_of`] gives it.
     pub address: IpAddr,
+    /// When the request was made.
     pub at: UnixTime,
 }
 
 /// A change to the queue of requests. Each request is named by the hash of its secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SignUp {
+    /// Adds a request, if the queue has room for it.
     Request(Hash, Box<AccountRequest>),
     /// Gives each a new account, and an invitation to it. Those that are no longer pending are skipped.
     Approve(Vec<Hash>),

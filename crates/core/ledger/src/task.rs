@@ -1,7 +1,7 @@
 //! What the ledger knows of one task.
 //!
 //! One invariant keeps honest workers safe: **every signer and dissenter listed on a task signed for exactly
-//! the pieces that the task's inputs hold now.** When an input piece changes, all are struck off. So a notary's
+//! the pieces that the task's inputs hold now.** When an input piece changes, all of them are removed. So a notary's
 //! run on the current inputs is a run on the signed inputs, and whoever signed another root has lied.
 
 use assay_commitment::{PieceTable, Root, Signed};
@@ -10,27 +10,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::AccountId;
 
+/// One task's output, who signed it, and how far it has been checked.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Task {
-    /// The latest commitment. It stays pinned while it is redone, so that the two can be compared.
+    /// The latest output. It is kept while the task is redone, so that the new one can be compared with it.
     pub output: Option<Output>,
+    /// Whether that output still counts.
     pub status: OutputStatus,
     /// Workers who signed the output's root. The first to do so produced it.
     pub signers: Vec<Signer>,
     /// Workers who signed another.
     pub dissenters: Vec<Signer>,
-    /// A notary has to run the task.
+    /// Whether the output is in doubt, so that a notary has to run the task.
     pub disputed: bool,
-    /// A notary ran it on the current inputs, and got this output.
+    /// Whether a notary ran the task on the current inputs, and got this output.
     pub adjudicated: bool,
     /// How many accounts must vouch for the output, producer included. `None` until the draw.
     pub promised: Option<u8>,
     /// Accounts that were drawn to audit it and have not answered.
     pub auditors: Vec<AccountId>,
+    /// How many auditors of this output failed to answer.
     pub silences: u8,
-    /// How many outputs it had before this one. Each was a chance to draw nothing but friends.
+    /// How many outputs it had before this one. Each gave colluders another chance of a draw with no honest auditor.
     pub retries: u8,
+    /// The result of a notary's spot check of this output.
     pub spot_check: SpotCheck,
+    /// The result of checking this output's seal.
     pub seal: SealState,
     /// The seal counts as broken only because the output was too long to be fetched on a worker's word.
     pub(crate) is_oversized: bool,
@@ -39,7 +44,8 @@ pub struct Task {
     pub(crate) has_displaced_sealed: bool,
     /// Its result files are in the store, and so are the pieces that the next stage's seal has to read.
     pub stored: bool,
-    /// Kept equal to what its stage's cover says of it.
+    /// Whether the output meets its stage's proof method. It is brought up to date whenever the task or its inputs
+    /// change.
     pub proven: bool,
     /// Which of the job's taints made it stale or void.
     pub(crate) taint: Option<u32>,
@@ -47,19 +53,24 @@ pub struct Task {
     pub(crate) counted_by: Vec<u32>,
 }
 
+/// What the ledger keeps of a task's output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
+    /// The hash of its piece table, or [`Root::REJECTED`].
     pub root: Root,
-    /// Only short tables are kept here. The rest are in the store.
+    /// The piece table, if it is short. Longer ones are in the store.
     pub table: Option<PieceTable>,
+    /// The total size of its pieces.
     pub bytes: u64,
 }
 
+/// Whether a task has an output that still counts. Only a `Current` one can be proven.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputStatus {
+    /// The task has never had an output.
     #[default]
     Uncommitted,
-    /// Nothing is known against the output.
+    /// The output has not been invalidated. It may still be disputed, or unproven.
     Current,
     /// A piece that it was computed from has been replaced.
     Stale,
@@ -67,27 +78,39 @@ pub enum OutputStatus {
     Void,
 }
 
+/// The result of a notary's tally of a few of a mapper's pieces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SpotCheck {
+    /// No check has been made of this output.
     #[default]
     NotMade,
+    /// A piece did not tally, so a notary runs the task.
     Failed,
+    /// All the drawn pieces tallied, so reducers may read the output. That proves nothing.
     Passed,
 }
 
+/// The result of checking an output's seal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealState {
+    /// It has not been checked under the job's present tally key.
     #[default]
     Unchecked,
+    /// The check failed: the output is wrong, or one of its inputs is.
     Broken,
+    /// The check passed.
     Holds,
 }
 
+/// A worker that signed a root for a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Signer {
+    /// The worker's account.
     pub account: AccountId,
-    /// Whether it counts toward a full audit: the producer and drawn auditors do, a chance second run does not.
+    /// Whether it counts toward a full audit. The producer and drawn auditors do. A worker that happened to run the
+    /// task too does not.
     pub vouches: bool,
+    /// What it signed, kept as evidence.
     pub commitment: Signed<Commitment>,
 }
 
@@ -95,11 +118,12 @@ pub struct Signer {
 pub(crate) type SignedRuns = (Vec<AccountId>, u64);
 
 impl Task {
-    /// The root of an output in good standing.
+    /// The root of the output, if that is [current](OutputStatus::Current).
     pub fn root(&self) -> Option<Root> {
         self.output.as_ref().filter(|_| self.status == OutputStatus::Current).map(|output| output.root)
     }
 
+    /// Whether the current output says that the kernel refused its input.
     pub fn is_rejection(&self) -> bool {
         self.root() == Some(Root::REJECTED)
     }
@@ -114,7 +138,7 @@ impl Task {
         self.signers.iter().filter(|signer| signer.vouches).count()
     }
 
-    /// Whether `account` has had, or is to have, a say on this output.
+    /// Whether `account` has signed a root for this task, or has been drawn to audit it.
     pub fn involves(&self, account: AccountId) -> bool {
         self.accounts().any(|involved| involved == account)
     }
@@ -129,7 +153,7 @@ impl Task {
         signers.chain(self.auditors.iter().copied())
     }
 
-    /// Strikes off all that was said of the task on inputs that it no longer has.
+    /// Forgets every answer and audit, because they were for inputs that the task no longer has, or have been settled.
     pub(crate) fn clear_answers(&mut self) {
         (self.signers, self.dissenters, self.auditors) = Default::default();
         (self.disputed, self.adjudicated) = (false, false);

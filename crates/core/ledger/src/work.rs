@@ -1,4 +1,4 @@
-//! The rules of a running job, a file for each part of the story:
+//! The rules of a running job, one file for each step:
 //!
 //! - `commit`: an answer becomes a task's output, or agrees with it, or dissents.
 //! - `replace`: what it takes to become the output, and which pieces that changes.
@@ -6,7 +6,7 @@
 //! - `spot_check`: a notary's look at a few of a mapper's pieces, before the reducers read it.
 //! - `verdict`: a notary's run settles a dispute and names the liars.
 //! - `lineage`: what a replaced output or a conviction undoes, and what it leaves alone.
-//! - `proof_method`: what counts as proof, and when the job may finalize.
+//! - `proof`: what counts as proof, and when the job may finalize.
 
 mod audit;
 mod commit;

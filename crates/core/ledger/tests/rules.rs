@@ -259,7 +259,7 @@ fn a_users_seal_that_refuses_a_notarys_own_output_fails_its_job_and_convicts_nob
     grid.answer(0, FIRST, TRUTH);
     grid.find(FIRST, Finding::SpotChecked { root: table(TRUTH).root(), passed: false });
     grid.adjudicate(FIRST, TRUTH);
-    assert_eq!((grid.failure(), grid.job().tally_round), ("", 1), "once, it may be a notary's slip");
+    assert_eq!((grid.failure(), grid.job().tally_round), ("", 1), "once, it may be a fault of the notary's");
     grid.answer(1, LAST, TRUTH);
     grid.find(LAST, Finding::Sealed { root: table(TRUTH).root(), tally_round: 1, holds: false });
     let answer = grid.signed(NOTARY, LAST, TRUTH);

@@ -1,4 +1,4 @@
-//! Questions to a coordinator, and the papers that a client carries between coordinators and notaries.
+//! Queries to a coordinator, and the signed statements that a client carries between coordinators and notaries.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,30 +8,53 @@ use serde::{Deserialize, Serialize};
 
 use crate::Project;
 
+/// A query from a notary, a worker or the relay. Each gets one [`Reply`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
-    /// Notaries only. Read linearizably.
+    /// Notaries only: what the store should hold for this job. Read linearizably.
     Job(JobId),
     /// Notaries only: the outputs of the stages that write the result, a page at a time, in task order.
-    Persisted { job: JobId, skip: u64 },
-    /// The asking worker's standing.
+    Persisted {
+        /// The job whose result is being listed.
+        job: JobId,
+        /// How many outputs the earlier pages had.
+        skip: u64,
+    },
+    /// Workers only: the credit of the asking worker's account.
     Credit,
     /// The relay only: whether this node is a member, or could enrol with this invitation's secret.
-    Admits { node: NodeId, invitation: Option<Hash> },
+    Admits {
+        /// The node that wants to use the relay.
+        node: NodeId,
+        /// The invitation's secret, if it showed one.
+        invitation: Option<Hash>,
+    },
     /// Notaries only: every upload and job that the store must hold something for. Read linearizably.
     StoredJobs,
-    /// Notaries only: which of them have a session, by the leader's latest word.
+    /// Notaries only: which of them have a session, as the leader last reported.
     NotariesOnline,
     /// Notaries only: the outputs that a task reads, a page at a time, if all are proven.
-    Producers { job: JobId, task: TaskId, skip: u64 },
-    /// Notaries only, and news rather than a question. It is told to every coordinator.
+    Producers {
+        /// The job that the task belongs to.
+        job: JobId,
+        /// The task whose inputs are wanted.
+        task: TaskId,
+        /// How many outputs the earlier pages had.
+        skip: u64,
+    },
+    /// Notaries only: an alert, which is sent to every coordinator.
     Note(Trouble),
     /// Notaries only: the grid's active format, as far as this coordinator has heard.
     Format,
     /// Workers only: what a running job is called, to show to the volunteer.
     JobName(JobId),
     /// Notaries only: count this piece against the quota of the upload's submitter, if there is room.
-    Charge { upload: JobId, piece: PieceRef },
+    Charge {
+        /// The upload that the piece belongs to.
+        upload: JobId,
+        /// The part or attachment that is about to be stored.
+        piece: PieceRef,
+    },
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -40,11 +63,16 @@ pub enum Trouble {
     /// No copy is left of some file of each of these jobs.
     Lost(Vec<JobId>),
     /// The notary that sends it is not ready, or with `None`, is ready again.
-    NotReady { notary: NodeId, why: Option<String> },
+    NotReady {
+        /// The notary that sends it.
+        notary: NodeId,
+        /// The reason, in words for an operator.
+        why: Option<String>,
+    },
 }
 
 impl Trouble {
-    /// How often it is repeated, for as long as it is true.
+    /// How often an alert is repeated, for as long as it is true.
     pub const TOLD_EVERY: Duration = Duration::from_secs(2);
     /// The most jobs in one message. At up to ten bytes each, they fit in the 256 that a question may have.
     pub const JOBS_MAX: usize = 24;
@@ -52,90 +80,122 @@ impl Trouble {
     pub const WHY_BYTES_MAX: usize = 200;
 }
 
+/// A coordinator's answer to an [`Ask`]. Most variants have the name of the query that they answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     /// Ask another coordinator, or ask later.
     Unavailable(String),
+    /// What the store should hold for the job. It also answers [`Ask::Persisted`], if the job is not running.
     Job(StorageState),
-    /// An empty page is the last. All pages of one listing must have the same revision.
+    /// One page of the result's outputs. An empty page is the last.
     Persisted {
+        /// The job's revision. All pages of one listing must have the same.
         revision: u64,
+        /// The outputs, in task order.
         outputs: Vec<PersistedOutput>,
     },
+    /// The account's credit. It is all zeros for a worker that has no account.
     Credit(Credit),
-    /// If not, why not.
+    /// Whether the node is admitted, and if not, why not.
     Admits(Result<(), String>),
-    /// Each with its listing, if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
+    /// Every stored job, with its listing if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
+    /// The notaries that have a session.
     NotariesOnline(Vec<NodeId>),
-    /// `None` unless all are proven.
+    /// One page of the outputs that the task reads, or `None` unless all of them are proven.
     Producers(Option<Vec<PersistedOutput>>),
+    /// The alert has been recorded.
     Noted,
+    /// The number of the active format.
     Format(u32),
-    /// `None` if the job has no name, or is not running.
+    /// The job's name, or `None` if it has none or is not running.
     JobName(Option<String>),
-    /// If the piece may not be stored, why not.
+    /// Whether the piece may be stored, and if not, why not.
     Charged(Result<(), String>),
 }
 
 /// What the store should hold for a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StorageState {
-    /// Never heard of. That is no reason to delete anything.
+    /// The ledger has never heard of the job. That is no reason to delete anything.
     Unknown,
-    /// The program is final, and the first sealed stage can only be narrowed to a divisor of its width.
+    /// The job's input is being uploaded.
     Uploading {
+        /// The pipeline as it is planned so far. Its program is final, and its first sealed stage can only be narrowed
+        /// to a divisor of its width.
         draft: Arc<Pipeline>,
         /// Whether each piece takes an [`Ask::Charge`] before it is stored.
         is_metered: bool,
     },
+    /// The job has been acknowledged, and has not ended.
     Running {
+        /// The pipeline that runs.
         pipeline: Arc<Pipeline>,
-        /// What the parts were tallied for.
+        /// The draft for which the parts were tallied.
         draft: Arc<Pipeline>,
+        /// The parts of its input, in order.
         parts: Arc<Vec<PieceRef>>,
     },
     /// Only the listing, and the files that it names, are still needed.
-    Finalized { listing: PieceRef },
+    Finalized {
+        /// The name of the result's listing.
+        listing: PieceRef,
+    },
     /// Failed, cancelled, abandoned or deleted. Nothing is needed.
     Discarded,
 }
 
+/// A task's output, as a notary needs it to find the pieces in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PersistedOutput {
+    /// The task that wrote it.
     pub task: TaskId,
+    /// The hash of its piece table.
     pub root: Root,
+    /// That table, if it is short enough to be in the ledger. Otherwise it is in the store.
     pub table: Option<PieceTable>,
 }
 
-/// Proven work: runs whose output went into a finalized result.
+/// An account's proven work: its runs whose output went into a finalized result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credit {
+    /// The account's name.
     pub account: String,
+    /// How many such runs it has made.
     pub tasks: u64,
+    /// The total size of their outputs.
     pub bytes: u64,
     /// The account's place on the leaderboard, from 1. It has none until it has credit.
     pub rank: Option<u64>,
     /// How many accounts have a rank.
     pub ranked_accounts: u64,
+    /// The team that the account belongs to, if any.
     pub team: Option<String>,
     /// What the work was for.
     pub project: Project,
 }
 
-/// Signed by the grid: its bearer may use the notaries for this job, until this Unix time.
+/// Permission for a client to upload or download one job's data at the notaries. A coordinator signs it with the grid
+/// key, and anybody who holds it may use it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientCapability {
+    /// The only job that it is good for.
     pub job: JobId,
+    /// What it allows.
     pub access: Access,
-    /// The name of the token that got a pass to upload. Notaries share themselves out by it.
+    /// For an upload, the name of the token that asked for it. Notaries share their capacity fairly between these
+    /// names.
     pub submitter: String,
+    /// When it stops being valid, in seconds since 1970.
     pub expires: u64,
 }
 
+/// What a [`ClientCapability`] allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
+    /// Storing the job's input parts and attachments.
     Upload,
+    /// Reading the job's finalized result.
     Download,
 }
 
@@ -143,10 +203,13 @@ impl Statement for ClientCapability {
     const DOMAIN: &'static str = "assay pass";
 }
 
-/// Signed by a notary: this input part or attachment is saved in the store.
+/// A notary's acknowledgement that an input part or an attachment is saved in the store. A job is accepted only with a
+/// signed one for each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageAck {
+    /// The upload that the piece was stored for.
     pub job: JobId,
+    /// The part or attachment.
     pub piece: PieceRef,
 }
 

@@ -1,4 +1,4 @@
-//! What a runner is asked to do, and the fetch capability that lets it.
+//! What a runner is asked to do, and the capability that lets it fetch the data for that.
 
 use std::sync::Arc;
 
@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Peer, PrefetchItem};
 
-/// One try at one kind of attempt by one runner. Unique across leaders.
+/// Identifies one attempt: one runner's try at one piece of work. It is unique across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub u64);
 
+/// What an attempt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AttemptKind {
     /// Run a task that has no current output. Ends in an [`Answer`](crate::Answer) with its table.
@@ -32,7 +33,8 @@ pub enum AttemptKind {
     Persist,
     /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
     Publish,
-    /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an [`Assignment`].
+    /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an
+    /// [`Assignment`].
     Prefetch,
 }
 
@@ -42,7 +44,8 @@ impl AttemptKind {
         matches!(self, Self::Produce | Self::Audit | Self::Restore | Self::Adjudicate)
     }
 
-    /// Whether a job can finalize without it: a hand-over, or an audit of an output that is proven in another way.
+    /// Whether a job can finalize without it: a copy, a prefetch, or an audit of an output that is proven in another
+    /// way.
     pub fn is_background(self, pipeline: &Pipeline, task: TaskId) -> bool {
         let is_proof = matches!(pipeline.stage(task.stage).proof_method, ProofMethod::FullAudit(_));
         // Only an audit can show that a user's seal is unsound, so the job waits for those too.
@@ -57,15 +60,22 @@ pub fn spot_check_pieces(reducers: u32) -> u32 {
     reducers.div_ceil(64)
 }
 
+/// The leader's order to a runner to make one attempt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Assignment {
+    /// The job that the task belongs to.
     pub job: JobId,
+    /// The task to run, or whose output to fetch.
     pub task: TaskId,
+    /// Names the attempt in reports, and when it is ended.
     pub attempt: AttemptId,
+    /// What to do.
     pub kind: AttemptKind,
+    /// The job's stages and program.
     pub pipeline: Arc<Pipeline>,
-    /// For a kind of attempt that runs the kernel, the task's producers; otherwise the task itself. An all-to-all task
-    /// may start before all are known: the rest follow in [`ToRunner::Sources`](crate::ToRunner::Sources).
+    /// The outputs to fetch: the task's producers if the attempt runs the kernel, and otherwise the task's own. An
+    /// all-to-all task may start before all are known: the rest follow in
+    /// [`ToRunner::Sources`](crate::ToRunner::Sources).
     pub sources: Arc<Vec<Source>>,
     /// For `Produce` and `Adjudicate`: the task's earlier output, which a stored table is compared with.
     pub replaces: Option<Root>,
@@ -84,8 +94,9 @@ pub struct Assignment {
 pub struct Source {
     /// Its index in its stage. For the first stage's sources, the index of an input part.
     pub index: u32,
+    /// The root that was committed to. Every fetched byte is checked against it.
     pub root: Root,
-    /// Small tables come along. Others were stored, and any notary can say what is in them.
+    /// The piece table, if it is short. A long one is in the store, and any notary can say what is in it.
     pub table: Option<PieceTable>,
     /// If the first is a notary, a reader should prefer it; otherwise workers. Empty for an output that is being
     /// restored. For an input part these are volunteers that probably have it, best first, and the notaries are the
@@ -93,14 +104,21 @@ pub struct Source {
     pub holders: Vec<Peer>,
 }
 
-/// The grid's word that `bearer` was given this attempt. Holders serve no worker without one.
+/// Permission for one runner to fetch what one attempt needs. A coordinator signs it with the grid key, and holders
+/// serve no worker without one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchCapability {
+    /// The job that the attempt belongs to.
     pub job: JobId,
+    /// The attempt's task.
     pub task: TaskId,
+    /// The attempt that it was issued for.
     pub attempt: AttemptId,
+    /// What the attempt is for.
     pub kind: AttemptKind,
+    /// The only node that may use it. A holder compares this with the key of the connection.
     pub bearer: NodeId,
+    /// Which bytes it may fetch.
     pub grant: Grant,
     /// No job waits for the attempt, so holders serve it only when nobody else is waiting.
     pub is_background: bool,
@@ -109,11 +127,16 @@ pub struct FetchCapability {
     pub expires: u64,
 }
 
+/// Which bytes a [`FetchCapability`] gives access to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
-    /// The task's inputs, and so never the output that an auditor is checking. They are outputs of `stage`, or
-    /// without one, parts of the job's input.
-    Inputs { stage: Option<u8>, reads: Reads },
+    /// The task's inputs, and so never the output that an auditor is checking.
+    Inputs {
+        /// The stage whose outputs the task reads, or `None` if it reads parts of the job's input.
+        stage: Option<u8>,
+        /// Which producers it reads, and which piece of each.
+        reads: Reads,
+    },
     /// Every piece of the task's own output.
     Output,
     /// This much of an upload, and nothing else of it.
@@ -125,13 +148,14 @@ impl Statement for FetchCapability {
 }
 
 impl Assignment {
-    /// A capability that is issued at `time`.
+    /// The capability for this assignment, if it is given to `bearer` at the Unix time `time`.
     pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
         FetchCapability::new(&self.pipeline, (self.job, self.task), self.attempt, self.kind, bearer, time)
     }
 }
 
 impl Grant {
+    /// What an attempt of this kind needs to fetch.
     pub fn of(kind: AttemptKind, pipeline: &Pipeline, task: TaskId) -> Self {
         match kind.runs_kernel() {
             true => Self::Inputs { stage: pipeline.producer_stage(task.stage), reads: pipeline.reads(task) },
@@ -141,11 +165,11 @@ impl Grant {
 }
 
 impl FetchCapability {
-    /// Renewed after a third of this, a capability outlasts ten minutes without a leader. For 100,000 long attempts
-    /// that is 330 signatures a second.
+    /// How long a capability is valid. It is renewed after a third of this, and so outlasts ten minutes without a
+    /// leader. For 100,000 long attempts that is 330 signatures a second.
     pub const LIFETIME_SECONDS: u64 = 15 * 60;
 
-    /// A capability that is issued at `time`.
+    /// A capability that is issued at the Unix time `time`.
     pub fn new(
         pipeline: &Pipeline,
         (job, task): (JobId, TaskId),

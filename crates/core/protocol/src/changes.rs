@@ -1,7 +1,8 @@
 //! What the operator has changed in a grid since it was founded, as far as every node needs to know.
 //!
 //! A change reaches the hosts one at a time, and a host may come back with old settings. So nodes with different
-//! [revisions](RosterChanges::revision) of the roster must be able to work together, and everything here is made for that.
+//! [revisions](RosterChanges::revision) of the roster must be able to work together, and everything here is made for
+//! that.
 
 use assay_commitment::{BadSignature, NodeId, Signed, Statement};
 use serde::{Deserialize, Serialize};
@@ -15,17 +16,19 @@ pub struct RosterChanges {
     pub revision: u64,
     /// The nodes that are on their way out. A coordinator gives up its vote, and a notary its share of the store.
     pub draining: Vec<NodeId>,
-    /// The notaries that were drained and removed. An upload that outlasts them may still present their storage acknowledgements.
+    /// The notaries that were drained and removed. An upload that outlasts them may still present their storage
+    /// acknowledgements.
     pub former_notaries: Vec<NodeId>,
     /// The number of the tally secret that new jobs get.
     pub tally_generation: u8,
-    /// From the grid's first signing key to its newest. That is one beyond the key in use, while a rotation is under way.
+    /// From the grid's first signing key to its newest. That is one beyond the key in use, while a rotation is under
+    /// way.
     pub key_changes: KeyChain,
     /// The keys that are no longer in use.
     pub retired_keys: Vec<RetiredKey>,
 }
 
-/// A grid key's word that another has taken its place.
+/// A grid key's signed statement that another has taken its place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyChange {
     /// The new key.
@@ -76,7 +79,7 @@ pub struct RetiredKey {
     pub until: u64,
 }
 
-/// The operator's word, signed with the grid key, that this is the roster. The relay hands it to workers.
+/// The operator signs the roster with the grid key, and the relay hands it to workers.
 impl Statement for Roster {
     const DOMAIN: &'static str = "assay roster";
 }
@@ -105,7 +108,7 @@ impl Roster {
         capability.verify(self.expected_signer(capability.signer, capability.body.expires))
     }
 
-    /// The pass, if the grid signed it. Whether it has expired is left to the caller.
+    /// The client capability, if the grid signed it. Whether it has expired is left to the caller.
     pub fn verify_client_capability<'a>(
         &self,
         capability: &'a Signed<ClientCapability>,

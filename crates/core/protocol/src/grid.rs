@@ -12,17 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::RosterChanges;
 
-/// What a new connection between peers takes of each one's uplink. It takes 1.5 ms of each one's CPU too.
+/// The bytes that each end sends to open a connection between peers. It takes 1.5 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 10 << 10;
 
 /// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {
+    /// The node's public key, which every connection to it is checked against.
     pub id: NodeId,
+    /// The UDP addresses at which to try it directly.
     pub addresses: Vec<SocketAddr>,
 }
 
-/// What counts as one caller when room is shared out. One IPv6 subscriber may have a whole /48.
+/// The address that stands for one client in limits and quotas. One IPv6 subscriber may have a whole /48, so the rest
+/// is cleared.
 pub fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 80 << 80).into(),
@@ -33,19 +36,25 @@ pub fn network_of(address: IpAddr) -> IpAddr {
 /// The public part of a grid's configuration, the same on every trusted node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
-    /// Signs capabilities and receipts.
+    /// The public key that capabilities and receipts are signed with.
     pub grid_key: NodeId,
+    /// The key and URL of the grid's relay, if it has one.
     pub relay: Option<String>,
+    /// The nodes that keep the ledger.
     pub coordinators: Vec<Member>,
+    /// The nodes that keep the store, and check results.
     pub notaries: Vec<Member>,
     /// What the operator has changed since the grid was founded.
     #[serde(default)]
     pub changes: RosterChanges,
 }
 
+/// One coordinator or notary in the [`Roster`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// What operators call it.
     pub name: String,
+    /// Its key, and where other nodes reach it.
     pub peer: Peer,
     /// Where clients reach its HTTP API.
     pub url: String,
@@ -62,14 +71,17 @@ impl Roster {
         Self { grid_key, relay, coordinators, notaries, changes: RosterChanges::default() }
     }
 
+    /// Whether this is the key of one of the notaries, draining or not.
     pub fn is_notary(&self, id: NodeId) -> bool {
         self.notaries.iter().any(|member| member.peer.id == id)
     }
 
+    /// Whether this is the key of one of the coordinators, draining or not.
     pub fn is_coordinator(&self, id: NodeId) -> bool {
         self.coordinators.iter().any(|member| member.peer.id == id)
     }
 
+    /// The invitation to this grid that has this secret.
     pub fn invitation(&self, secret: Hash) -> Invitation {
         let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
         Invitation { grid_key: self.first_key(), relay: self.relay.clone(), coordinators, secret }
@@ -79,14 +91,19 @@ impl Roster {
 /// All that a volunteer needs, as one word to paste. The ledger knows only the hash of the secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
+    /// The grid's first key, from which a worker can follow any later changes.
     pub grid_key: NodeId,
+    /// As in [`Roster::relay`].
     pub relay: Option<String>,
+    /// Where the coordinators were when the invitation was issued.
     pub coordinators: Vec<Peer>,
+    /// What proves to the grid that a worker belongs to the account.
     pub secret: Hash,
 }
 
 const INVITATION_PREFIX: &str = "assay1-";
 
+/// The error of parsing an [`Invitation`].
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this is not a whole invitation: paste all of it, starting with \"{INVITATION_PREFIX}\". One that starts with \

@@ -1,8 +1,10 @@
 //! What coordinators, notaries and workers say to each other. Only data: `assay-net` carries it.
 //!
-//! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator,
-//! which sends it [`Assignment`]s. No message to a coordinator names a piece of an output, and only a [`Progress`] report grows
+//! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator, which sends
+//! it [`Assignment`]s. No message to a coordinator names a piece of an output, and only a [`Progress`] report grows
 //! with their number, by one bit for each that its attempt reads.
+
+#![warn(missing_docs)]
 
 mod answer;
 mod ask;

@@ -13,7 +13,7 @@ use crate::{Member, Roster};
 /// largest flow of bytes among the trusted nodes, spent on the one thing that the submitter can send again.
 pub const INPUT_COPIES: usize = 2;
 
-/// A notary's place in line for an object. Less comes first.
+/// A notary's score for an object. The notaries with the lowest scores hold it.
 pub fn score(notary: NodeId, object: Hash) -> Hash {
     blake3::keyed_hash(notary.as_bytes(), &object.0).into()
 }

@@ -1,7 +1,8 @@
 //! Fetching a job's input ahead of its tasks, while the rest of it is still being uploaded.
 //!
-//! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its fetch capability is in
-//! every inventory, which proves to a new leader who was given what, and [`End`](crate::ToRunner::End) deletes it.
+//! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its fetch
+//! capability is in every inventory, which proves to a new leader who was given what, and [`End`](crate::ToRunner::End)
+//! deletes it.
 
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::{JobId, TaskId};
@@ -34,7 +35,8 @@ pub enum PrefetchItem {
 }
 
 impl Prefetch {
-    /// A capability that is issued at `time`. An upload has no tasks yet, so the task that it names means nothing.
+    /// The capability for this prefetch, issued at the Unix time `time`. An upload has no tasks yet, so the task that
+    /// it names means nothing.
     pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
         FetchCapability {
             job: self.job,

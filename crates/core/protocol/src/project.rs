@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 /// The operator's description of the project. All of it is public, and none of it affects a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Project {
+    /// The project's title, as volunteers see it.
     pub name: String,
     /// Plain text. A blank line starts a new paragraph.
     pub description: String,

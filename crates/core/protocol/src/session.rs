@@ -14,13 +14,16 @@ use crate::{
     Prefetch, Progress, Roster, Source, StorageAck,
 };
 
+/// A message from a runner on its session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// The first message, answered by `Welcome`, `Refused` or `Incompatible`.
     Join(Join),
-    /// Sent when nothing else was for one heartbeat.
+    /// Sent when nothing else has been for one heartbeat interval.
     Heartbeat,
+    /// The answer to [`ToRunner::TakeInventory`].
     Inventory(Inventory),
+    /// News of an attempt, or of the runner itself.
     Report(Report),
 }
 
@@ -33,53 +36,71 @@ pub struct Join {
     pub invitation: Option<Hash>,
 }
 
-/// All the soft state that concerns one runner.
+/// All that the leader needs to know of one runner. A new leader rebuilds its soft state from these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The runner's key, and the addresses at which others may reach it.
     pub peer: Peer,
     /// How many kernels it runs at once; 0 while paused. It is given more attempts, to fetch ahead.
     pub cores: u32,
     /// The most that it will keep on disk. It is given no more work than fits.
     pub disk_bytes: u64,
+    /// The capabilities of its open attempts, which prove that it was given them.
     pub running: Vec<Signed<FetchCapability>>,
+    /// The outputs on its disk.
     pub holding: Vec<Holding>,
 }
 
+/// An output that a runner has on its disk, and will serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
+    /// The job that the task belongs to.
     pub job: JobId,
+    /// The task that wrote it.
     pub task: TaskId,
+    /// Its root. If the task has been given another output since, this copy is of no use.
     pub root: Root,
 }
 
+/// What a runner tells the leader between inventories.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
-    /// The runner holds the output that it answers with.
+    /// A worker has run a task, and holds the output that it answers with.
     Answer(Box<Answer>),
+    /// Notaries only: an attempt has ended with a finding.
     Finding {
+        /// The attempt that ended.
         attempt: AttemptId,
+        /// What it found.
         finding: Finding,
     },
+    /// A [`Copy`](crate::AttemptKind::Copy) attempt has ended, and the runner holds the output.
     Copied {
+        /// The attempt that ended.
         attempt: AttemptId,
+        /// The output that was copied.
         root: Root,
     },
     /// The attempt ended without an outcome. Nothing is signed.
     GaveUp {
+        /// The attempt that ended.
         attempt: AttemptId,
+        /// Why it failed.
         error: AttemptError,
     },
     /// What the runner's attempts still lack, for those whose fetch has moved since their last report. It steers work,
     /// and convicts nobody.
     Progress(Vec<Progress>),
-    /// An output rotted, or was evicted.
+    /// The runner no longer holds an output, because it was corrupted or evicted.
     Dropped {
+        /// The job that the task belongs to.
         job: JobId,
+        /// The task that wrote the output.
         task: TaskId,
     },
-    /// The runner was paused (0) or resumed.
+    /// The runner now has this many cores for work: 0 if it was paused.
     Cores(u32),
-    /// The runner wants to go. It keeps serving until `Released`, or until its own patience ends.
+    /// The runner wants to stop. It keeps serving until `Released`, or until its own timeout.
     Leaving,
     /// The runner wants no more work, but will finish the attempts that it has. `Cores` ends this.
     Draining,
@@ -91,25 +112,34 @@ pub enum Report {
     Prefetched(AttemptId),
 }
 
+/// A message from a coordinator on a session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToRunner {
     /// Retrying will not help, and the text says what will. First, so that every version can read it.
     Refused(String),
     /// The two releases cannot work together. The runner waits, and tries again. Second, for the same reason.
     Incompatible(Incompatible),
+    /// The runner is admitted.
     Welcome(Welcome),
-    /// Sent when nothing else was for one heartbeat. It carries the heartbeat, which lengthens as the fleet grows.
+    /// Sent when nothing else has been for one heartbeat interval. It carries the interval, which grows with the fleet.
     Heartbeat(Duration),
+    /// Asks for an [`Inventory`], as each new leader must.
     TakeInventory,
+    /// Starts an attempt.
     Assign {
+        /// What to do.
         assignment: Box<Assignment>,
+        /// What the runner shows to holders, to fetch the attempt's data.
         capability: Box<Signed<FetchCapability>>,
     },
     /// News of outputs of one stage, for every attempt that reads them: first commitments, new holders and
     /// replaced roots. Each source supersedes what was known of it.
     Sources {
+        /// The job that the outputs belong to.
         job: JobId,
+        /// The stage that wrote them.
         stage: u8,
+        /// The outputs, with their present holders.
         sources: Arc<Vec<Source>>,
     },
     /// The attempt is over, whether recorded or no longer wanted. Stop it, and keep its pieces.
@@ -122,29 +152,36 @@ pub enum ToRunner {
     Renewed(Box<Signed<FetchCapability>>),
     /// Delete this output, to make room. Another runner holds it, or nothing will read it again.
     Discard {
+        /// The job that the task belongs to.
         job: JobId,
+        /// The task that wrote the output.
         task: TaskId,
     },
     /// Fetch some of an upload, and keep it until the attempt is ended or the room is needed.
     Prefetch {
+        /// What to fetch.
         prefetch: Box<Prefetch>,
+        /// What the runner shows to holders, to fetch it.
         capability: Box<Signed<FetchCapability>>,
     },
 }
 
+/// A coordinator's answer to the [`Join`] of a runner that it admits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
     /// The version of the protocol for the rest of this session.
     pub protocol: u32,
     /// The coordinator's own build, from which a runner can tell that it is out of date.
     pub build: Build,
+    /// The grid's trusted nodes, as this coordinator knows them.
     pub roster: Box<Roster>,
+    /// The heartbeat interval, until a [`ToRunner::Heartbeat`] changes it.
     pub heartbeat: Duration,
     /// In seconds since 1970. Capabilities expire by this, since a volunteer's own clock may say anything.
     pub time: u64,
 }
 
 impl Welcome {
-    /// After this many silent heartbeats, either side takes the other for gone.
+    /// After this many silent heartbeat intervals, either side takes the other for gone.
     pub const HEARTBEATS_MISSED_MAX: u32 = 4;
 }

@@ -12,6 +12,7 @@ use crate::{StateMachine, recovery::LogPosition};
 /// A subscriber this far behind is better off starting afresh. It is ten changes for each of 400,000 tasks.
 const CHANGES_MAX: usize = 4 << 20;
 
+/// The latest machine that readers may see, and the changes that the subscriber has yet to take.
 pub(crate) struct Published<M: StateMachine> {
     latest: Mutex<Latest<M>>,
     applied: watch::Sender<Option<LogPosition>>,
@@ -80,6 +81,7 @@ pub struct Feed<M: StateMachine> {
     wake: Arc<Notify>,
 }
 
+/// The error of a [`Feed`] that has missed changes, and will give no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("changes were missed, through a snapshot, a backlog or a newer subscriber; subscribe afresh")]
 pub struct Lagged;
@@ -92,7 +94,7 @@ impl<M: StateMachine> Feed<M> {
         Ok((latest.machine.clone(), changes))
     }
 
-    /// Waits until [`take`](Self::take) has changes to give, or has lapsed. Cancel-safe.
+    /// Waits until [`take`](Self::take) has changes to give, or has lagged. Cancel-safe.
     pub async fn ready(&self) {
         while self
             .changes(&mut self.published.latest.lock().unwrap())

@@ -6,24 +6,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::recovery::MemberId;
 
-/// A term has one leader only, and a term that has ended is never announced again by its leader.
+/// Who leads, and in which term. A term has only one leader, and is never announced again once it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
+    /// The member that leads.
     #[serde(rename = "seat")]
     pub member_id: MemberId,
+    /// The Raft term in which it was elected.
     pub term: u64,
 }
 
+/// Whether a member can serve, and if not, why not. Its `Display` is written for operators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
+    /// It is up to date, and in touch with this leader.
     Ready(Leader),
-    /// Up to date when it last heard, but in touch with no leader now.
+    /// It was up to date when it last heard, but is in touch with no leader now.
     NoLeader,
-    /// Has enough peers, and is asking to be let back in.
+    /// It can reach enough members, and is asking to be admitted.
     Rejoining,
+    /// It has been admitted, and is applying the entries that it missed.
     CatchingUp {
+        /// The index of the last entry that it has applied.
         applied: u64,
+        /// The index that it must reach, as far as it knows.
         needed: u64,
     },
     /// Members have restarted, and those that are up cannot tell whether their disks are old copies.
@@ -37,12 +44,14 @@ pub enum Health {
     Unformatted,
     /// A write to the log has been waiting for seconds, so this member cannot help to make a majority.
     DiskHung,
+    /// It has stopped for good, for this reason.
     Stopped(String),
-    /// Is listed as leaving, and has given up its vote.
+    /// It is listed as leaving, and has given up its vote.
     Retired,
 }
 
 impl Health {
+    /// Whether the member can serve reads and proposals.
     pub fn is_ready(&self) -> bool {
         matches!(self, Self::Ready(_))
     }

@@ -1,4 +1,4 @@
-//! A snapshot on its way in. Its file has no name, so a crash leaves nothing behind.
+//! Receiving a snapshot from the leader. It is written to an unnamed file, so a crash leaves nothing behind.
 
 use std::io::{self, Seek};
 

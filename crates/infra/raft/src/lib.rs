@@ -1,4 +1,4 @@
-//! A state machine kept alike on a few members, by Raft. It knows nothing of what the machine is for.
+//! A state machine that Raft replicates across a few members. It knows nothing of what the machine is for.
 //!
 //! A [`Replica`] guarantees that
 //! - a command whose outcome was returned is on a majority of disks, and is applied once, in the same order,
@@ -7,17 +7,19 @@
 //! - both still hold when members come back with an empty or an old disk, as long as those members are a
 //!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](Health::Waiting).
 //!
-//! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [gate], which keeps a member
-//! out after every boot until whatever it may have forgotten no longer matters.
+//! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [recovery] protocol, which keeps a
+//! member out of Raft after every boot, until whatever its disk may have lost no longer matters.
 //!
 //! # Changing the members
 //! Change [`Config::members`] on each member, and restart them one at a time.
 //!
-//! - To add a member, list it in a new member id and start it with an empty folder. It votes once it has caught up.
+//! - To add a member, list it under a new id and start it with an empty folder. It votes once it has caught up.
 //! - To remove one, list it as [leaving](RaftMember::is_leaving), and drop it from the lists once it no longer
 //!   [votes](Replica::voters). At least three must stay.
-//! - To replace a dead one, start a new host in its member id with an empty folder. If it has another key or address, put
+//! - To replace a dead one, start a new host under its id with an empty folder. If it has another key or address, put
 //!   those in every list, which also locks the old key out.
+
+#![warn(missing_docs)]
 
 mod error;
 mod feed;
@@ -56,12 +58,14 @@ pub use crate::{
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// One change to the state, as it is written in the log.
     type Command: Serialize + DeserializeOwned + Send;
     /// What the proposer of a command gets back.
     type Outcome: Serialize + DeserializeOwned + Send;
     /// What a [`Feed`] tells of a command.
     type Change: Send;
 
-    /// Must be deterministic and must never panic, since every member replays every command.
+    /// Applies one command, and appends what it changed to `changes`. It must be deterministic and must never panic,
+    /// since every member replays every command.
     fn apply(&mut self, command: Self::Command, changes: &mut Vec<Self::Change>) -> Self::Outcome;
 }

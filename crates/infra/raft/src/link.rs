@@ -1,5 +1,5 @@
-//! Raft's way out. The gate is asked before each message leaves and again when its reply arrives, so a member
-//! that has closed gathers no more votes or acknowledgements.
+//! Raft's outgoing messages. The [`RecoveryState`] is checked before each message leaves and again when its reply
+//! arrives, so a member that has been fenced gathers no more votes or acknowledgements.
 
 use std::{fs::File, sync::Arc, time::Duration};
 
@@ -25,12 +25,14 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The slowest link, disk or decoder that we wait for.
 const BYTES_PER_SECOND_MIN: f64 = 500_000.0;
 
+/// Gives openraft a [`RaftLink`] for each of the other members.
 #[derive(Clone)]
 pub struct RaftLinks {
     pub transport: Arc<dyn Transport>,
     pub recovery: watch::Receiver<RecoveryState>,
 }
 
+/// openraft's way to call one other member.
 pub struct RaftLink {
     links: RaftLinks,
     to: MemberId,

@@ -1,4 +1,4 @@
-//! A member's standing chores: opening the gate, announcing the leader, and keeping the log short.
+//! A member's background tasks: ending its recovery, announcing the leader, and compacting the log.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::{
     node::{LEADER_SILENCE_MAX, RaftNode},
 };
 
-/// Silence is not an event, so look this often.
+/// Raft raises no event when its peers fall silent, so that is checked this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Also how long entries outlive their snapshot, which spares a follower just behind from being sent it.
 const COMPACTION_TICK: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! The names that Raft knows members by.
+//! Member ids, and sets of them.
 
 use std::{
     fmt,
@@ -7,28 +7,28 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-/// A member's number. It keeps it for life, and a cluster gives no number out twice.
+/// The number by which Raft knows a member. A cluster never gives one id to two members.
 pub type MemberId = usize;
 
-/// Every member id is below this, so it is how many members a cluster can have in all its life.
+/// Every id is below this, so it is how many members a cluster can have in all its life.
 pub const MEMBER_IDS_MAX: usize = u64::BITS as usize;
 
-/// A set of member ids.
+/// A set of members, as one bit for each id.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberSet(u64);
 
 impl MemberSet {
-    /// The set of this member id alone.
+    /// The set of this member alone.
     pub fn only(member_id: MemberId) -> Self {
         Self(if member_id < MEMBER_IDS_MAX { 1 << member_id } else { 0 })
     }
 
-    /// Whether the set has this member id.
+    /// Whether the set has this member.
     pub fn contains(self, member_id: MemberId) -> bool {
         !(self & Self::only(member_id)).is_empty()
     }
 
-    /// How many member ids it has.
+    /// How many members it has.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
@@ -38,7 +38,7 @@ impl MemberSet {
         self.0 == 0
     }
 
-    /// Its member ids, lowest first.
+    /// Its members, lowest id first.
     pub fn iter(self) -> impl Iterator<Item = MemberId> {
         (0..MEMBER_IDS_MAX - self.0.leading_zeros() as usize)
             .filter(move |&member_id| self.contains(member_id))

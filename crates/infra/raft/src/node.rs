@@ -1,4 +1,4 @@
-//! One running member: Raft, the gate around it, and what its tasks share.
+//! One running member: its Raft instance, its recovery state, and what its tasks share.
 
 use std::{
     sync::{Arc, Mutex},
@@ -24,15 +24,17 @@ use crate::{
     wire::{Reply, Request},
 };
 
-/// A leader unheard for this long, or that has heard no majority, is given up. Longer than an election takes.
+/// A follower gives up a leader that it has not heard for this long, and a leader resigns if it has heard no majority.
+/// It is longer than an election takes.
 pub const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 pub const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
     those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
 
-/// No member sits here.
+/// An id that no member has.
 const NOBODY: u64 = u64::MAX;
 
+/// The state of one member, shared by all of its tasks.
 pub struct RaftNode<M: StateMachine> {
     pub member_id: MemberId,
     pub plan: MembershipPlan,
@@ -41,7 +43,7 @@ pub struct RaftNode<M: StateMachine> {
     pub leader: watch::Sender<Option<Leader>>,
     /// Why this member has stopped, once it has.
     pub stopped: watch::Sender<Option<String>>,
-    /// Who answered when we last looked for a roll.
+    /// The answers that we got when we last looked for a recovery quorum.
     pub reports: Mutex<Vec<MemberReport>>,
     pub published: Arc<Published<M>>,
     pub log: Log,
@@ -52,7 +54,7 @@ pub struct RaftNode<M: StateMachine> {
 
 fn raft_config() -> openraft::Config {
     openraft::Config {
-        // A follower stands after the leader's lease, which is the maximum, plus a timeout: 1.2 to 1.6 s. So a
+        // A follower campaigns after the leader's lease, which is the maximum, plus a timeout: 1.2 to 1.6 s. So a
         // busy machine must miss twelve heartbeats in a row, and a majority must agree that it has.
         heartbeat_interval: 100,
         // Entries that are acknowledged do the work of a heartbeat.
@@ -61,7 +63,7 @@ fn raft_config() -> openraft::Config {
         election_timeout_max: 800,
         enable_pre_vote: Some(true),
         backoff: Some("50ms".into()),
-        // The gate decides when to campaign, and makes a shrunken log safe.
+        // The recovery protocol decides when to campaign, and makes a log that has shrunk safe.
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
@@ -153,7 +155,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     /// Moves to `term` by voting for nobody, unless our vote is no longer `current`. This is how a leader
-    /// resigns, and how a convener skips terms: openraft has no call for either.
+    /// resigns, and how a recovery quorum's candidate skips terms: openraft has no call for either.
     pub async fn abstain(&self, current: Vote, term: u64) {
         let request = VoteRequest {
             vote: Vote::new(term, NOBODY),

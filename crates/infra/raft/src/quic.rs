@@ -28,6 +28,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Connections that a member has given up linger until they time out, at one a second for 15 s.
 const CONNECTIONS_MAX: usize = MEMBERS_MAX * 32;
 
+/// The [`Transport`] of a real cluster.
 pub struct Quic {
     pool: ConnectionPool,
     member_id: MemberId,
@@ -35,12 +36,14 @@ pub struct Quic {
     members: BTreeMap<MemberId, Remote>,
 }
 
+/// Another member, as this one reaches it.
 struct Remote {
     peer: Peer,
     process: Mutex<Process>,
 }
 
-/// The process in a member id. When a new one speaks, calls to the old one end at once, and not when QUIC gives up.
+/// The process that a member runs as. When a message shows that it has restarted, calls to the old process end at once,
+/// and not when QUIC gives up.
 #[derive(Default)]
 struct Process {
     boot: Option<u64>,
@@ -48,8 +51,10 @@ struct Process {
     gone: CancellationToken,
 }
 
+/// A request or a reply, with what identifies its sender.
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
+    /// A random number that the sender drew when it started.
     boot: u64,
     /// The member ids of sender and receiver, as the sender lists them. Members that disagreed could vote twice.
     route: (MemberId, MemberId),
@@ -90,7 +95,7 @@ impl Quic {
         let body = if request.route == (from, self.member_id) {
             node.serve(request.body).await
         } else {
-            tracing::warn!(from, "a member gives the members other member ids; make the lists the same");
+            tracing::warn!(from, "a member gives the members other ids; make the lists the same");
             Reply::Refused
         };
         self.envelope(from, body)

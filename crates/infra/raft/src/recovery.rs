@@ -1,28 +1,34 @@
-//! The rejoin gate: when a member that has just booted may take part in Raft. Pure, so that the model checker
-//! runs this very code.
+//! The recovery protocol, which decides when a member that has just booted may take part in Raft.
 //!
-//! Raft assumes that a disk remembers every vote and acknowledgement. A wiped or restored one does not, and
-//! looks valid from inside. So every boot starts **closed**, and says nothing to Raft. It ends with a *barrier*:
-//! a place in the log that is committed after the boot, and that no forgotten promise can undo. The member
-//! then **follows** leaders of the barrier's term or later, and **opens**, to vote and answer, once it has applied
-//! the barrier. There are two ways to get one.
+//! Raft assumes that a disk remembers every vote and acknowledgement. A disk that was wiped, or restored from a backup,
+//! does not, and its member cannot tell. As in the recovery protocol of Viewstamped Replication (Liskov and Cowling,
+//! 2012), a member therefore distrusts itself after every boot:
 //!
-//! - **Admission**, in a live cluster. The leader commits an empty entry while the member is closed, and so
-//!   without it. That majority overlaps every quorum in which the member promised anything, even one that is
-//!   still being gathered.
-//! - **A roll**, when too few are open for that. The open ones close too. A member that hears from
-//!   [enough](is_enough) closed members twice, with unchanged nonces, knows that they were all closed at one
-//!   instant. Nothing could be committed then, and at least one of them remembers each earlier commit and
-//!   election. The newest log *convenes*: it stands for election above every reported term, and its term is the
-//!   barrier. Its *summons* to vote names the [`RecoveryToken`] that each member pledged, so a roll cannot be used again
-//!   after a later loss.
+//! - It starts **fenced**: it neither sends nor answers any Raft message.
+//! - It obtains a *barrier*: a log position that is committed after the boot, and that no forgotten vote or
+//!   acknowledgement can undo. It then **follows** leaders of the barrier's term or later.
+//! - Once it has applied the barrier it is **active**: it votes, and answers clients.
 //!
-//! An absent member may hold the only copy of a write, so a roll usually has to wait for it. The exception is a member
-//! that the log had already struck from the [`Voters`].
+//! There are two ways to obtain a barrier.
+//!
+//! - **Admission**, when the cluster has a leader. The leader commits an empty entry while the member is fenced, and so
+//!   without its help. That majority overlaps every quorum that the member was part of before its boot, even one that
+//!   is still being gathered.
+//! - **A recovery quorum**, when too few members are active to elect a leader. The active ones fence themselves too. A
+//!   member that hears from [enough](is_enough) fenced members twice, with unchanged nonces, knows that they were all
+//!   fenced at one instant. Nothing could be committed at that instant, and at least one of them remembers each earlier
+//!   commit and election. The member with the newest log becomes the *candidate*: it campaigns in a term above every
+//!   reported term, and that term is the barrier. Its vote request to each member carries the [`RecoveryToken`] that
+//!   the member gave in the second round, so a quorum cannot be used again after a later loss.
+//!
+//! An absent member may hold the only copy of a write, so a recovery quorum usually has to wait for it. The exception
+//! is a member that the log had already removed from the [`Voters`].
 //!
 //! The voters change as a cluster grows, and an old disk names old voters: a backup from when there was one member says
-//! that this one is a majority. So a roll also goes by the members that the *configurations* list. Those are not on the
-//! disks that are backed up, and they list a member before the log does.
+//! that this one is a majority. So a recovery quorum also counts the members that the *configuration files* list. Those
+//! files are not on the disks that are backed up, and they list a member before the log does.
+//!
+//! This module does no I/O, so the model checker in `tests/model.rs` runs this very code. `rejoin` drives it.
 
 use std::cmp::Reverse;
 
@@ -30,32 +36,34 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::member_set::{MemberId, MemberSet};
 
-/// Names one spell of being closed. Random, since a counter on disk would roll back with the disk.
+/// Identifies one period of being fenced. It is random, since a counter on disk would roll back with the disk.
 pub type Nonce = u64;
 
-/// A place in the log. The greater is the newer, as in an election.
+/// A position in the log. Positions are ordered as in a Raft election: by term, and then by index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
+    /// The term of the leader that wrote the entry.
     pub term: u64,
+    /// The entry's index in the log.
     pub index: u64,
 }
 
 /// How far a member's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskTrust {
-    /// Was found empty, and has not caught up since.
+    /// The disk was found empty, and the member has not caught up since.
     Wiped,
-    /// Looks whole, and so would a backup.
+    /// The disk looks complete, but so would an old backup.
     Unproven,
-    /// Has been open since this process started.
+    /// The member has been active since this process started, so its disk has lost nothing that matters.
     Proven,
 }
 
-/// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is a
-/// [`majority`] of each of the two sets. They differ only in Raft's joint configuration.
+/// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is a [`majority`]
+/// of each of the two sets. They differ only in Raft's joint configuration.
 ///
-/// A joint entry does not tell a roll that `old` is out of date, since it may never have been committed. The steady entry
-/// after it does, even uncommitted: it is written only once the joint one is committed.
+/// A joint entry does not tell a recovering member that `old` is out of date, since it may never have been committed.
+/// The entry that ends the change does, even uncommitted: it is written only once the joint one is committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Voters {
     /// The voters before the change that is under way.
@@ -98,14 +106,17 @@ enum RecoveryPhase {
     Active,
 }
 
+/// How far one member has come in the recovery protocol. Every Raft message, in or out, is checked against it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveryState {
     phase: RecoveryPhase,
     trust: DiskTrust,
+    /// Whether the operator has [forced](Self::force) a recovery.
     forced: bool,
 }
 
-/// Lets a closed member in once, by an admission or by a summons. Each pledge replaces it.
+/// Lets a fenced member leave that state once, by an admission or by a recovery vote. Each
+/// [promise](RecoveryState::promise) replaces the token, which invalidates any message that carries the old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryToken {
     nonce: Nonce,
@@ -115,23 +126,26 @@ pub struct RecoveryToken {
 /// What to do with a request for a vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VoteHandling {
+    /// Do not answer: this member is still recovering.
     Ignore,
-    /// Leave it to Raft.
+    /// Pass the request to Raft.
     Consider,
-    /// Likewise, but no leader is alive, so do not wait for one's lease to end.
+    /// Pass it to Raft, and do not wait for a leader's lease to end: the recovery quorum shows that no leader is alive.
     Recovery,
 }
 
 impl RecoveryState {
+    /// The state of a member that has just started: fenced, under a fresh nonce.
     pub fn boot(nonce: Nonce, trust: DiskTrust) -> Self {
         Self { phase: RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 }), trust, forced: false }
     }
 
+    /// Whether the member has recovered, and takes full part in Raft.
     pub fn is_active(&self) -> bool {
         self.phase == RecoveryPhase::Active
     }
 
-    /// What must be applied before the gate opens, once that is known.
+    /// What must be applied before the member becomes active, once that is known.
     pub fn barrier(&self) -> Option<LogPosition> {
         match &self.phase {
             RecoveryPhase::Campaigning(quorum) => Some(LogPosition { term: quorum.term, index: 0 }),
@@ -150,12 +164,14 @@ impl RecoveryState {
         self.is_active() || matches!(&self.phase, RecoveryPhase::Campaigning(quorum) if quorum.term == term)
     }
 
-    /// The ticket to send to `voter` with our request for its vote, if it is on our roll.
+    /// The token to send to `voter` with our vote request, if we are the candidate of a quorum that includes it.
     pub fn token_for(&self, voter: MemberId) -> Option<RecoveryToken> {
         let RecoveryPhase::Campaigning(quorum) = &self.phase else { return None };
         quorum.present.iter().find(|(member_id, _)| *member_id == voter).map(|&(_, token)| token)
     }
 
+    /// Decides what to do with a vote request for `term`. A fenced member answers only a request that carries its
+    /// present token, and then follows that term.
     pub fn on_vote_request(&mut self, term: u64, recovery_vote: Option<RecoveryToken>) -> VoteHandling {
         if self.is_active() {
             return VoteHandling::Consider;
@@ -167,29 +183,32 @@ impl RecoveryState {
         VoteHandling::Recovery
     }
 
-    /// Take this before asking a leader for admission. `None` unless the gate is closed.
+    /// The token to present when a leader admits us. Take it before asking. `None` unless the member is fenced.
     pub fn token(&self) -> Option<RecoveryToken> {
         let RecoveryPhase::Fenced(token) = self.phase else { return None };
         Some(token)
     }
 
-    /// A leader has committed `barrier` at our request.
+    /// Records that a leader has committed `barrier` at our request. It does nothing if `token` has been replaced
+    /// since.
     pub fn admit(&mut self, token: RecoveryToken, barrier: LogPosition) {
         if self.token() == Some(token) {
             self.phase = RecoveryPhase::Following { barrier };
         }
     }
 
-    /// We are being counted on a roll. An admission or an earlier summons may still be on its way, from a member
-    /// that this roll has missed and that holds a forgotten promise. It could then win or commit behind the
-    /// convener's back, so void it.
+    /// Answers the second round of a recovery quorum, by promising to ignore all earlier admissions and recovery votes.
+    ///
+    /// One of those may still be on its way, from a member that this quorum has missed and that counts on a vote or an
+    /// acknowledgement which we have forgotten. That member could otherwise win or commit without the candidate's
+    /// knowledge.
     pub fn promise(&mut self) {
         if let RecoveryPhase::Fenced(token) = &mut self.phase {
             token.promises += 1;
         }
     }
 
-    /// Becomes the convener of a confirmed roll, unless we have moved on since it was taken.
+    /// Becomes the candidate of a confirmed quorum, unless our token has changed since. Returns whether it did.
     pub fn campaign(&mut self, quorum: RecoveryQuorum) -> bool {
         let current = self.token().is_some_and(|token| quorum.present.contains(&(quorum.candidate, token)));
         if current {
@@ -198,7 +217,7 @@ impl RecoveryState {
         current
     }
 
-    /// Returns whether this opened the gate.
+    /// Records that the log is applied up to `applied`. Returns whether that made the member active.
     pub fn on_applied(&mut self, applied: LogPosition) -> bool {
         let reached = self.barrier().is_some_and(|barrier| applied >= barrier);
         if reached {
@@ -207,16 +226,18 @@ impl RecoveryState {
         reached
     }
 
-    /// Always safe: it is a reboot that forgets nothing.
+    /// Fences the member again. That is always safe: it is like a reboot that forgets nothing.
     pub fn fence(&mut self, nonce: Nonce) {
         self.phase = RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 });
     }
 
-    /// The operator vouches that the members which are up have every acknowledged write. Holds until we open.
+    /// Takes the operator's word that the members which are up have every acknowledged write. It holds until this
+    /// member is active.
     pub fn force(&mut self) {
         self.forced = !self.is_active();
     }
 
+    /// This member's report, given what its configuration and its disk say.
     pub fn report(
         &self,
         member_id: MemberId,
@@ -240,21 +261,30 @@ impl RecoveryState {
     }
 }
 
-/// What a member says of itself.
+/// What a member says of itself to one that is looking for a recovery quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberReport {
+    /// The member that reports.
     pub member_id: MemberId,
     /// The members in its configuration.
     pub listed: MemberSet,
+    /// Its present token, if it is fenced.
     pub fenced: Option<RecoveryToken>,
+    /// Whether it has recovered. A member that is catching up is neither fenced nor active.
     pub active: bool,
+    /// How far its disk can be believed.
     pub trust: DiskTrust,
+    /// Whether the operator has forced a recovery on it.
     pub forced: bool,
+    /// The highest term that it has seen.
     pub term: u64,
+    /// The last entry of its log, if it has any.
     pub last: Option<LogPosition>,
+    /// The voters, according to its log.
     pub voters: Voters,
 }
 
+/// The size of the smallest majority of this many members.
 pub fn majority(members: usize) -> usize {
     members / 2 + 1
 }
@@ -277,7 +307,7 @@ pub fn is_mostly_wiped(reports: &[MemberReport]) -> bool {
     voters.sets().any(|set| (set & wiped).len() >= majority(set.len()))
 }
 
-/// The members that a roll is waiting for: the absent voters, or if there are none, all who might have become voters.
+/// The members that recovery is waiting for: the absent voters, or if there are none, all who might have become voters.
 pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
     let present = members(reports, |_| true);
     let voters = Voters::newest(reports).any() - present;
@@ -288,8 +318,8 @@ pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
 ///
 /// They do if nobody is absent. Otherwise they do unless a whole quorum could consist of voters that are absent and
 /// voters that have forgotten. Any minority of *everybody's* disks may have been rolled back, and only a
-/// [proven](DiskTrust::Proven) one is known not to be among them. The same count shows that the list of voters is current:
-/// a change to it would have been committed by such a quorum.
+/// [proven](DiskTrust::Proven) one is known not to be among them. The same count shows that the list of voters is
+/// current: a change to it would have been committed by such a quorum.
 pub fn is_enough(reports: &[MemberReport]) -> bool {
     let (everybody, present) = (everybody(reports), members(reports, |_| true));
     let unproven = members(reports, |report| report.trust != DiskTrust::Proven);
@@ -308,7 +338,8 @@ pub fn can_elect(reports: &[MemberReport]) -> bool {
     has_quorum(reports, |_| true) && reports.iter().any(|report| report.last.is_some())
 }
 
-/// Whether the members that are not closed should close: they cannot elect a leader, but a roll could.
+/// Whether the members that are not fenced should fence themselves: they cannot elect a leader, but a recovery quorum
+/// could.
 pub fn needs_joint_recovery(reports: &[MemberReport]) -> bool {
     !has_quorum(reports, |report| report.active) && is_enough(reports)
 }
@@ -318,15 +349,19 @@ fn has_quorum(reports: &[MemberReport], counts: impl Fn(&MemberReport) -> bool) 
     Voters::newest(reports).sets().all(|set| (set & counted).len() >= majority(set.len()))
 }
 
-/// Enough members that were closed, and the election that they are to hold.
+/// Fenced members that between them remember every commit, and the election that they are to hold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveryQuorum {
+    /// The voter with the newest log, which is to campaign.
     pub candidate: MemberId,
+    /// The term of the election. It is above every term that these members have seen.
     pub term: u64,
+    /// Each member, with the token that it reported.
     pub present: Vec<(MemberId, RecoveryToken)>,
 }
 
 impl RecoveryQuorum {
+    /// The first round: the quorum that these reports show, if enough of their members are fenced.
     pub fn find(reports: &[MemberReport]) -> Option<Self> {
         let fenced: Vec<_> = reports.iter().copied().filter(|report| report.fenced.is_some()).collect();
         if !is_enough(&fenced) {
@@ -342,7 +377,8 @@ impl RecoveryQuorum {
         })
     }
 
-    /// The roll as the pledges give it, counting only members that have stayed closed since it was called.
+    /// The second round: the quorum that `promises` give, counting only members that have stayed fenced since the
+    /// first.
     pub fn confirm(&self, promises: &[MemberReport]) -> Option<Self> {
         let unmoved = |report: &MemberReport| {
             let now = report.fenced.map(|token| (report.member_id, token.nonce));

@@ -1,6 +1,7 @@
-//! Gets a member through its [gate](crate::recovery): asks to be admitted, and calls a roll when nobody can admit it.
+//! Drives the [recovery](crate::recovery) protocol: asks a leader for admission, and looks for a recovery quorum when
+//! there is no leader.
 //!
-//! Safety is the gate's business. The timing here only decides how soon it opens.
+//! No safety property rests on this module. Its timing only decides how soon a member becomes active.
 
 use std::time::Duration;
 
@@ -18,8 +19,9 @@ use crate::{
 const RETRY: Duration = Duration::from_millis(100);
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// If more disks were rolled back than a roll survives, an absent member may have seen the next term already, with
-/// other entries. A term drawn by lot is almost surely a new one, so that member will see the fork and stop.
+/// A candidate skips a random number of terms, up to this many. If more disks were rolled back than recovery survives,
+/// an absent member may have seen the next term already, with other entries. A random term is almost surely a new one,
+/// so that member will notice the fork and stop.
 const TERMS_SKIPPED_MAX: u64 = 1024;
 
 impl<M: StateMachine> RaftNode<M> {
@@ -28,7 +30,7 @@ impl<M: StateMachine> RaftNode<M> {
         tokio::join!(join_all(others.map(|member_id| self.seek_admission(member_id))), self.seek_quorum());
     }
 
-    /// Whenever the gate is closed, keeps asking one member. Only a leader with a majority says yes.
+    /// Keeps asking one member for admission, whenever we are fenced. Only a leader with a majority grants it.
     async fn seek_admission(&self, from: MemberId) {
         let mut recovery = self.recovery.subscribe();
         loop {
@@ -45,8 +47,8 @@ impl<M: StateMachine> RaftNode<M> {
         }
     }
 
-    /// A barrier is made while we are closed, so it lies beyond all that we have applied, unless the others have lost
-    /// some of that.
+    /// Accepts a leader's barrier. It was committed while we were fenced, so it lies beyond all that we have applied.
+    /// If it does not, the others have lost entries that we have, and this member stops.
     async fn take_admission(&self, token: RecoveryToken, barrier: LogPosition) {
         let applied = *self.published.applied().borrow();
         let has_forked = applied.is_some_and(|ours| barrier.index <= ours.index || barrier.term < ours.term);
@@ -102,7 +104,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     async fn fence(&self) {
-        tracing::info!("too few members are open to elect a leader; closing, to recover together");
+        tracing::info!("too few members are active to elect a leader; leaving Raft, to recover together");
         self.with_recovery(|recovery| recovery.fence(rand::random()));
         self.resign().await;
     }
@@ -114,7 +116,11 @@ impl<M: StateMachine> RaftNode<M> {
         quorum.term += rand::random_range(0..TERMS_SKIPPED_MAX);
         let (term, present) = (quorum.term, quorum.present.len());
         if self.with_recovery(|recovery| recovery.campaign(quorum)) {
-            tracing::info!(term, present, "ours is the newest log on the roll; standing for election");
+            tracing::info!(
+                term,
+                present,
+                "this member has the newest log of those that are recovering; starting an election"
+            );
             self.abstain(self.metrics(|metrics| metrics.vote), term - 1).await;
             let _ = self.raft.trigger().elect(false).await;
         }

@@ -1,4 +1,4 @@
-//! The handle that callers hold.
+//! The public handle to one member: starting it, proposing commands, and reading the state.
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -27,6 +27,7 @@ use crate::{
     wire::ENTRY_BYTES_MAX,
 };
 
+/// What a member needs to start.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This member's own folder. If it is missing or empty, the member catches up from the others.
@@ -38,11 +39,11 @@ pub struct Config {
 /// One entry in the list of members.
 #[derive(Clone, Debug)]
 pub struct RaftMember {
-    /// The same in every list. The founders have the member ids from 0 up.
+    /// Its id, which is the same in every member's list. The initial members have the ids from 0 up.
     pub member_id: MemberId,
     /// Its key, and where the other members reach it.
     pub peer: Peer,
-    /// It is to give up its vote.
+    /// Whether it is being removed, and so is to give up its vote.
     pub is_leaving: bool,
 }
 
@@ -197,11 +198,12 @@ impl<M: StateMachine> Replica<M> {
         self.node.leader.subscribe()
     }
 
-    /// The machine now, and a feed of every change from now on. Any earlier feed lapses.
+    /// The machine now, and a feed of every change from now on. Any earlier feed fails with [`Lagged`](crate::Lagged).
     pub fn subscribe(&self) -> (Arc<M>, Feed<M>) {
         self.node.published.subscribe()
     }
 
+    /// Whether this member can serve, and if not, why not.
     pub fn health(&self) -> Health {
         self.node.health()
     }

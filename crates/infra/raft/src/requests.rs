@@ -1,7 +1,7 @@
 //! Takes callers' proposals and reads to the leader, many in one message.
 //!
-//! Nothing waits for company: a batch is whatever queued up while the earlier ones were in flight. A proposal is
-//! sent again only when it surely never reached a log, so none is applied twice.
+//! No request is held back to fill a batch: a batch is whatever queued up while the earlier ones were in flight. A
+//! proposal is sent again only when it surely never reached a log, so none is applied twice.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,7 +22,7 @@ use crate::{
 
 /// How long a call may take. It outlasts two failed elections, and a client still hears within ten seconds.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// Callers beyond this wait to queue, within their patience. It is one for each of 25,000 workers, and more.
+/// Callers beyond this wait to queue, within their timeout. It is one for each of 25,000 workers, and more.
 pub const QUEUED_MAX: usize = 32_768;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const IN_FLIGHT_MAX: usize = 8;
@@ -30,13 +30,14 @@ const RETRY: Duration = Duration::from_millis(25);
 /// A deposed leader that is alive may still answer for what it had taken on.
 const DEPOSED_LEADER_GRACE: Duration = Duration::from_millis(250);
 
+/// One caller's commands, waiting to be sent to the leader.
 pub struct QueuedProposal {
     pub commands: EncodedBatch,
     pub deadline: Instant,
     pub outcomes: oneshot::Sender<Result<EncodedBatch, ProposeError>>,
 }
 
-/// Is told how far the log must be applied. Dropped if no leader could say.
+/// A linearizable read that waits to be told how far the log must be applied. It is dropped if no leader could say.
 pub type QueuedRead = oneshot::Sender<LogPosition>;
 
 /// Takes from `queue` in batches, each up to a message's worth by `bytes`, and runs `handle` on a few at a time.

@@ -1,5 +1,5 @@
-//! Raft's way in. The gate is asked before a message reaches Raft and again before the reply leaves, so a member
-//! that has reported itself closed promises nothing more.
+//! Raft's incoming messages. The [`RecoveryState`] is checked before a message reaches Raft and again before the reply
+//! leaves, so a member that has reported itself fenced gives no more votes or acknowledgements.
 
 use openraft::{
     ReadPolicy,
@@ -136,7 +136,8 @@ impl<M: StateMachine> RaftNode<M> {
         Some(Reply::Position(position(barrier.log_id)))
     }
 
-    /// The gate is read first, so the rest covers all that was promised before it closed.
+    /// The recovery state is read first, so the term and the log reflect every vote and acknowledgement that this
+    /// member gave before it was fenced.
     async fn report(&self, first: fn(&mut RecoveryState)) -> Option<Reply> {
         let recovery = self.with_recovery(|recovery| {
             first(recovery);

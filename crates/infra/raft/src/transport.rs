@@ -9,6 +9,7 @@ use crate::{
     wire::{Reply, Request},
 };
 
+/// Sends a request to another member, and waits for its reply.
 pub trait Transport: Send + Sync + 'static {
     fn call(
         &self,
@@ -18,6 +19,7 @@ pub trait Transport: Send + Sync + 'static {
     ) -> BoxFuture<'_, Result<Reply, CallFailure>>;
 }
 
+/// Why a call has no reply. Only after `NotSent` is it certain that the request had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallFailure {
     #[error("the member cannot be reached")]

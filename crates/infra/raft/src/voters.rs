@@ -1,16 +1,16 @@
 //! Keeps Raft's membership in line with the configuration, and with who answers.
 //!
-//! The configuration [lists](MembershipPlan) the members. The log says which of them vote, and the leader changes that by joint
-//! consensus, for three reasons:
+//! The configuration [lists](MembershipPlan) the members. The log says which of them vote, and the leader changes that
+//! by joint consensus, for three reasons:
 //!
-//! - **Growth.** A new member is added as a learner, once every configuration lists it. The [gate](crate::recovery)
-//!   relies on that order. New members get their votes together, when all of them have caught up.
+//! - **Growth.** A new member is added as a learner, once every configuration lists it. The [recovery](crate::recovery)
+//!   protocol relies on that order. New members get their votes together, when all of them have caught up.
 //! - **Retirement.** A member that is listed as leaving loses its vote, and stays a learner until it is no longer
 //!   listed. They go one at a time, so that those who stay can always elect a leader without the one that left.
 //! - **Demotion.** After a restart, the others must wait for an absent member if it may hold the only copy of a write.
 //!   Once the log records that a long-silent member is no voter, every write is on a majority *of the rest*, and they
-//!   can recover without it. Kafka's in-sync replicas serve the same end. Only one member is ever demoted, and only from
-//!   an odd number of five or more. A quorum is then as large as before, and the cluster survives as many further
+//!   can recover without it. Kafka's in-sync replicas serve the same end. Only one member is ever demoted, and only
+//!   from an odd number of five or more. A quorum is then as large as before, and the cluster survives as many further
 //!   failures. The member gets its vote back as a new one does.
 
 use std::{collections::BTreeSet, time::Duration};

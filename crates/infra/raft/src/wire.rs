@@ -32,10 +32,10 @@ pub enum Request {
     Propose(EncodedBatch),
     /// Where must a read wait, to be linearizable?
     ReadIndex,
-    /// Commit a barrier for me.
+    /// Commit a barrier for the sender, which is recovering.
     Admit,
     Report,
-    /// Report again, to confirm a roll.
+    /// Report again, as the second round of a recovery quorum.
     Promise,
 }
 
@@ -50,7 +50,7 @@ pub struct SnapshotChunk {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// The gate is shut, or this is not the leader. A proposal that is refused was never in the log.
+    /// This member is still recovering, or is not the leader. A proposal that is refused was never in the log.
     Refused,
     /// The request was begun, and its fate is unknown.
     Failed,

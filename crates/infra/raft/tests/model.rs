@@ -1,10 +1,10 @@
 //! Model-checks the real [`RecoveryState`] around a sketch of Raft, with five members or three.
 //!
-//! A vote or an acknowledgement is one step, and stays with whoever received it even when the giver's disk forgets
-//! it. An admission may arrive however late. The two passes of a roll are taken as the one instant that they
-//! establish; its summonses may then arrive however late. At any time that Raft allows, a leader may take the vote from any
-//! other member or give it back, and give all new members theirs. The only limit on faults is the promise's own: the
-//! disks that have lost something are a minority, of all members and of the voters.
+//! A vote or an acknowledgement is one step, and stays with whoever received it even when the giver's disk forgets it.
+//! An admission may arrive however late. The two rounds of a recovery quorum are taken as the one instant that they
+//! establish; its recovery votes may then arrive however late. At any time that Raft allows, a leader may take the vote
+//! from any other member or give it back, and give all new members theirs. The only limit on faults is the promise's
+//! own: the disks that have lost something are a minority, of all members and of the voters.
 
 use std::{
     fmt,
@@ -111,11 +111,11 @@ struct Member {
     recovery: RecoveryState,
     role: Role,
     nonce: u8,
-    /// Its disk has lost something, and it has not been open since.
+    /// Its disk has lost something, and it has not been active since.
     forgetful: bool,
     /// The leader's log up to the barrier that this member asked for.
     admission: Option<(RecoveryToken, Log)>,
-    /// The term of a summons on its way here. It may arrive after its election is over.
+    /// The term of a recovery vote on its way here. It may arrive after its election is over.
     recovery_vote: Option<(RecoveryToken, u8)>,
     /// What each campaign's owner remembers of this member: 1 for a vote, and once it has won, the length
     /// acknowledged. Kept here so that members can be sorted, but no crash of this member erases it.
@@ -127,8 +127,9 @@ struct Member {
 struct Budget {
     writes: u8,
     crashes: u8,
-    /// Crashes that leave a backup in place of the disk, and lead straight into a roll: once they begin nothing else is
-    /// spent, before the roll or after it. That is the hardest order, and far cheaper to explore than every order.
+    /// Crashes that leave a backup in place of the disk, and lead straight into a recovery: once they begin nothing
+    /// else is spent, before the recovery or after it. That is the hardest order, and far cheaper to explore than every
+    /// order.
     rollbacks: u8,
     admissions: u8,
     elections: u8,
@@ -189,9 +190,9 @@ enum Step {
 #[derive(Clone, Copy, Debug)]
 enum Start {
     AllVote,
-    /// The last member id has been demoted, and has not heard of it.
+    /// The last member has been demoted, and has not heard of it.
     OneDemoted,
-    /// Only this many member ids vote. The rest have just caught up as learners, and their backups are empty.
+    /// Only this many members vote. The rest have just caught up as learners, and their backups are empty.
     Founders(usize),
 }
 
@@ -388,7 +389,7 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         require(self.committed.extends(&log))?;
         let member = &mut self.members[id];
         member.recovery.admit(token, log.last()?);
-        // As from an old snapshot: whatever it has applied already must not open the gate.
+        // As from an old snapshot: whatever it has applied already must not make it active.
         member.apply(member.disk.log.prefix(member.disk.log.len.min(1)));
         Some(())
     }
@@ -432,7 +433,8 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         members.iter().map(report).collect()
     }
 
-    /// Merges states that differ only in spent summonses or in the order of member ids, unless a roll names them.
+    /// Merges states that differ only in spent recovery votes or in the order of members, unless a recovery quorum
+    /// names them.
     fn normalize(&mut self) {
         for member in &mut self.members {
             member.recovery_vote.take_if(|(token, _)| member.recovery.token() != Some(*token));
@@ -598,7 +600,7 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFE, |_, state: &Self::State| state.is_safe()),
-            // A gate that never opened would be safe too.
+            // A member that never recovered would be safe too.
             Property::sometimes("every crash is recovered from", |_, state: &Self::State| {
                 state.has_recovered()
             }),
@@ -649,7 +651,7 @@ fn a_recovery_quorum_survives_crashes_and_a_late_admission() {
     exhaust(Budget { writes: 1, crashes: 2, admissions: 1, recoveries: 1, ..NOTHING });
 }
 
-/// A write on three disks, two of them rolled back, and a roll without the third.
+/// A write on three disks, two of them rolled back, and a recovery quorum without the third.
 #[test]
 fn a_recovery_quorum_survives_two_old_disks_whoever_is_absent() {
     exhaust(Budget { writes: 1, crashes: 2, recoveries: 1, ..NOTHING });
@@ -742,6 +744,6 @@ fn longer_stories_are_safe_as_far_as_random_walks_can_tell() {
             states += path.len();
             recoveries += usize::from(end.has_recovered());
         }
-        assert!(recoveries > 0, "a gate that never opened would be safe too");
+        assert!(recoveries > 0, "a member that never recovered would be safe too");
     }
 }

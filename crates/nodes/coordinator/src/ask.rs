@@ -1,4 +1,4 @@
-//! Questions from notaries, workers and the relay.
+//! Answers the queries of notaries, workers and the relay. Each kind of node may send only its own kinds of [`Ask`].
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +18,7 @@ use crate::{
 const ASK_BYTES_MAX: usize = 256;
 /// A worker asks for its credit now and then, and hangs up. At 100 kB each, this is 400 MB.
 const CONNECTIONS_MAX: usize = 4096;
-/// Workers are hung up on after this, so that they cannot keep notaries out for long.
+/// A worker's connection is closed after this, so that they cannot keep notaries out for long.
 const WORKER_CONNECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// About 2 MB. A full-sized result has 25 pages.
 const PAGE_OUTPUTS_MAX: usize = 16_384;

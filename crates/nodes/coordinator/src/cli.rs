@@ -6,6 +6,7 @@ use assay_program::Catalog;
 
 use crate::{Config, Coordinator};
 
+/// The subcommands of `assay coordinator`.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a coordinator until it is stopped
@@ -14,6 +15,7 @@ pub enum Command {
     Format(ConfigFile),
 }
 
+/// The argument that every subcommand takes.
 #[derive(clap::Args)]
 pub struct ConfigFile {
     /// The file that `assay init` wrote for this host
@@ -21,6 +23,7 @@ pub struct ConfigFile {
     config: PathBuf,
 }
 
+/// Runs one subcommand. `catalog` has the programs that submitted jobs may name.
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {
         Command::Format(file) => crate::format(&Config::read(&file.config)?),

@@ -11,14 +11,16 @@ use std::{
 
 use tokio::time::{Instant, sleep};
 
+/// How often the clock is advanced.
 const TICK: Duration = Duration::from_millis(50);
-/// A tick that takes this long was a stall, and counts as one that came on time.
+/// A tick that takes this long shows a stall, and advances the clock only by [`TICK`].
 const STALL: Duration = Duration::from_millis(200);
 /// How long it takes to work through what piled up during a stall.
 const RECOVERY: Duration = Duration::from_secs(3);
-/// When this many runners within a tick turn out not to have been gone, it is we who cannot hear.
+/// If this many runners that were declared gone speak again within one tick, the fault was ours, and counts as a stall.
 const FALSE_ALARMS_MAX: u64 = 4;
 
+/// Time that excludes this process's stalls. It advances only while [`run`](Self::run) is polled.
 #[derive(Default)]
 pub(crate) struct PauseAwareClock {
     awake_ms: AtomicU64,
@@ -56,7 +58,8 @@ impl PauseAwareClock {
         self.awake_ms.load(Relaxed) < self.recovered_at_ms.load(Relaxed)
     }
 
-    /// Waits for `future`, unless our patience runs out first. The patience may change meanwhile.
+    /// Waits for `future`, or returns `None` once `time_limit` has passed on this clock. The limit may change
+    /// meanwhile.
     pub async fn within<T>(
         &self,
         time_limit: impl Fn() -> Duration,

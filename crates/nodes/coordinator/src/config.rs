@@ -18,31 +18,37 @@ use crate::WebsiteConfig;
 
 const ROOT_TOKEN_CHARS_MIN: usize = 16;
 
+/// A coordinator's settings, as `assay init` writes them.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// This node's key. It finds its name and its member id in the roster by it.
+    /// This node's key. It finds its own entry in the roster by it.
     pub key: SecretKey,
     /// Signs capabilities and receipts. All coordinators share it.
     pub grid_key: SecretKey,
     /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
     pub root_token: String,
+    /// The data folder, which holds the ledger's log and snapshot.
     pub dir: PathBuf,
-    /// UDP, for runners.
+    /// The UDP address on which runners connect.
     pub bind: SocketAddr,
-    /// UDP: where each coordinator, in the roster's order, hears the others. Nobody else need reach these.
+    /// The UDP address at which each coordinator, in the roster's order, hears the others. Nobody else need reach
+    /// these.
     #[serde(alias = "council")]
     pub raft_peers: Vec<SocketAddr>,
-    /// Each coordinator's number in the ledger's log, in the roster's order. Until a grid gains or loses a coordinator
-    /// this is empty, and they are numbered from 0.
+    /// Each coordinator's id in Raft, in the roster's order. Until a grid gains or loses a coordinator this is empty,
+    /// and they are numbered from 0.
     #[serde(default, alias = "seats", skip_serializing_if = "Vec::is_empty")]
     pub member_ids: Vec<usize>,
-    /// TCP, for clients.
+    /// The TCP address of the clients' API.
     pub http: SocketAddr,
+    /// The certificate and key for that API. Without them it is plain HTTP.
     pub tls: Option<Tls>,
+    /// The grid's trusted nodes.
     pub roster: Roster,
     /// Serves the public page under a domain name of its own, with a certificate from a public authority.
     pub website: Option<WebsiteConfig>,
+    /// Weaker checks, for experiments.
     #[cfg(feature = "lab")]
     #[serde(default, skip_serializing_if = "crate::Weakening::is_none")]
     pub lab: crate::Weakening,
@@ -76,6 +82,7 @@ impl Config {
         }
     }
 
+    /// Reads and checks a configuration file. No error quotes its contents, which include secrets.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let name = path.display();
         let text = fs::read_to_string(path)
@@ -89,6 +96,7 @@ impl Config {
         Ok(config)
     }
 
+    /// Fails, with advice for the operator, if the settings contradict each other.
     pub fn check(&self) -> anyhow::Result<()> {
         let Self { key, grid_key, roster, .. } = self;
         ensure!(
@@ -119,11 +127,12 @@ impl Config {
         self.website.iter().try_for_each(WebsiteConfig::check)
     }
 
-    /// This node's number in the ledger's log.
+    /// This node's id in Raft.
     pub fn member_id(&self) -> usize {
         self.member_id_at(self.place())
     }
 
+    /// This node's entry in the roster.
     pub fn member(&self) -> &Member {
         &self.roster.coordinators[self.place()]
     }
@@ -153,7 +162,8 @@ impl Config {
         SocketAddr::new(self.bind.ip(), self.raft_peers[self.place()].port())
     }
 
-    /// Has the last word on how a draft or a pipeline is checked. Only the lab ever asks for less than it says.
+    /// Sets how a draft or a pipeline is checked, and returns its audit policy. Only a lab build ever weakens what the
+    /// pipeline asks for.
     #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
     pub fn apply_assurance(&self, pipeline: &mut Pipeline) -> AuditPolicy {
         #[cfg(feature = "lab")]

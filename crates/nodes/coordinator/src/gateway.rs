@@ -1,13 +1,13 @@
-//! Where runners connect. Every coordinator is a gateway, so the leader holds a third or a fifth of the sessions.
+//! Where runners connect. Every coordinator is a gateway, so the leader holds only a third or a fifth of the sessions.
 //!
-//! A gateway is the border: all that passes it on the way to the leader comes from an admitted runner, within
-//! its allowance, with every signature checked. It decides nothing about work.
+//! The gateway is the trust boundary. Every message that it forwards to the leader comes from an admitted runner, is
+//! within that runner's rate limit, and has had its signatures checked. It decides nothing about work.
 //!
 //! - `admission`: who may have a session.
-//! - `session`: one runner's stream, from `Join` to silence.
-//! - `validation`: what a runner may say.
-//! - `allowance`: how much it may say.
-//! - `overload`: a longer heartbeat, while handshakes are being turned away.
+//! - `session`: one runner's connection, from its `Join` to its end.
+//! - `validation`: which messages a runner may send.
+//! - `rate_limit`: how many it may send.
+//! - `overload`: longer heartbeat intervals, while there are more handshakes than the gateway can serve.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
@@ -43,7 +43,7 @@ use crate::{
     shared::Shared,
 };
 
-/// The whole of a fleet four times the target, should the other gateways be down.
+/// Room for a whole fleet of four times the target size, should the other gateways be down.
 const SESSIONS_MAX: usize = 120_000;
 /// What a new leader is sent by all gateways together, so that it hears of 25,000 workers in two seconds.
 const INVENTORIES_PER_SECOND: u64 = 12_500;
@@ -52,6 +52,7 @@ const LONG_FRAME_BYTES_MAX: usize = 256 << 20;
 /// How soon a suspended account's sessions close. The ledger refuses its answers at once.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
+/// This coordinator's sessions with runners, and its link to the leader.
 pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
@@ -84,7 +85,7 @@ impl Gateway {
         })
     }
 
-    /// The side that faces the runners.
+    /// Accepts runners' sessions, for as long as the coordinator runs.
     pub async fn serve(self: Arc<Self>, public: Endpoint) {
         let listener = public.listen(alpn::SESSION, SESSIONS_MAX);
         tokio::select! {
@@ -94,7 +95,7 @@ impl Gateway {
         }
     }
 
-    /// The side that faces the leader.
+    /// Keeps a link to the leader, for as long as the coordinator runs.
     pub async fn follow(self: Arc<Self>, raft_endpoint: Endpoint, inbox: LeaderInbox) {
         uplink::maintain(&self, &raft_endpoint, &inbox).await;
     }
@@ -144,7 +145,8 @@ impl Gateway {
         self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
     }
 
-    /// The heartbeat for a fleet that has as many sessions at every gateway as it has here, stretched under strain.
+    /// The heartbeat interval for a fleet that has as many sessions at every gateway as it has here. It is longer under
+    /// overload.
     fn heartbeat(&self) -> Duration {
         let gateways = self.shared.config.roster.coordinators.len() as u64;
         HEARTBEAT_MAX.min(

@@ -1,19 +1,20 @@
-//! How often runners must speak. The leader sets it, and each gateway holds its sessions to it.
+//! The heartbeat interval: how often a runner must send something to show that it is alive. It grows with the fleet.
 
 use std::time::Duration;
 
-/// The heartbeat lengthens to keep the whole grid's heartbeats to this many: 2.5 s for 25,000 workers.
+/// The interval grows so that the whole grid sends at most this many heartbeats. It is 2.5 s for 25,000 workers.
 const HEARTBEATS_PER_SECOND: u32 = 10_000;
 const HEARTBEAT_MIN: Duration = Duration::from_millis(400);
 pub(crate) const HEARTBEAT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) fn heartbeat_for(runners: u64) -> Duration {
-    // Whole thousands, so that one worker's coming or going is no news for the rest.
+    // Rounded up to thousands, so that the interval does not change whenever one worker joins or leaves.
     (Duration::from_secs(runners.next_multiple_of(1000)) / HEARTBEATS_PER_SECOND)
         .clamp(HEARTBEAT_MIN, HEARTBEAT_MAX)
 }
 
-/// The runners of a lost gateway still keep the heartbeat of the whole fleet, and take that long to miss it.
+/// The interval that the leader should assume, when only some gateways are linked to it. The runners of a lost gateway
+/// still use the interval of the whole fleet, and take that long to notice the loss.
 pub(crate) fn heartbeat_of_whole_fleet(
     runners: u64,
     linked_gateways: usize,

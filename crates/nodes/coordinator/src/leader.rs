@@ -36,7 +36,7 @@ const UPLOAD_REVIEW_PERIOD: Duration = Duration::from_secs(600);
 /// How soon a new retention period is noticed.
 const RETENTION_POLL: Duration = Duration::from_secs(1);
 
-/// Where gateways' links wait for the leader's loop. While this node does not lead, they are dropped.
+/// Hands gateways' new links to the leader's loop. While this node does not lead, they are dropped.
 #[derive(Clone, Default)]
 pub(crate) struct LeaderInbox(Arc<Mutex<Option<mpsc::Sender<NewLink>>>>);
 

@@ -7,9 +7,11 @@
 //!                                                          └── ask ─── notaries, the relay
 //! ```
 //!
-//! Every coordinator runs a gateway and answers questions. The one that Raft has elected also runs the leader's
-//! loop. No job data passes through any of them. Raft and the links have a socket of their own, and
-//! everybody else comes to the `public_endpoint`.
+//! Every coordinator runs a gateway, which holds runners' sessions, and answers queries from clients and notaries. The
+//! one that Raft has elected also runs the leader's loop. No job data passes through any of them. Raft and the links
+//! have a socket of their own, and everybody else comes to the `public_endpoint`.
+
+#![warn(missing_docs)]
 
 mod ask;
 pub mod cli;
@@ -123,7 +125,8 @@ impl Coordinator {
         Ok(Self { shared, raft_endpoint, parts, public, _website })
     }
 
-    /// Returns only with the reason why this coordinator cannot go on. Half a coordinator is worse than none.
+    /// Returns only with the reason why this coordinator cannot go on. The caller should then exit, so that a node
+    /// which only partly works is restarted.
     pub async fn failed(&mut self) -> anyhow::Result<()> {
         tokio::select! {
             why = self.shared.replica.stopped() => bail!("the ledger has stopped: {why}"),
@@ -131,7 +134,7 @@ impl Coordinator {
         }
     }
 
-    /// Tells runners to go elsewhere at once, and lets go of the folder and the ports.
+    /// Tells runners to reconnect elsewhere at once, and releases the folder and the ports.
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
         tokio::join!(

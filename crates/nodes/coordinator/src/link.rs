@@ -21,9 +21,10 @@ use crate::{clock::PauseAwareClock, shared::View};
 /// It carries the version, so a gateway never talks to a leader that it would misunderstand.
 pub(crate) const ALPN: &[u8] = b"assay/link/3";
 
-/// A full queue up makes sessions wait, and that slows their runners.
+/// A full queue toward the leader makes sessions wait, and that slows their runners.
 const UP_QUEUE_MAX: usize = 4096;
-/// A full queue down breaks the link, since the leader waits for nobody. This is ten for each of 25,000 workers.
+/// A full queue toward a gateway breaks the link, since the leader waits for nobody. This is ten for each of 25,000
+/// workers.
 const DOWN_QUEUE_MAX: usize = 250_000;
 /// A notary's inventory of 400,000 outputs is 18 MB.
 const FRAME_BYTES_MAX: usize = 128 << 20;
@@ -35,10 +36,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SessionId(pub u64);
 
-/// A runner's news. Its signatures have been checked.
+/// A message from a gateway to the leader. Any signatures in it have been checked.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
-    /// The first word from a session on any link.
+    /// The first message of a session on any link.
     Inventory(SessionId, Box<Inventory>, Arc<Build>),
     Report(SessionId, Report),
     /// The runner fell silent, or hung up.
@@ -49,21 +50,24 @@ pub(crate) enum Up {
     Hello(NodeId, Arc<Build>),
 }
 
+/// A message from the leader to a gateway.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
-    /// The gateway adds the fetch capability, which keeps signing off the leader's loop.
+    /// An assignment. The gateway adds its signed fetch capability, which keeps signing off the leader's loop.
     Assign(SessionId, Box<Assignment>),
-    /// Likewise unsigned.
+    /// A renewed capability, for the gateway to sign.
     Renew(SessionId, Box<FetchCapability>),
     /// One encoded `ToRunner`, for all of these.
     Send(Vec<SessionId>, Bytes),
     /// The runner has since been heard of through another session.
     Evict(SessionId),
+    /// The leader's latest summary of the grid.
     View(Arc<View>),
     /// The gateway adds the capability.
     Prefetch(SessionId, Box<Prefetch>),
 }
 
+/// One end of a link: a queue to send on, and one to receive from.
 pub(crate) struct LinkEnd<Out, In> {
     pub send: mpsc::Sender<Out>,
     pub receive: mpsc::Receiver<In>,
@@ -78,7 +82,7 @@ pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
 }
 
 impl<Out: DeserializeOwned, In: Serialize> LinkEnd<Out, In> {
-    /// Stands in for the party at the far end of a stream, until the link breaks.
+    /// Connects these queues to a QUIC stream, until the link breaks.
     pub async fn carry(
         self,
         (to, from): (SendStream, RecvStream),

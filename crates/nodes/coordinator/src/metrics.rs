@@ -29,7 +29,7 @@ impl Metrics {
                 "Messages from workers and notaries, heartbeats included",
                 &self.runner_messages,
             ),
-            ("runner_beats", "Those of them that only show life", &self.runner_heartbeats),
+            ("runner_beats", "Those of them that were only heartbeats", &self.runner_heartbeats),
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),

@@ -1,7 +1,7 @@
-//! What notaries say is wrong with them or with the store, for people to see.
+//! What notaries report to be wrong with them or with the store, for operators and submitters to see.
 //!
-//! None of it is in the ledger, because all of it can pass: even a lost file may come back from a backup. A notary repeats
-//! its news while it is true, and it lapses when the notary stops.
+//! None of it is in the ledger, because all of it can be temporary: even a lost file may come back from a backup. A
+//! notary repeats each alert while it is true, and the alert expires when the notary stops.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +16,7 @@ use assay_protocol::Trouble;
 /// Long enough that a few missed reports hide nothing.
 const ALERT_LIFETIME: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
 
-/// The latest news, each item with the time at which it came.
+/// The latest alerts, each with the time at which it came.
 #[derive(Default)]
 pub(crate) struct NotaryAlerts {
     lost: Mutex<BTreeMap<JobId, Instant>>,

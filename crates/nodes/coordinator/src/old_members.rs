@@ -1,6 +1,6 @@
 //! Turning away coordinators of releases before 0.2.0, whose log and snapshots are in another format.
 //!
-//! They ask for Raft under another name, so they cannot join by mistake. But a failed handshake explains nothing, so
+//! They use another ALPN name for Raft, so they cannot join by mistake. But a failed handshake explains nothing, so
 //! this listens under the old name, only to say what is wrong.
 
 use std::{sync::Arc, time::Duration};

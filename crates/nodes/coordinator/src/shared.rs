@@ -27,13 +27,14 @@ use crate::{
 /// By this time after a change, nobody still looks at the ledger from before it.
 const READERS_GONE: Duration = Duration::from_secs(1);
 
+/// The state that all of a coordinator's tasks share.
 pub(crate) struct Shared {
     pub config: Config,
     pub catalog: Arc<dyn Catalog>,
     /// This binary's release, and the versions that it supports.
     pub build: Build,
     pub replica: Replica<Replicated>,
-    /// The leader's latest word, or the default while this node has no link to one.
+    /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub clock: PauseAwareClock,
@@ -50,7 +51,8 @@ impl Shared {
     }
 }
 
-/// Soft state, for people to look at. It rises and falls, and no promise rests on it.
+/// The leader's summary of who is online and what runs, for people to look at. It is soft state, and no promise rests
+/// on it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct View {
     pub fleet: Fleet,

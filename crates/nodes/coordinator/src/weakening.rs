@@ -7,9 +7,11 @@ use assay_ledger::AuditPolicy;
 use assay_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
 
+/// The `[lab]` section of a coordinator's configuration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Weakening {
+    /// What replaces each pipeline's own proof methods.
     pub assurance: Assurance,
     /// Audit every task with this chance, whoever made it.
     pub audit_rate: Option<f64>,
@@ -17,6 +19,7 @@ pub struct Weakening {
     pub failures_max: Option<u8>,
 }
 
+/// How strictly a grid in the lab checks its workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum Assurance {
@@ -58,6 +61,7 @@ impl Weakening {
     }
 }
 
+/// The error of parsing an [`Assurance`].
 #[derive(Debug, thiserror::Error)]
 #[error("expected sealed, audited:D, sampled or none")]
 pub struct BadAssurance;

@@ -12,6 +12,8 @@
 //!
 //! `docs/compatibility.md` has the rules, and a worked example.
 
+#![warn(missing_docs)]
+
 mod compare;
 mod schema;
 mod trace;

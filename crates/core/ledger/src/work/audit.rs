@@ -1,6 +1,6 @@
 //! Draws, and audits that get no answer.
 //!
-//! The scheduler rolls the dice after it sees a commitment here, and the first roll to be logged stands. From
+//! The scheduler draws auditors at random after it sees a commitment here, and the first draw to be logged stands. From
 //! then on the task is owed that many vouchers: an auditor who is silent or convicted is replaced, never waived.
 
 use assay_commitment::Root;
@@ -9,8 +9,8 @@ use assay_dataflow::{ProofMethod, Risk, TaskId};
 use super::Work;
 use crate::{AccountId, Job, Outcome, Silence};
 
-/// After this many silent auditors a notary takes the task, so that nobody can keep the dice rolling.
-/// [`Risk`] counts on there being one new draw at most.
+/// After this many silent auditors a notary takes the task, so that colluders cannot force new draws until one suits
+/// them. [`Risk`] counts on there being one new draw at most.
 const SILENCES_MAX: u8 = 2;
 
 impl Job {

@@ -1,5 +1,5 @@
-//! Workers' answers. Whatever an attempt was for, its answer meets one of three fates: it becomes the output
-//! of a task that has none standing, it agrees with the standing one, or it dissents and opens a dispute.
+//! Workers' answers. Whatever an attempt was for, its answer has one of three effects: it becomes the output of a task
+//! that has no current one, it agrees with the current one, or it dissents and opens a dispute.
 
 use assay_dataflow::TaskId;
 use assay_protocol::{Answer, AttemptKind, Commitment};
@@ -7,7 +7,7 @@ use assay_protocol::{Answer, AttemptKind, Commitment};
 use super::{Work, replace::ReplacementError};
 use crate::{AccountId, Outcome, Signer, Task};
 
-/// Hedges and restorations add signers who prove nothing. A few are evidence enough.
+/// Speculative attempts and restorations add signers who were not drawn, and so prove nothing. Only this many are kept.
 const UNDRAWN_SIGNERS_MAX: usize = 8;
 
 impl Work<'_> {
@@ -41,7 +41,7 @@ impl Work<'_> {
         Outcome::Done
     }
 
-    /// Whether a commitment is about this task, this program, and the inputs as they are pinned now.
+    /// Whether a commitment is about this task, this program, and the inputs as they are now.
     pub(super) fn is_current(&self, id: TaskId, commitment: &Commitment) -> bool {
         (commitment.job, commitment.task, commitment.program) == (self.job.id, id, self.job.program)
             && self.job.manifest(id) == Some(commitment.manifest)

@@ -1,4 +1,4 @@
-//! What has to be redone, and nothing else.
+//! Invalidating what a lie has reached, and nothing else.
 //!
 //! Taint spreads one step at a time, and only along pieces that really changed. A conviction voids the liar's own
 //! outputs and touches nothing downstream. When one is redone its table is compared with the old, and only the
@@ -40,7 +40,8 @@ impl Work<'_> {
         }
     }
 
-    /// Strikes a convicted account from every task. Outputs that nobody else stands behind become void.
+    /// Removes a convicted account from every task. An output that no other worker, notary or seal confirms becomes
+    /// void.
     pub fn withdraw(&mut self, account: AccountId, worker: NodeId, conviction: usize) {
         let ever = self
             .job

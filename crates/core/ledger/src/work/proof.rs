@@ -26,11 +26,12 @@ impl Job {
             }
     }
 
-    /// Whether seals have made the word of the task's signers irrelevant: its own, or all of its readers'.
+    /// Whether seals have proven the output, so that its signers no longer matter: its own seal, or those of all its
+    /// readers.
     pub fn is_sealed(&self, id: TaskId) -> bool {
         match self.pipeline.stage(id.stage).proof_method {
             ProofMethod::NextSeal => self.is_proven_by_next(id.stage),
-            // Only an audit can show that a user's seal is unsound, so one that was drawn is seen through.
+            // Only an audit can show that a user's seal is unsound, so one that was drawn must be finished.
             _ if self.pipeline.has_user_seals() && !self.task(id).auditors.is_empty() => false,
             _ => self.task(id).seal == SealState::Holds,
         }

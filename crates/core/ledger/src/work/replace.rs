@@ -1,7 +1,7 @@
 //! How an answer, a worker's or a notary's, becomes a task's output.
 //!
-//! The ledger holds no long piece table, so which pieces changed is a notary's signed word, and counts only if it
-//! compares the new table with the one that stands now.
+//! The ledger holds no long piece table, so which pieces changed comes from a notary's signed acknowledgement. That
+//! counts only if it compares the new table with the task's present one.
 
 use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
@@ -16,6 +16,7 @@ pub(super) struct Replacement {
     pub changed_pieces: Vec<u32>,
 }
 
+/// Why an answer cannot become its task's output.
 pub(super) enum ReplacementError {
     /// The root's table was not shown, or was compared with an output that has since been replaced.
     Outdated,
@@ -61,7 +62,7 @@ impl Work<'_> {
         Ok(Replacement { output, changed_pieces })
     }
 
-    /// Makes an output the task's own, as yet signed by nobody, and unsettles the readers of its changed pieces.
+    /// Makes an output the task's own, as yet signed by nobody, and invalidates the readers of its changed pieces.
     pub(super) fn install(&mut self, id: TaskId, Replacement { output, changed_pieces }: Replacement) {
         let (stage, task) = (self.job.pipeline.stage(id.stage), self.job.task(id));
         let (earlier, taint) = (task.output.as_ref().map(|earlier| earlier.root), task.taint);

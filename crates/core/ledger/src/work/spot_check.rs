@@ -1,7 +1,7 @@
 //! Spot checks of mappers, before any reducer is told where their outputs are.
 //!
 //! One mapper that spoils every piece breaks every seal, and the whole shuffle has to be merged again. An auditor
-//! would see that only by reading the whole split, and might be a friend. But the notaries know what each piece must
+//! would see that only by reading the whole split, and might be a colluder. But the notaries know what each piece must
 //! tally to, so one of them tallies a few, drawn after the commitment. A wide lie fails, and a narrow one that
 //! passes costs only its own few reducers. Like an audit, a pass proves nothing.
 
@@ -20,6 +20,7 @@ impl Job {
         !is_checked || task.adjudicated || task.spot_check == SpotCheck::Passed
     }
 
+    /// Whether a notary should spot-check the task's output now.
     pub fn awaits_spot_check(&self, id: TaskId) -> bool {
         self.task(id).is_readable() && !self.task(id).disputed && !self.is_cleared(id)
     }

@@ -7,6 +7,7 @@ use assay_protocol::Answer;
 use super::{Work, replace::ReplacementError};
 use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, UnixTime};
 
+/// The contents of a `Finding::Ran`, with the time at which it was proposed.
 pub(crate) struct Verdict {
     pub answer: Answer,
     pub blame: Option<Vec<u32>>,
@@ -58,7 +59,7 @@ impl Work<'_> {
         if !is_upheld {
             self.install(id, replacement);
         }
-        // A rejection of unproven inputs may be the producers' fault. It is judged again once they are proven.
+        // A rejection of unproven inputs may be the producers' fault. A notary runs it again once they are proven.
         let adjudicated = truth.body.root != Root::REJECTED;
         self.update(id, |task| {
             task.clear_answers();
@@ -92,7 +93,7 @@ impl Work<'_> {
         }
     }
 
-    /// Books a conviction against this job. If the lie was the task's output, its replacement is the first taint.
+    /// Records a conviction in this job. If the lie was the task's output, its replacement is the first taint.
     fn record_conviction(
         &mut self,
         id: TaskId,
@@ -111,7 +112,8 @@ impl Work<'_> {
     /// The task was run rightly, and still its output is a rejection or breaks its seal.
     fn look_upstream(&mut self, id: TaskId, verdict: &Verdict) {
         if !self.job.inputs_proven(id) {
-            // Producers with a cover of their own will meet it in time. Those without are named by the diagnosis.
+            // Producers with a proof method of their own will meet it in time. Those without are named by the
+            // diagnosis.
             let rests_on_this_seal = self.job.pipeline.is_sealed_against_input(id.stage);
             let Some(blame) = verdict.blame.as_ref().filter(|_| rests_on_this_seal) else { return };
             let is_suspect =
@@ -132,7 +134,7 @@ impl Work<'_> {
         }
     }
 
-    /// The seal refuses a notary's own output, and no worker is to blame. Once, that may be a notary's slip.
+    /// The seal refuses a notary's own output, and no worker is to blame. Once, that may be a fault of the notary's.
     fn handle_unexplained_seal_failure(&mut self, id: TaskId, at: UnixTime) {
         let place = self.job.describe(id);
         if self.job.tally_round == 0 {

@@ -61,7 +61,7 @@ impl<M: StateMachine> Storage<M> {
     pub async fn open(dir: &Path, members: usize) -> Result<Self, StartError> {
         let dir = dir.to_owned();
         blocking(move || match Self::load(&dir, members) {
-            // To the gate it is then one more lost disk. A lone member has nobody to catch up from.
+            // The recovery protocol then treats it as a lost disk. A lone member has nobody to catch up from.
             Err(StartError::Storage { source, .. }) if is_damage(&source) && members > 1 => {
                 let kept = set_aside(&dir).map_err(|source| StartError::Storage { dir: dir.clone(), source })?;
                 tracing::error!(%source, ?kept, "the ledger's files are damaged: set them aside, and catching up afresh; check the disk");

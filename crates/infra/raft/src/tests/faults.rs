@@ -40,15 +40,15 @@ struct History {
 }
 
 impl History {
-    fn check(&self, diary: &[u64]) {
-        let distinct: BTreeSet<_> = diary.iter().copied().collect();
-        assert_eq!(distinct.len(), diary.len(), "a command was applied twice");
+    fn check(&self, list: &[u64]) {
+        let distinct: BTreeSet<_> = list.iter().copied().collect();
+        assert_eq!(distinct.len(), list.len(), "a command was applied twice");
         assert!(distinct.is_disjoint(&self.refused), "a refused command was applied");
         for (value, &place) in &self.acknowledged {
-            assert_eq!(diary.get(place), Some(value), "an acknowledged command was lost");
+            assert_eq!(list.get(place), Some(value), "an acknowledged command was lost");
         }
         for &(length, last) in &self.reads {
-            assert_eq!(diary[..length].last().copied(), last, "a read saw what was later undone");
+            assert_eq!(list[..length].last().copied(), last, "a read saw what was later undone");
         }
     }
 }
@@ -76,7 +76,7 @@ async fn client(cluster: &Cluster, id: MemberId, history: &RefCell<History>, don
         }
 
         let known = history.borrow().known_length;
-        if let Ok(seen) = replica.read(|diary| (diary.0.len(), diary.0.last().copied())).await {
+        if let Ok(seen) = replica.read(|list| (list.0.len(), list.0.last().copied())).await {
             assert!(seen.0 >= known, "a read was stale");
             let mut history = history.borrow_mut();
             history.reads.push(seen);

@@ -42,8 +42,8 @@ impl StateMachine for ValueList {
     }
 }
 
-pub fn values(diary: &ValueList) -> Vec<u64> {
-    diary.0.iter().copied().collect()
+pub fn values(list: &ValueList) -> Vec<u64> {
+    list.0.iter().copied().collect()
 }
 
 pub async fn wait(seconds: u64) {
@@ -61,7 +61,7 @@ pub async fn eventually(what: &str, holds: impl Fn() -> bool) {
 
 pub struct World<M: StateMachine> {
     running: Vec<Option<Replica<M>>>,
-    /// Messages from the first member id to the second are lost.
+    /// Messages from the first member to the second are lost.
     pub cuts: BTreeSet<(MemberId, MemberId)>,
     /// Messages to and from these are held, and arrive however late.
     pub frozen: BTreeSet<MemberId>,
@@ -77,7 +77,7 @@ pub struct Cluster<M: StateMachine = ValueList> {
     /// The configuration of whoever is started next.
     pub plan: MembershipPlan,
     pub world: Arc<Mutex<World<M>>>,
-    /// Off, every member boots open: Raft as it comes.
+    /// If this is off, every member boots active, as in plain Raft.
     pub has_recovery: bool,
     root: TempDir,
 }
@@ -143,7 +143,7 @@ impl<M: StateMachine> Cluster<M> {
         futures::future::join_all(stopped.iter().map(Replica::shutdown)).await;
     }
 
-    /// Waits until these members agree on a leader among them, and returns its member id.
+    /// Waits until these members agree on a leader among them, and returns its id.
     pub async fn settle(&self, members: impl IntoIterator<Item = MemberId>) -> MemberId {
         let members: Vec<_> = members.into_iter().collect();
         let leader_of = |id| *self.at(id).leader().borrow();

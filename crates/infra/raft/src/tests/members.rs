@@ -38,7 +38,7 @@ async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
 async fn assert_all_have(cluster: &Cluster, members: MemberSet, expected: &[u64]) {
     cluster.settle(members.iter()).await;
     for id in members.iter() {
-        assert_eq!(cluster.at(id).read(values).await.unwrap(), expected, "member id {id}");
+        assert_eq!(cluster.at(id).read(values).await.unwrap(), expected, "member {id}");
     }
 }
 
@@ -176,9 +176,9 @@ async fn change_under_faults(seed: u64) -> usize {
         tokio::select! { biased; _ = faults => {}, () = writes => {} }
     }
     for id in cluster.plan.listed.iter() {
-        let diary = cluster.at(id).read(values).await.unwrap();
+        let list = cluster.at(id).read(values).await.unwrap();
         for &(place, value) in acknowledged.borrow().iter() {
-            assert_eq!(diary.get(place), Some(&value), "seed {seed}, member id {id}");
+            assert_eq!(list.get(place), Some(&value), "seed {seed}, member {id}");
         }
     }
     cluster.stop(cluster.plan.listed.iter()).await;

@@ -40,8 +40,8 @@ async fn start_all(hosts: &[Host]) -> Vec<Replica<ValueList>> {
 /// A busy machine may make any one attempt time out.
 async fn read(replica: &Replica<ValueList>) -> Vec<u64> {
     for _ in 0..20 {
-        if let Ok(diary) = replica.read(values).await {
-            return diary;
+        if let Ok(list) = replica.read(values).await {
+            return list;
         }
     }
     panic!("cannot read: {}", replica.health());

@@ -19,7 +19,7 @@ async fn any_member_takes_commands_and_any_other_reads_them() {
     let cluster: Cluster = Cluster::ready(3).await;
     for value in 0..9 {
         assert_eq!(cluster.at(value % 3).propose(value as u64).await, Ok(value));
-        assert_eq!(cluster.at((value + 1) % 3).read(|diary| diary.0.len()).await, Ok(value + 1));
+        assert_eq!(cluster.at((value + 1) % 3).read(|list| list.0.len()).await, Ok(value + 1));
     }
 }
 
@@ -30,10 +30,10 @@ async fn each_call_stays_in_one_piece_and_gets_its_own_outcomes() {
         cluster.at(call as usize % 3).propose_many((call * 5..call * 5 + 5).collect()).await
     };
     let calls = join_all((0..300).map(call)).await;
-    let diary = cluster.at(0).read(values).await.unwrap();
+    let list = cluster.at(0).read(values).await.unwrap();
     for (call, places) in (0..).zip(calls.into_iter().map(Result::unwrap)) {
         assert_eq!(places, (places[0]..places[0] + 5).collect::<Vec<_>>());
-        assert_eq!(diary[places[0]..][..5], (call * 5..call * 5 + 5).collect::<Vec<_>>());
+        assert_eq!(list[places[0]..][..5], (call * 5..call * 5 + 5).collect::<Vec<_>>());
     }
 }
 
@@ -112,9 +112,9 @@ async fn a_feed_gives_each_change_once_with_the_machine_that_it_made() {
         let mut seen = values(&start);
         while seen.len() < 100 {
             feed.ready().await;
-            let (diary, changes) = feed.take().unwrap();
+            let (list, changes) = feed.take().unwrap();
             seen.extend(changes);
-            assert_eq!(seen, values(&diary));
+            assert_eq!(seen, values(&list));
         }
     };
     let write = async {

@@ -9,8 +9,10 @@ use assay_protocol::{Build, Incompatible, Join};
 
 use crate::shared::{Replicated, Shared, unix_time};
 
+/// Why a `Join` gets no session.
 #[derive(Debug)]
 pub(super) enum JoinError {
+    /// Final: the runner stops, and shows this text to its owner.
     Refused(String),
     /// Not final: the runner waits for itself or the grid to be upgraded.
     Incompatible(Incompatible),

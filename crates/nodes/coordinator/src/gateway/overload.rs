@@ -1,17 +1,20 @@
-//! Making room for a burst of handshakes, by asking less of the runners that are connected.
+//! Frees CPU for handshakes under overload, by lengthening the heartbeat interval of the runners that are connected.
 //!
-//! Heartbeats take the same CPU however many runners are connected, since fewer runners heartbeat faster. A gateway that fell
-//! behind therefore stayed behind: it lost sessions, and had no more time for their handshakes than before. So while
-//! dials are being put off, the heartbeat is stretched. The price is that a dead worker is noticed later.
+//! Heartbeats take the same CPU however many runners are connected, since a smaller fleet has a shorter interval. A
+//! gateway that fell behind therefore stayed behind: it lost sessions, and had no more time for their new handshakes
+//! than before. So the interval is multiplied for as long as connection attempts are being ignored. The price is that a
+//! dead worker is noticed later.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-/// A burst of one second stretches nothing. Two seconds double the heartbeat, and six make it four times as long.
+/// How far the level rises in each overloaded second. One such second changes nothing, two double the interval, and six
+/// make it four times as long.
 const RISE_PER_SECOND: u32 = 5;
-/// It falls by one in each calm second, so the heartbeat is back to normal after half a minute at most.
+/// The level falls by one in each calm second, so the interval is back to normal after half a minute at most.
 const LEVELS_PER_MULTIPLE: u32 = 10;
 const MULTIPLIER_MAX: u32 = 4;
 
+/// A level that rises under overload and falls without it.
 #[derive(Default)]
 pub(super) struct OverloadBackoff(AtomicU32);
 
@@ -22,7 +25,7 @@ impl OverloadBackoff {
         self.0.store(level.min(MULTIPLIER_MAX * LEVELS_PER_MULTIPLE - 1), Relaxed);
     }
 
-    /// How many times the usual heartbeat.
+    /// What to multiply the heartbeat interval by.
     pub fn multiplier(&self) -> u32 {
         1 + self.0.load(Relaxed) / LEVELS_PER_MULTIPLE
     }

@@ -1,7 +1,7 @@
-//! One runner's stream, from `Join` to silence.
+//! One runner's session, from its `Join` until it disconnects or falls silent.
 //!
-//! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always
-//! hears a runner's inventory first, and what was said to an old one is dropped with the old link.
+//! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always hears
+//! a runner's inventory first, and what was sent to an old leader is dropped with the old link.
 
 use std::{
     pin::pin,
@@ -38,14 +38,15 @@ use crate::{
     shared::unix_time,
 };
 
-/// All the time that a stranger gets, and the longest that we wait for a goodbye to be read.
+/// The time that an unknown peer has to send its `Join` and, if it is refused, to read why.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
-/// Frames up to this size must arrive within the patience for a heartbeat.
+/// Frames up to this size must arrive within the heartbeat timeout.
 const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
-/// Workers' frames beyond this size wait for room, which liars can hog. So it is above any ordinary inventory: 5,000
-/// outputs. It is what QUIC buffers for a session anyway, and 500 liars make it 130 MB.
+/// Workers' frames beyond this size wait for a shared pool of memory, which hostile workers can exhaust. So it is above
+/// any ordinary inventory: 5,000 outputs. QUIC buffers this much for a session anyway, and 500 hostile workers make it
+/// 130 MB.
 const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
 /// An inventory of 200,000 outputs for a worker, and of two million for a notary.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
@@ -59,6 +60,7 @@ const HEARTBEAT_MULTIPLIER_MAX: u32 = 8;
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
 
+/// An admitted runner's connection to this gateway.
 pub(super) struct Session {
     pub runner: NodeId,
     pub is_notary: bool,
@@ -68,9 +70,9 @@ pub(super) struct Session {
     /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
     cores: Mutex<Option<u32>>,
     outbox: mpsc::Sender<Outgoing>,
-    /// The heartbeat that the runner was last told.
+    /// The heartbeat interval that the runner was last told.
     heartbeat: Mutex<Duration>,
-    /// How many times the usual heartbeat this runner gets, for having been late.
+    /// What this runner's interval is multiplied by. It doubles each time that the runner is wrongly declared gone.
     heartbeat_multiplier: AtomicU32,
     allowance: Arc<Mutex<Allowance>>,
     ending: OnceLock<CloseReason>,
@@ -83,6 +85,7 @@ pub(super) struct SessionTerms {
     pub build: Arc<Build>,
 }
 
+/// A message that waits to be sent to the runner. All but `Frame` still need their capability signed.
 pub(super) enum Outgoing {
     Frame(Bytes),
     Assign(Box<Assignment>),
@@ -90,6 +93,7 @@ pub(super) enum Outgoing {
     Prefetch(Box<assay_protocol::Prefetch>),
 }
 
+/// Why a session ended.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum CloseReason {
     #[error(transparent)]
@@ -232,6 +236,7 @@ impl Session {
         gateway.heartbeat() * self.heartbeat_multiplier.load(Relaxed)
     }
 
+    /// How long the runner may stay silent before it is declared gone.
     fn time_limit(&self) -> Duration {
         self.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX
     }
@@ -299,7 +304,7 @@ impl Session {
     ///
     /// A silent runner is given up for gone quickly, since work waits on it. But it may only be starved, and a new
     /// handshake would starve it further. So its connection is kept for a while, and if it speaks again it starts
-    /// over with an inventory and a longer heartbeat.
+    /// over with an inventory and a longer heartbeat interval.
     async fn next_frame(
         &self,
         gateway: &Gateway,
@@ -366,7 +371,8 @@ impl Session {
         }
     }
 
-    /// A heartbeat shortens only gradually, because the runner may still be waiting out the last.
+    /// Moves the interval toward the wanted one. It shortens only gradually, because the runner may still be using the
+    /// last one.
     fn adjust_heartbeat(&self, gateway: &Gateway) -> Duration {
         let mut heartbeat = self.heartbeat.lock().unwrap();
         *heartbeat = self.wanted_heartbeat(gateway).max(*heartbeat * 3 / 4);

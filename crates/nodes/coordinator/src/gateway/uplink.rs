@@ -60,14 +60,15 @@ async fn link_to(
         return Ok(());
     }
     let leader = config.raft_members().find(|member| member.member_id == member_id);
-    let leader = leader.ok_or_else(|| Error::Config(format!("no coordinator has member id {member_id}")))?;
+    let leader =
+        leader.ok_or_else(|| Error::Config(format!("no coordinator has the member id {member_id}")))?;
     let dial = async { endpoint.connect(&leader.peer, link::ALPN).await?.open().await };
     let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
     tokio::join!(leaders.carry(streams, &gateway.shared.clock), relay(gateway, ours)).0
 }
 
 async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) {
-    // A leader greets a link with its view. Until then, no runner is troubled for an inventory.
+    // A leader greets a link with its view. Until then, no runner is asked for an inventory.
     let Some(greeting) = receive.recv().await else { return };
     deliver(gateway, greeting);
     let _ = send.send(Up::Hello(gateway.shared.config.key.id(), gateway.shared.build.clone().into())).await;

@@ -1,7 +1,7 @@
-//! What a runner may say. The scheduler and the ledger believe signatures, because they are all checked here.
+//! Validating runners' messages. The scheduler and the ledger believe signatures, because they are all checked here.
 //!
-//! An honest runner never fails these checks, but failing one proves nothing to a third party. It ends the
-//! session and convicts nobody.
+//! An honest runner never fails these checks. But a failure cannot be proven to a third party, so it ends the session
+//! and convicts nobody.
 
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
@@ -10,13 +10,14 @@ use assay_protocol::{
     Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, TableLocation,
 };
 
-/// More than any one machine has. It bounds the work that one boastful worker can attract.
+/// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.
 const CORES_MAX: u32 = 1024;
 /// A worker with `CORES_MAX` cores, fetching well ahead. Checking them takes half a second.
 const RUNNING_MAX: usize = 8192;
 /// Reasons go into logs and, from notaries, into the ledger.
 const REASON_BYTES_MAX: usize = 1024;
 
+/// Something that no honest runner would send.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ProtocolViolation {
     #[error(transparent)]
@@ -104,7 +105,7 @@ fn at_most(limit: usize, count: usize, what: &'static str) -> Result<(), Protoco
     if count <= limit { Ok(()) } else { Err(ProtocolViolation::TooMany(what)) }
 }
 
-/// Keeps a stranger's text short, and from driving the operator's terminal.
+/// Shortens untrusted text, and removes the control characters that could drive an operator's terminal.
 fn sanitize(reason: &mut String) {
     *reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].replace(char::is_control, " ");
 }

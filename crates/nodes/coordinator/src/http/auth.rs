@@ -79,7 +79,7 @@ async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Resul
     Ok(ledger)
 }
 
-/// Lets a reader see how the nodes are, even with no majority. Only then can a revoked token pass.
+/// Lets a reader see how the nodes are, even with no majority. Only then may a revoked token be accepted.
 pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
     let token = presented(headers)?;
     let check = |ledger: &Ledger| check(ledger, &shared.config.root_token, token, Scope::Read);

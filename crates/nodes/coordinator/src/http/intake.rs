@@ -1,7 +1,7 @@
 //! From an upload to an acknowledged job.
 //!
-//! The client is believed about nothing that a promise rests on: a notary must have signed for every part, and
-//! the pipeline's covers must really bring the job under its risk.
+//! No promise rests on what a client claims: a notary must have signed for every part, and
+//! the pipeline's proof methods must really bring the job under its risk.
 
 use std::sync::Arc;
 
@@ -72,7 +72,7 @@ fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
     ids.map(JobId::tally_generation).fold(roster.changes.tally_generation, u8::max)
 }
 
-/// Get a fresh pass for an upload that has outlasted its first.
+/// Get a fresh capability for an upload that has outlasted its first.
 #[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
 pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<Admission> {

@@ -104,7 +104,7 @@ pub async fn receipt(
     Ok(Json(SignedReceipt { key_changes, ..signed }))
 }
 
-/// Get a pass to download a finalized job's result from the notaries.
+/// Get a capability to download a finalized job's result from the notaries.
 #[utoipa::path(get, path = "/v1/jobs/{id}/pass", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
 pub async fn download(

@@ -1,8 +1,9 @@
 //! Which gateway, and which session there, each runner is behind.
 //!
-//! A runner that moves leaves news in flight on its old route, in no order with that on its new one. The latest
-//! inventory to arrive decides, all else from other routes is ignored, and the displaced session is closed. If
-//! that was in truth the newer one, the runner joins again, so the two sides cannot stay at odds.
+//! When a runner moves to another gateway, messages may still be in flight on its old route, in no order with those on
+//! its new one. So the latest inventory to arrive decides the route. Messages from other routes are ignored, and the
+//! displaced session is closed. If that was in fact the newer session, the runner joins again, so the runner and the
+//! leader cannot disagree for long.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -20,9 +21,11 @@ use crate::{
     shared::View,
 };
 
-/// From each link in one turn of the loop, so that the ledger's changes get their turn too.
+/// The most messages taken from each link in one turn of the leader's loop, so that the ledger's changes are handled
+/// too.
 const BATCH_MAX: usize = 1024;
 
+/// A gateway's message, after its session has been resolved to a runner and found to be that runner's present one.
 #[derive(Debug, PartialEq)]
 pub(super) enum RunnerEvent {
     Inventory(Box<Inventory>, Arc<Build>),
@@ -31,6 +34,7 @@ pub(super) enum RunnerEvent {
     Away(NodeId),
 }
 
+/// The leader's links to gateways, and the route to each runner.
 #[derive(Default)]
 pub(super) struct Routes {
     /// By the gateway's member id.
@@ -139,7 +143,7 @@ impl Routes {
         self.links.get_mut(&member_id).expect("a route goes with its link").send(message);
     }
 
-    /// The loss of a gateway says nothing against its runners.
+    /// Forgets a gateway's link. Its runners are reported as away and not as gone, since they are probably alive.
     fn unlink(&mut self, member_id: usize) -> Vec<RunnerEvent> {
         let runners = self.links.remove(&member_id).into_iter().flat_map(|link| link.runners.into_values());
         let away = |runner| {
