@@ -11,8 +11,8 @@
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
-mod allowance;
 mod overload;
+mod rate_limit;
 mod session;
 mod uplink;
 pub(crate) mod validation;
@@ -32,8 +32,8 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 pub(crate) use self::admission::would_admit;
 use self::{
-    allowance::Allowances,
     overload::OverloadBackoff,
+    rate_limit::MessageRateLimiters,
     session::{CloseReason, Session},
 };
 use crate::{
@@ -56,7 +56,7 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
-    allowances: Allowances,
+    rate_limiters: MessageRateLimiters,
     overload: OverloadBackoff,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: Limiter,
@@ -77,7 +77,7 @@ impl Gateway {
         Arc::new(Self {
             shared,
             sessions: Mutex::default(),
-            allowances: Allowances::default(),
+            rate_limiters: MessageRateLimiters::default(),
             overload: OverloadBackoff::default(),
             uplink: watch::Sender::new(None),
             inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
@@ -168,7 +168,7 @@ impl Gateway {
     async fn review_admissions(&self) {
         loop {
             tokio::time::sleep(REVIEW_PERIOD).await;
-            self.allowances.forget_settled();
+            self.rate_limiters.forget_refilled();
             let members = self.shared.replica.peek(|ledger| ledger.members().clone());
             let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
             for session in sessions.iter().filter(|session| !session.is_notary) {

@@ -30,7 +30,7 @@ use tokio::{
 use super::{
     Gateway,
     admission::{self, JoinError},
-    allowance::Allowance,
+    rate_limit::MessageRateLimiter,
     validation::{ProtocolViolation, validate_inventory, validate_report},
 };
 use crate::{
@@ -74,7 +74,7 @@ pub(super) struct Session {
     heartbeat: Mutex<Duration>,
     /// What this runner's interval is multiplied by. It doubles each time that the runner is wrongly declared gone.
     heartbeat_multiplier: AtomicU32,
-    allowance: Arc<Mutex<Allowance>>,
+    rate_limiter: Arc<Mutex<MessageRateLimiter>>,
     ending: OnceLock<CloseReason>,
     ended: Notify,
 }
@@ -200,7 +200,7 @@ impl Session {
             outbox,
             heartbeat: Mutex::new(gateway.heartbeat()),
             heartbeat_multiplier: AtomicU32::new(1),
-            allowance: gateway.allowances.of(runner),
+            rate_limiter: gateway.rate_limiters.of(runner),
             ending: OnceLock::new(),
             ended: Notify::new(),
         };
@@ -263,14 +263,14 @@ impl Session {
     ) -> Result<(), CloseReason> {
         let roster = &gateway.shared.config.roster;
         loop {
-            let debt = self.allowance.lock().unwrap().debt();
-            if !debt.is_zero() {
-                tokio::time::sleep(debt).await;
+            let delay = self.rate_limiter.lock().unwrap().delay();
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
             }
             let bytes = self.next_frame(gateway, id, &mut from, uplink).await?;
             // It pays first, since it can end the session before the frame has been dealt with.
             if !self.is_notary {
-                self.allowance.lock().unwrap().spend(bytes);
+                self.rate_limiter.lock().unwrap().spend(bytes);
             }
             let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
@@ -390,7 +390,7 @@ impl Session {
             }
             Outgoing::Assign(assignment) => {
                 gateway.shared.metrics.assignments.inc();
-                self.allowance.lock().unwrap().reward_assignment();
+                self.rate_limiter.lock().unwrap().reward_assignment();
                 let capability = sign(assignment.capability(self.runner, unix_time()));
                 encode_frame(&ToRunner::Assign { assignment, capability })
             }
