@@ -20,6 +20,8 @@ pub mod server;
 mod status;
 mod storage;
 mod upload;
+#[cfg(feature = "axum")]
+pub mod web_page;
 
 pub use admin::{
     AccountEdit, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope,

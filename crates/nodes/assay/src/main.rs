@@ -12,7 +12,7 @@ mod version;
 
 use std::{env, io, path::Path, process::ExitCode, sync::Arc};
 
-use assay_client::cli::{TimedOut, Usage};
+use assay_client::cli::{TimedOut, UsageError};
 use assay_program::Catalog;
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -81,7 +81,7 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 impl Command {
-    fn worker(&self) -> Option<&assay_worker::cli::Run> {
+    fn worker(&self) -> Option<&assay_worker::cli::RunArgs> {
         match self {
             Self::Worker(assay_worker::cli::Cli {
                 command: Some(assay_worker::cli::Command::Run(worker)),
@@ -144,7 +144,7 @@ fn report(error: anyhow::Error) -> ExitCode {
         let _ = io::stdin().read_line(&mut String::new());
     }
     match error {
-        error if error.is::<Usage>() => ExitCode::from(2),
+        error if error.is::<UsageError>() => ExitCode::from(2),
         error if error.is::<TimedOut>() => ExitCode::from(3),
         _ => ExitCode::FAILURE,
     }

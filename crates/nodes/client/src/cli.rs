@@ -17,50 +17,52 @@ mod submit;
 use std::sync::Arc;
 
 use assay_program::Catalog;
-use connect::Remote;
+use connect::GridCommand;
 
+/// The commands that use a grid or its results.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Submit jobs, watch them, and fetch their results
-    Job(Remote<job::Command>),
+    Job(GridCommand<job::Command>),
     /// Verify, query or export a fetched result, offline
     #[command(subcommand)]
     Result(result::Command),
-    /// Compute a job's result in one process, with no grid
+    /// Compute a job's result on this machine, with no grid
     Reference(result::Reference),
     /// Try out a pipeline of your own, offline
     #[command(subcommand)]
     Pipeline(pipeline::Command),
-    /// See how the grid's own machines and its fleet are doing
-    Cluster(Remote<admin::Cluster>),
+    /// Check the grid's servers and workers, finish an upgrade, or force a recovery
+    Cluster(GridCommand<admin::ClusterCommand>),
     /// Invite volunteers
-    Invitation(Remote<admin::Invitation>),
+    Invitation(GridCommand<admin::InvitationCommand>),
     /// Approve or decline the requests for accounts that come from the public page
-    Request(Remote<sign_up::Request>),
+    Request(GridCommand<sign_up::RequestCommand>),
     /// Describe the project on the public page
-    Project(Remote<sign_up::Project>),
+    Project(GridCommand<sign_up::ProjectCommand>),
     /// List volunteers' accounts, suspend and pardon them, and set their teams
-    Account(Remote<admin::Account>),
+    Account(GridCommand<admin::AccountCommand>),
     /// List the workers that returned a wrong result, by cheating or by faulty hardware
-    Conviction(Remote<admin::Conviction>),
+    Conviction(GridCommand<admin::ConvictionCommand>),
     /// Manage the tokens that clients use
-    Token(Remote<admin::Token>),
+    Token(GridCommand<admin::TokenCommand>),
     /// See and limit what each token may store and run
-    Quota(Remote<storage::Quota>),
+    Quota(GridCommand<storage::QuotaCommand>),
     /// See and set how long results are kept
-    Retention(Remote<storage::Retention>),
+    Retention(GridCommand<storage::RetentionCommand>),
 }
 
 /// The command line, the environment or the configuration file is wrong. The exit code is 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Usage(pub String);
+pub struct UsageError(pub String);
 
 /// `job wait --timeout` ran out before the job ended. The exit code is 3.
 #[derive(Debug, thiserror::Error)]
 #[error("job {0} has not ended yet. To go on waiting: assay job wait {0}")]
 pub struct TimedOut(String);
 
+/// Runs a command. `catalog` has the programs that cut a job's input into parts.
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {
         Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,

@@ -19,30 +19,35 @@ use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    error::{Error, Miss, send, successful},
+    error::{Error, RequestFailure, send, successful},
     failover::Failover,
     known::KnownCoordinators,
 };
 
 /// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
-const PATIENCE: Duration = Duration::from_secs(7);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 /// Large bodies get extra time, as if the link were this slow: 4 Mbit/s.
 const SLOW_LINK_BYTES_PER_S: f64 = 500_000.0;
-/// The end of a job is reported at once. This only sets how often its progress is.
+/// How long a coordinator holds a request for a job's status (long polling). It answers at once when the job ends,
+/// so this only sets how often progress is reported.
 const POLL: Duration = Duration::from_millis(400);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Where the grid is, and who is asking.
+/// Which grid to talk to, and as whom.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// The coordinators' URLs.
     pub api: Vec<String>,
+    /// The caller's access token.
     pub token: String,
     /// A PEM file. If given, no other certificate authority is trusted.
     pub ca: Option<PathBuf>,
 }
 
-/// Cheap to clone. Every call fails over by itself, and gives up after a few seconds.
+/// A connection to a grid's HTTP API. It is cheap to clone.
+///
+/// Every call tries all the coordinators, and fails with [`Error::Unavailable`] if none answers within a few
+/// seconds.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) http: reqwest::Client,
@@ -51,6 +56,7 @@ pub struct Client {
 }
 
 impl Client {
+    /// Checks the settings. It sends no request yet.
     pub fn new(settings: Settings) -> Result<Self, Error> {
         let urls = settings.api.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
         if urls.is_empty() {
@@ -76,6 +82,7 @@ impl Client {
         Self { coordinators: Arc::new(Failover::new(known)), ..self }
     }
 
+    /// A job's phase and progress.
     pub async fn status(&self, job: JobId) -> Result<JobStatus, Error> {
         self.get(&format!("/v1/jobs/{job}")).await
     }
@@ -98,8 +105,10 @@ impl Client {
         self.get("/v1/jobs").await
     }
 
-    /// Returns the job's last status, finalized or failed. `watch` sees each one before it, and each outage:
-    /// jobs outlast outages, and so does this, even one that began before it did.
+    /// Waits until the job is finalized or has failed, and returns its last status.
+    ///
+    /// `watch` is called with each earlier status, and with each outage. An outage never ends the wait, since the
+    /// job survives it.
     pub async fn wait(
         &self,
         job: JobId,
@@ -116,6 +125,7 @@ impl Client {
         }
     }
 
+    /// Stops a job, and returns its status.
     pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
         self.post(&format!("/v1/jobs/{job}/cancel"), &()).await
     }
@@ -145,40 +155,47 @@ impl Client {
         self.post("/v1/retention", &retention).await
     }
 
+    /// What a job is waiting for, and what each conviction cost it.
     pub async fn explain(&self, job: JobId) -> Result<Explanation, Error> {
         self.get(&format!("/v1/jobs/{job}/explanation")).await
     }
 
-    /// The signature is still to be checked.
+    /// A finalized job's receipt. The caller must verify its signature.
     pub async fn receipt(&self, job: JobId) -> Result<SignedReceipt, Error> {
         self.get(&format!("/v1/jobs/{job}/receipt")).await
     }
 
+    /// Begins an upload, or finds the one that has the same idempotency key.
     pub async fn open_upload(&self, upload: &NewUpload) -> Result<Upload, Error> {
         self.post("/v1/uploads", upload).await
     }
 
+    /// Discards an upload and its parts, unless it has become a job.
     pub async fn abandon_upload(&self, job: JobId) -> Result<(), Error> {
         self.delete(&format!("/v1/uploads/{job}")).await
     }
 
+    /// Turns a complete upload into a job. The reply is the grid's acknowledgement.
     pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
         self.post("/v1/jobs", submission).await
     }
 
+    /// The notaries' addresses, and a fresh capability to send them this upload's parts.
     pub async fn upload_capability(&self, job: JobId) -> Result<Admission, Error> {
         self.get(&format!("/v1/uploads/{job}/pass")).await
     }
 
+    /// The notaries' addresses, and a fresh capability to fetch this job's result from them.
     pub async fn download_capability(&self, job: JobId) -> Result<Admission, Error> {
         self.get(&format!("/v1/jobs/{job}/pass")).await
     }
 
+    /// How many workers, cores and accounts are online.
     pub async fn fleet(&self) -> Result<Fleet, Error> {
         self.get("/v1/fleet").await
     }
 
-    /// The grid's own machines, each asked how it is.
+    /// The state of each coordinator and notary. It asks every one of them directly.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         let mut cluster: Cluster = self.get("/v1/cluster").await?;
         tokio::join!(
@@ -191,14 +208,14 @@ impl Client {
 
     async fn check_notary(&self, node: &mut NodeHealth) {
         let request = self.http.get(format!("{}{HEALTH_PATH}", node.url)).timeout(HEALTH_TIMEOUT);
-        let asking = async { Ok::<Health, Miss>(send(request).await?.json().await?) };
+        let asking = async { Ok::<Health, RequestFailure>(send(request).await?.json().await?) };
         let answer = asking.await;
         node.revision = answer.as_ref().ok().map(|health| health.revision);
         (node.state, node.detail, node.store) = match answer {
             Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
             Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
-            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
-            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why), None),
+            Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
+            Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why), None),
         };
     }
 
@@ -209,8 +226,8 @@ impl Client {
         (node.state, node.detail) = match answer {
             Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
             Ok(_) => (NodeState::Ready, None),
-            Err(Miss::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
-            Err(Miss::Silence(why)) => (NodeState::Unreachable, Some(why)),
+            Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
+            Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why)),
         };
     }
 
@@ -224,7 +241,9 @@ impl Client {
         let Cluster { coordinators, .. } = self.get("/v1/cluster").await?;
         let ask = async |node: &NodeHealth| {
             let request = self.http.get(format!("{}/v1/workers", node.url)).bearer_auth(&self.token);
-            Ok::<Vec<OnlineWorker>, Miss>(send(request.timeout(PATIENCE)).await?.json().await?)
+            Ok::<Vec<OnlineWorker>, RequestFailure>(
+                send(request.timeout(REQUEST_TIMEOUT)).await?.json().await?,
+            )
         };
         let (mut workers, mut silent) = (Vec::new(), Vec::new());
         for (node, reply) in coordinators.iter().zip(join_all(coordinators.iter().map(ask)).await) {
@@ -240,24 +259,27 @@ impl Client {
         Ok((workers, silent))
     }
 
-    /// Forces recovery on every coordinator that can be reached, and says how each took it.
+    /// Forces recovery on every coordinator that can be reached, and returns each one's URL and answer.
     pub async fn force_recovery(&self) -> Vec<(String, Result<(), String>)> {
         let force = async |url: &String| {
             let request = self.http.post(format!("{url}/v1/admin/recover")).bearer_auth(&self.token);
-            send(request.timeout(PATIENCE)).await.map(drop).map_err(|miss| miss.to_string())
+            send(request.timeout(REQUEST_TIMEOUT)).await.map(drop).map_err(|failure| failure.to_string())
         };
         let urls = self.coordinators.known.urls();
         urls.iter().cloned().zip(join_all(urls.iter().map(force)).await).collect()
     }
 
+    /// Every volunteer's account, with its credit.
     pub async fn accounts(&self) -> Result<Vec<Account>, Error> {
         self.get("/v1/accounts").await
     }
 
+    /// Every conviction, oldest first.
     pub async fn convictions(&self) -> Result<Vec<Conviction>, Error> {
         self.get("/v1/convictions").await
     }
 
+    /// Lifts an account's suspension.
     pub async fn pardon(&self, account: &str) -> Result<(), Error> {
         self.post("/v1/pardons", &Pardon { account: account.into() }).await
     }
@@ -321,23 +343,28 @@ impl Client {
         Ok(issued)
     }
 
+    /// Every invitation, without its secret.
     pub async fn invitations(&self) -> Result<Vec<InvitationInfo>, Error> {
         self.get("/v1/invitations").await
     }
 
+    /// Refuses an invitation from now on, and every worker that joined with it.
     pub async fn revoke_invitation(&self, id: Hash) -> Result<(), Error> {
         self.delete(&format!("/v1/invitations/{id}")).await
     }
 
+    /// Issues an access token. The reply is the only place where its secret appears.
     pub async fn create_token(&self, name: &str, scope: Scope) -> Result<IssuedToken, Error> {
         let token = NewToken { name: name.into(), scope, secret: Some(Hash(rand::random())) };
         self.post("/v1/tokens", &token).await
     }
 
+    /// Every access token, without its secret.
     pub async fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
         self.get("/v1/tokens").await
     }
 
+    /// Refuses an access token from now on.
     pub async fn revoke_token(&self, id: Hash) -> Result<(), Error> {
         self.delete(&format!("/v1/tokens/{id}")).await
     }
@@ -372,7 +399,7 @@ impl Client {
                 Ok(successful(response).await?.json().await?)
             }
         };
-        self.coordinators.ask(expected, PATIENCE, request).await
+        self.coordinators.ask(expected, REQUEST_TIMEOUT, request).await
     }
 }
 

@@ -2,6 +2,7 @@
 
 use assay_api::{Cause, Problem};
 
+/// Why a request to the grid failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The grid answered no. Asking again will not help.
@@ -16,7 +17,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether time, or an operator who frees some space, can mend it.
+    /// Whether the same request may succeed later: after an outage, or once an operator has freed some space.
     pub(crate) fn is_transient(&self) -> bool {
         match self {
             Self::Unavailable(_) => true,
@@ -26,11 +27,13 @@ impl Error {
     }
 }
 
-/// The last word from each node that was tried.
+/// No node could answer a request. It lists how each failed.
 #[derive(Debug, thiserror::Error)]
 #[error("{summary}{}", .nodes.iter().map(|(url, why)| format!("\n  {url}: {why}")).collect::<String>())]
 pub struct Outage {
+    /// What could not be done.
     pub summary: &'static str,
+    /// Each node's URL, and its latest failure.
     pub nodes: Vec<(String, String)>,
 }
 
@@ -42,37 +45,37 @@ impl Outage {
 
 /// How one request to one node failed.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Miss {
-    /// The node answered.
+pub(crate) enum RequestFailure {
+    /// The node answered with an error.
     #[error(transparent)]
     Problem(Problem),
-    /// It did not, or not with what was asked for.
+    /// The node did not answer, or its answer was cut short or corrupt.
     #[error("{0}")]
-    Silence(String),
+    NoAnswer(String),
 }
 
-impl From<reqwest::Error> for Miss {
+impl From<reqwest::Error> for RequestFailure {
     fn from(error: reqwest::Error) -> Self {
         // The outer layers only repeat the URL. The innermost says "connection refused".
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         let cause = causes.last().map(ToString::to_string).unwrap_or_default();
         let advice = if cause.contains("certificate") { "; pass this grid's ca.crt with --ca" } else { "" };
-        Self::Silence(cause + advice)
+        Self::NoAnswer(cause + advice)
     }
 }
 
-/// Turns a reply that is not a success into its [`Problem`], even if a proxy wrote it.
-pub(crate) async fn send(request: reqwest::RequestBuilder) -> Result<reqwest::Response, Miss> {
+/// Sends a request, and turns an HTTP error into a [`Problem`].
+pub(crate) async fn send(request: reqwest::RequestBuilder) -> Result<reqwest::Response, RequestFailure> {
     successful(request.send().await?).await
 }
 
-/// The second half of [`send`].
-pub(crate) async fn successful(response: reqwest::Response) -> Result<reqwest::Response, Miss> {
+/// Passes on a successful response. Any other becomes a [`Problem`], even if a proxy wrote it.
+pub(crate) async fn successful(response: reqwest::Response) -> Result<reqwest::Response, RequestFailure> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);
     }
     let body: serde_json::Value = serde_json::from_slice(&response.bytes().await?).unwrap_or_default();
     let message = body["error"].as_str().map_or_else(|| format!("HTTP {status}"), str::to_owned);
-    Err(Miss::Problem(Cause::of_http_status(status.as_u16()).because(message)))
+    Err(RequestFailure::Problem(Cause::of_http_status(status.as_u16()).because(message)))
 }

@@ -1,8 +1,8 @@
-//! Finding a coordinator that answers.
+//! Sending a request to whichever coordinator answers.
 //!
-//! A dead coordinator refuses the connection and one that is catching up says so, but a frozen one just stays
-//! silent. So no request waits on one node: after a moment the next is asked too, and the first answer wins.
-//! The slow request is not cancelled, so a slow link or a large body costs time but never fails.
+//! A dead coordinator refuses the connection, and one that is catching up says so, but a frozen one stays silent. So
+//! every request is [hedged](Hedged): after a short delay the next coordinator is asked too, and the first answer
+//! wins. The slow request is not cancelled, so a slow link or a large body only costs time.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -14,13 +14,13 @@ use assay_limits::failover::Hedged;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    error::{Error, Miss, Outage},
+    error::{Error, Outage, RequestFailure},
     known::KnownCoordinators,
 };
 
 /// A healthy coordinator answers within a few round trips. Four frozen ones in a row cost 2 s.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
-/// Between two requests to a node that said no. An election takes a few of these.
+/// The pause before a coordinator that was unavailable is asked again. An election takes a few of these.
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 const UNAVAILABLE: &str = "the grid is unavailable: a majority of its coordinators must be up and reachable";
 
@@ -35,16 +35,16 @@ impl Failover {
         Self { known, preferred: AtomicUsize::new(0) }
     }
 
-    /// Sends `request` to one node after another until one gives a final answer, or `patience` runs out.
-    /// `expected` is how long a healthy node is meant to take, beyond the usual.
-    pub async fn ask<T, F: Future<Output = Result<T, Miss>>>(
+    /// Sends `request` to one coordinator after another, until one gives a final answer or `timeout` runs out.
+    /// `expected` is extra time that even a healthy one needs, as for a large body.
+    pub async fn ask<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
         expected: Duration,
-        patience: Duration,
+        timeout: Duration,
         request: impl Fn(&str) -> F,
     ) -> Result<T, Error> {
         let urls = self.known.urls();
-        let deadline = Instant::now() + expected + patience;
+        let deadline = Instant::now() + expected + timeout;
         let attempt = |node: usize, pause: Duration| {
             let reply = request(&urls[node]);
             async move {
@@ -60,9 +60,11 @@ impl Failover {
         let mut outage = Outage::of(UNAVAILABLE, &urls);
         while let Ok(Some((node, reply))) = timeout_at(deadline, hedged.next()).await {
             outage.nodes[node].1 = match reply {
-                Err(Miss::Silence(why)) => why,
-                Err(Miss::Problem(problem)) if problem.cause == Cause::Unavailable => problem.message,
-                Err(Miss::Problem(problem)) => return Err(problem.into()),
+                Err(RequestFailure::NoAnswer(why)) => why,
+                Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => {
+                    problem.message
+                }
+                Err(RequestFailure::Problem(problem)) => return Err(problem.into()),
                 Ok(answer) => {
                     self.preferred.store(node, Relaxed);
                     return Ok(answer);
@@ -79,18 +81,18 @@ impl Failover {
 mod tests {
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(7);
+    const TIMEOUT: Duration = Duration::from_secs(7);
 
     /// Each node behaves as its name says.
-    async fn behave(node: String, start: Instant) -> Result<String, Miss> {
+    async fn behave(node: String, start: Instant) -> Result<String, RequestFailure> {
         match node.as_str() {
-            "dead" => Err(Miss::Silence("connection refused".into())),
+            "dead" => Err(RequestFailure::NoAnswer("connection refused".into())),
             "frozen" => std::future::pending().await,
-            "behind" => Err(Miss::Problem(Cause::Unavailable.because("catching up"))),
+            "behind" => Err(RequestFailure::Problem(Cause::Unavailable.because("catching up"))),
             "electing" if start.elapsed() < Duration::from_secs(3) => {
-                Err(Miss::Problem(Cause::Unavailable.because("no leader")))
+                Err(RequestFailure::Problem(Cause::Unavailable.because("no leader")))
             }
-            "strict" => Err(Miss::Problem(Cause::Unauthorized.because("bad token"))),
+            "strict" => Err(RequestFailure::Problem(Cause::Unauthorized.because("bad token"))),
             "slow" => {
                 sleep(Duration::from_secs(5)).await;
                 Ok(node)
@@ -101,7 +103,7 @@ mod tests {
 
     async fn ask(nodes: &Failover) -> (Result<String, Error>, Duration) {
         let start = Instant::now();
-        (nodes.ask(Duration::ZERO, PATIENCE, |node| behave(node.into(), start)).await, start.elapsed())
+        (nodes.ask(Duration::ZERO, TIMEOUT, |node| behave(node.into(), start)).await, start.elapsed())
     }
 
     fn nodes(names: &[&str]) -> Failover {
@@ -128,7 +130,7 @@ mod tests {
         let (answer, took) = ask(&nodes(&["dead", "frozen", "behind"])).await;
         let message = answer.unwrap_err().to_string();
         assert!(message.ends_with("dead: connection refused\n  frozen: no answer\n  behind: catching up"));
-        assert_eq!(took, PATIENCE);
+        assert_eq!(took, TIMEOUT);
     }
 
     #[tokio::test(start_paused = true)]

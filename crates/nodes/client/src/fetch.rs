@@ -1,7 +1,7 @@
 //! Downloading a result.
 //!
 //! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
-//! arrives and a notary with a rotten copy is simply passed over.
+//! arrives and a notary with a corrupt copy is skipped.
 
 mod staging;
 
@@ -20,11 +20,11 @@ use indicatif::ProgressBar;
 use reqwest::{Method, Response};
 use tokio::io::{AsyncWriteExt, BufWriter};
 
-use self::staging::{Staging, is_vacant};
+use self::staging::{Staging, is_empty_folder};
 use crate::{
     Client, Selection,
-    error::{Miss, send},
-    notaries::{Direction, Notaries, Notary},
+    error::{RequestFailure, send},
+    notaries::{NotaryEndpoint, NotaryPool, TransferDirection},
     verify::verify_files,
 };
 
@@ -56,14 +56,14 @@ impl Client {
         let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_capability(job))?;
         signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
-        if !is_vacant(out).with_context(|| format!("cannot write to {}", out.display()))? {
+        if !is_empty_folder(out).with_context(|| format!("cannot write to {}", out.display()))? {
             return match verify_files(out, selection, pinned) {
                 Ok(present) if present.receipt.signature == signed.signature => Ok(present.receipt),
                 _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
             };
         }
 
-        let notaries = Notaries::new(self, job, Direction::Download, admission);
+        let notaries = NotaryPool::new(self, job, TransferDirection::Download, admission);
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
         let selected = selection.apply(listing.files())?;
         progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());
@@ -94,33 +94,35 @@ fn batches(mut files: &[ResultFile]) -> impl Iterator<Item = &[ResultFile]> {
     })
 }
 
-fn corrupt(what: &str) -> Miss {
-    Miss::Silence(format!("its copy of {what} does not match the receipt"))
+fn corrupt(what: &str) -> RequestFailure {
+    RequestFailure::NoAnswer(format!("its copy of {what} does not match the receipt"))
 }
 
-async fn get_listing(notary: Notary, job: JobId, name: PieceRef) -> Result<Listing, Miss> {
-    let mut body = Body::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
+async fn get_listing(notary: NotaryEndpoint, job: JobId, name: PieceRef) -> Result<Listing, RequestFailure> {
+    let mut body = ResponseBody::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
     let listing = Listing::decode(&body.gather(name, "the listing").await?);
     listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))
 }
 
-/// The grid checked these paths at submission. With no pinned key, though, anybody may have signed them.
+/// Whether every path stays inside the result's folder. The grid checked that at submission, but with no pinned key
+/// anybody may have signed the listing.
 fn stays_inside(listing: &Listing) -> bool {
     let is_plain = |part| matches!(part, std::path::Component::Normal(_));
     listing.files().iter().all(|file| Path::new(&file.path).components().all(is_plain))
 }
 
-/// The inner error is our own disk's, which no other notary can cure.
+/// The outer error is the notary's, and another is tried. The inner one is our own disk's, and ends the fetch.
 async fn get_files(
-    notary: Notary,
+    notary: NotaryEndpoint,
     job: JobId,
     files: &[ResultFile],
     dir: &Path,
     progress: &ProgressBar,
-) -> Result<io::Result<()>, Miss> {
+) -> Result<io::Result<()>, RequestFailure> {
     let names: Vec<PieceRef> = files.iter().map(|file| file.piece).collect();
-    let mut body = Body::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
-    let mut counted = Provisional { progress, bytes: 0 };
+    let mut body =
+        ResponseBody::new(send(notary.request(Method::POST, &files_path(job)).json(&names)).await?);
+    let mut counted = ProvisionalProgress { progress, bytes: 0 };
     let saved = match files {
         [file] => save_one(&mut body, file, dir, &mut counted).await,
         _ => save_batch(&mut body, files, dir, &mut counted).await,
@@ -135,16 +137,16 @@ async fn get_files(
 
 /// Gathers the files in memory, so that thousands of them cost one trip to a thread that may block.
 async fn save_batch(
-    body: &mut Body,
+    body: &mut ResponseBody,
     files: &[ResultFile],
     dir: &Path,
-    counted: &mut Provisional<'_>,
-) -> io::Result<Result<(), Miss>> {
+    counted: &mut ProvisionalProgress<'_>,
+) -> io::Result<Result<(), RequestFailure>> {
     let mut gathered = Vec::new();
     for file in files {
         match body.gather(file.piece, &file.path).await {
             Ok(bytes) => gathered.push((dir.join(&file.path), bytes)),
-            Err(miss) => return Ok(Err(miss)),
+            Err(failure) => return Ok(Err(failure)),
         }
         counted.add(file.piece.bytes);
     }
@@ -154,17 +156,17 @@ async fn save_batch(
 
 /// Streams a file of any size.
 async fn save_one(
-    body: &mut Body,
+    body: &mut ResponseBody,
     file: &ResultFile,
     dir: &Path,
-    counted: &mut Provisional<'_>,
-) -> io::Result<Result<(), Miss>> {
+    counted: &mut ProvisionalProgress<'_>,
+) -> io::Result<Result<(), RequestFailure>> {
     let mut disk = BufWriter::with_capacity(1 << 20, tokio::fs::File::create(dir.join(&file.path)).await?);
     let mut hasher = blake3::Hasher::new();
     while hasher.count() < file.piece.bytes {
         let bytes = match body.take(file.piece.bytes - hasher.count()).await {
             Ok(bytes) => bytes,
-            Err(miss) => return Ok(Err(miss)),
+            Err(failure) => return Ok(Err(failure)),
         };
         hasher.update(&bytes);
         disk.write_all(&bytes).await?;
@@ -175,17 +177,17 @@ async fn save_one(
 }
 
 /// A response that holds several files, end to end.
-struct Body {
+struct ResponseBody {
     response: Response,
     unread: Bytes,
 }
 
-impl Body {
+impl ResponseBody {
     fn new(response: Response) -> Self {
         Self { response, unread: Bytes::new() }
     }
 
-    async fn gather(&mut self, name: PieceRef, what: &str) -> Result<Vec<u8>, Miss> {
+    async fn gather(&mut self, name: PieceRef, what: &str) -> Result<Vec<u8>, RequestFailure> {
         let mut bytes = Vec::new();
         while (bytes.len() as u64) < name.bytes {
             bytes.extend_from_slice(&self.take(name.bytes - bytes.len() as u64).await?);
@@ -193,9 +195,9 @@ impl Body {
         if PieceRef::of(&bytes) == name { Ok(bytes) } else { Err(corrupt(what)) }
     }
 
-    async fn take(&mut self, bytes_max: u64) -> Result<Bytes, Miss> {
+    async fn take(&mut self, bytes_max: u64) -> Result<Bytes, RequestFailure> {
         if self.unread.is_empty() {
-            let cut_short = || Miss::Silence("its reply was cut short".into());
+            let cut_short = || RequestFailure::NoAnswer("its reply was cut short".into());
             self.unread = self.response.chunk().await?.ok_or_else(cut_short)?;
         }
         Ok(self.unread.split_to(bytes_max.min(self.unread.len() as u64) as usize))
@@ -203,19 +205,19 @@ impl Body {
 }
 
 /// Progress that is taken back if its transfer has to start again.
-struct Provisional<'a> {
+struct ProvisionalProgress<'a> {
     progress: &'a ProgressBar,
     bytes: u64,
 }
 
-impl Provisional<'_> {
+impl ProvisionalProgress<'_> {
     fn add(&mut self, bytes: u64) {
         self.bytes += bytes;
         self.progress.inc(bytes);
     }
 }
 
-impl Drop for Provisional<'_> {
+impl Drop for ProvisionalProgress<'_> {
     fn drop(&mut self) {
         self.progress.dec(self.bytes);
     }

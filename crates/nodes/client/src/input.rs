@@ -1,4 +1,4 @@
-//! A job's input, looked at before anything is asked of the grid.
+//! Checking a job's input files before anything is asked of the grid.
 
 use std::{
     collections::BTreeSet,
@@ -14,8 +14,10 @@ use indicatif::ProgressBar;
 const BUCKET_SCHEME: &str = "s3://";
 const STDIN: &str = "-";
 
+/// Where a job's input comes from.
 #[derive(Clone)]
 pub enum Input {
+    /// Files and pipes, which this machine reads and uploads.
     Files(Vec<LocalFile>),
     /// `s3://` URLs. Notaries read them, so they never pass through this machine.
     Bucket(Vec<String>),
@@ -25,14 +27,15 @@ pub enum Input {
 #[derive(Clone)]
 pub struct LocalFile {
     file: InputFile,
-    /// `None` for a pipe.
+    /// Its size, or `None` for a pipe.
     pub bytes: Option<u64>,
     /// The first byte, which tells a planner the format.
     pub head: Vec<u8>,
 }
 
 impl Input {
-    /// `-` is the standard input, and `@LIST` stands for the names in the file `LIST`, one a line.
+    /// Checks the names on a command line. `-` is the standard input, and `@LIST` stands for the names in the file
+    /// `LIST`, one a line.
     pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {
         let names = expand_lists(names)?;
         ensure!(
@@ -77,6 +80,7 @@ fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 impl LocalFile {
+    /// Checks that the file can be read, and notes its size and first byte. Nothing is read from a pipe.
     pub fn inspect(path: &Path) -> anyhow::Result<Self> {
         if path == STDIN {
             let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));

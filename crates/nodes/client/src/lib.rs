@@ -3,6 +3,8 @@
 //! A [`Client`] knows several coordinators and finds one that answers. Job data never passes through them: it
 //! goes to and comes from notaries, and all that comes back is checked against the grid's signed receipt.
 
+#![warn(missing_docs)]
+
 pub mod cli;
 mod client;
 mod earlier;
@@ -22,12 +24,13 @@ pub use client::{Client, Settings};
 pub use error::{Error, Outage};
 pub use indicatif::ProgressBar;
 pub use input::{Input, LocalFile};
-pub use plan::{Plan, Sample, TidewaterPlan};
+pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
 pub use submit::JobRequest;
 pub use verify::{Rejection, Verified, verify, verify_selection};
 
-/// Callers run jobs side by side on a threaded runtime, and a stray borrow in a closure would quietly forbid it.
+/// Checks at compile time that the client's futures are `Send`. Callers spawn them on a threaded runtime, and one
+/// stray borrow in a closure would forbid that.
 const _: () = {
     fn is_send(_: impl Send) {}
     let _ = |client: &Client, request, catalog, job, out, bar| {

@@ -1,8 +1,9 @@
 //! Moving a job's bytes to and from whichever notaries work.
 //!
-//! A transfer can rightly take minutes, so no deadline tells a frozen notary from a slow link, and sending a
-//! part to two notaries at once would halve a slow link. Instead the notary is asked for a sign of life while
-//! the transfer runs. One that fails is tried last for a while, so a dead notary costs one delay, not one a part.
+//! A transfer can take minutes, so no timeout can tell a frozen notary from a slow link. Hedging is no better:
+//! sending a part to two notaries at once would halve a slow link. Instead the client probes the notary's `/healthz`
+//! while the transfer runs, and moves on when a probe fails. A notary that failed is tried last for a while, so a
+//! dead one delays the job once, and not once for each part.
 
 use std::{
     sync::{
@@ -22,11 +23,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client,
-    error::{Error, Miss, Outage},
+    error::{Error, Outage, RequestFailure},
 };
 
 /// How long one transfer may keep failing on every notary.
-const PATIENCE: Duration = Duration::from_secs(7);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// It doubles with each round of the notaries, in case our own upload is what delays the probes.
@@ -34,16 +35,18 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUNDS_MIN: u32 = 2;
 const AVOID_FOR: Duration = Duration::from_secs(30);
 
+/// Which kind of capability to ask for when the present one expires.
 #[derive(Clone, Copy)]
-pub(crate) enum Direction {
+pub(crate) enum TransferDirection {
     Upload,
     Download,
 }
 
-pub(crate) struct Notaries {
+/// The notaries of one upload or download, with the capability that they demand.
+pub(crate) struct NotaryPool {
     client: Client,
     job: JobId,
-    direction: Direction,
+    direction: TransferDirection,
     urls: Vec<String>,
     ids: Vec<NodeId>,
     /// How many transfers have been begun with each.
@@ -52,14 +55,14 @@ pub(crate) struct Notaries {
     avoided_until: Mutex<Vec<Instant>>,
 }
 
-/// One notary, and the pass to show it.
-pub(crate) struct Notary {
+/// One notary's URL, and the capability to send with each request.
+pub(crate) struct NotaryEndpoint {
     http: reqwest::Client,
     url: String,
     capability: String,
 }
 
-impl Notary {
+impl NotaryEndpoint {
     pub fn url(&self) -> &str {
         &self.url
     }
@@ -69,8 +72,8 @@ impl Notary {
     }
 }
 
-impl Notaries {
-    pub fn new(client: &Client, job: JobId, direction: Direction, admission: Admission) -> Self {
+impl NotaryPool {
+    pub fn new(client: &Client, job: JobId, direction: TransferDirection, admission: Admission) -> Self {
         Self {
             client: client.clone(),
             job,
@@ -88,41 +91,46 @@ impl Notaries {
     }
 
     /// Runs `transfer` against one notary after another, until it succeeds or is refused for good.
-    pub async fn run<T, F: Future<Output = Result<T, Miss>>>(
+    pub async fn run<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
-        transfer: impl Fn(Notary) -> F,
+        transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
         self.run_for(None, transfer).await
     }
 
     /// Like [`run`](Self::run). If an input `part` is named, a notary that is to hold it is tried first, which saves
     /// the notaries one copy of it.
-    pub async fn run_for<T, F: Future<Output = Result<T, Miss>>>(
+    pub async fn run_for<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
         part: Option<Hash>,
-        transfer: impl Fn(Notary) -> F,
+        transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
         let mut outage = Outage::of("no notary can take or serve the job's data", &self.urls);
         let mut failing_since = None;
         for round in 0.. {
             let mut full = Vec::new();
             for notary in self.order(part) {
-                let miss = match self.attempt(notary, round, &transfer).await {
+                let failure = match self.attempt(notary, round, &transfer).await {
                     Ok(done) => return Ok(done),
-                    Err(miss) => miss,
+                    Err(failure) => failure,
                 };
-                outage.nodes[notary].1 = miss.to_string();
-                match miss {
-                    Miss::Problem(problem) if problem.cause == Cause::Unauthorized => self.renew().await?,
-                    Miss::Problem(problem) if problem.cause == Cause::Full => full.push(problem),
-                    Miss::Problem(problem) if !is_local_to_one_notary(problem.cause) => Err(problem)?,
+                outage.nodes[notary].1 = failure.to_string();
+                match failure {
+                    RequestFailure::Problem(problem) if problem.cause == Cause::Unauthorized => {
+                        self.renew().await?
+                    }
+                    RequestFailure::Problem(problem) if problem.cause == Cause::Full => full.push(problem),
+                    RequestFailure::Problem(problem) if !is_local_to_one_notary(problem.cause) => {
+                        Err(problem)?
+                    }
                     _ => self.avoided_until.lock().unwrap()[notary] = Instant::now() + AVOID_FOR,
                 }
             }
             if let Some(problem) = full.pop() {
                 return Err(problem.into());
             }
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE && round + 1 >= ROUNDS_MIN
+            if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER
+                && round + 1 >= ROUNDS_MIN
             {
                 break;
             }
@@ -131,8 +139,9 @@ impl Notaries {
         Err(outage.into())
     }
 
-    /// Those that failed lately come last, and before them those that would only pass the part on. Among equals, the
-    /// one that has been given least comes first, which spreads the load.
+    /// The order in which to try the notaries. Those that failed recently come last. Before them come those that do
+    /// not own `part`, and would only forward it. Among equals, the one with the fewest transfers comes first, which
+    /// spreads the load.
     fn order(&self, part: Option<Hash>) -> Vec<usize> {
         let mut holders: Vec<_> = (0..self.ids.len()).collect();
         if let Some(part) = part {
@@ -149,23 +158,23 @@ impl Notaries {
         order
     }
 
-    async fn attempt<T, F: Future<Output = Result<T, Miss>>>(
+    async fn attempt<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
         notary: usize,
         round: u32,
-        transfer: &impl Fn(Notary) -> F,
-    ) -> Result<T, Miss> {
+        transfer: &impl Fn(NotaryEndpoint) -> F,
+    ) -> Result<T, RequestFailure> {
         let (url, capability) = (&self.urls[notary], self.capability.lock().unwrap().clone());
         tokio::select! {
-            outcome = transfer(Notary { http: self.client.http.clone(), url: url.clone(), capability }) => outcome,
-            () = self.silence(url, PROBE_TIMEOUT * 2u32.pow(round.min(4))) => {
-                Err(Miss::Silence("it stopped answering".into()))
+            outcome = transfer(NotaryEndpoint { http: self.client.http.clone(), url: url.clone(), capability }) => outcome,
+            () = self.until_unresponsive(url, PROBE_TIMEOUT * 2u32.pow(round.min(4))) => {
+                Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }
         }
     }
 
     /// Completes once the notary fails to answer a probe. Any answer, even a refusal, is a sign of life.
-    async fn silence(&self, url: &str, timeout: Duration) {
+    async fn until_unresponsive(&self, url: &str, timeout: Duration) {
         let probe = || self.client.http.get(format!("{url}/healthz")).timeout(timeout).send();
         loop {
             sleep(PROBE_EVERY).await;
@@ -177,15 +186,16 @@ impl Notaries {
 
     async fn renew(&self) -> Result<(), Error> {
         let admission = match self.direction {
-            Direction::Upload => self.client.upload_capability(self.job).await?,
-            Direction::Download => self.client.download_capability(self.job).await?,
+            TransferDirection::Upload => self.client.upload_capability(self.job).await?,
+            TransferDirection::Download => self.client.download_capability(self.job).await?,
         };
         *self.capability.lock().unwrap() = admission.capability;
         Ok(())
     }
 }
 
-/// A file that one notary cannot find may be with another that it cannot reach.
+/// Whether another notary may succeed. That includes "not found": the file may be on a notary that this one cannot
+/// reach.
 fn is_local_to_one_notary(cause: Cause) -> bool {
     matches!(cause, Cause::Unavailable | Cause::NotFound)
 }

@@ -1,4 +1,5 @@
-//! What the submit path needs to know about a kind of job, and the answers for Tidewater and for users' own.
+//! Planning a job's pipeline from its input: the interface, and its implementations for k-mer counting and for
+//! users' pipelines.
 
 use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
@@ -8,30 +9,34 @@ use assay_sandbox::UserPipeline;
 use assay_tidewater::{Params, plan};
 
 /// A file's size, unless it is a pipe, and its first byte if it has one.
-pub type Sample = (Option<u64>, Vec<u8>);
+pub type InputSample = (Option<u64>, Vec<u8>);
 
-/// A pipeline is planned in two steps, because notaries tally the input while it is still being cut.
-pub trait Plan: Send + Sync {
+/// Chooses the pipeline for one kind of job.
+///
+/// It plans in two steps. Notaries tally the input while it is still being cut into parts, and need a draft for
+/// that. The pipeline is finished once the parts are known.
+pub trait JobPlanner: Send + Sync {
     /// The pipeline for about this much input, before it is cut.
-    fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline;
+    fn draft(&self, input: &[InputSample], fleet: Fleet) -> Pipeline;
 
-    /// How to cut. It must depend on nothing else, so that a resumed upload is cut as before.
-    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting;
+    /// How to cut the input into parts. It must depend only on the arguments, so that a resumed upload is cut as
+    /// before.
+    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> Cutting;
 
-    /// Puts the parts in the order that the job reads them in. It too must depend on nothing else.
+    /// Puts the parts in the order in which the job reads them. The order must depend only on `parts`.
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
         parts
     }
 
     /// The pipeline for the parts that were really cut.
-    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
+    fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
 
     /// The user's choices that the program's parameters do not show. A retry must make the same ones.
     fn choices(&self) -> String;
 
     /// A low estimate of the bytes that the upload will store, by which a grid can refuse it at once if it cannot fit in
     /// the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
-    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+    fn stored_bytes_min(&self, input: &[InputSample]) -> u64 {
         let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
         files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
     }
@@ -42,21 +47,24 @@ pub trait Plan: Send + Sync {
     }
 }
 
+/// Plans a k-mer counting job.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct TidewaterPlan {
+pub struct TidewaterPlanner {
+    /// k, and the minimum count.
     pub params: Params,
+    /// The numbers of tasks that the user has fixed. The others are chosen from the input and the fleet.
     pub widths: plan::Overrides,
 }
 
-impl Plan for TidewaterPlan {
-    fn draft(&self, input: &[Sample], fleet: Fleet) -> Pipeline {
+impl JobPlanner for TidewaterPlanner {
+    fn draft(&self, input: &[InputSample], fleet: Fleet) -> Pipeline {
         match pipes(input) {
             0 => plan::draft(self.params, bases(input), narrow(fleet), self.widths).pipeline,
             _ => plan::draft_for_pipes(self.params, narrow(fleet), self.widths),
         }
     }
 
-    fn cutting(&self, draft: &Pipeline, input: &[Sample]) -> Cutting {
+    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> Cutting {
         let part_bytes = plan::part_bytes(draft, bases(input));
         match pipes(input) {
             0 => Cutting::new(part_bytes),
@@ -71,7 +79,7 @@ impl Plan for TidewaterPlan {
         plan::interleave(parts, |part| part.bytes)
     }
 
-    fn finish(&self, draft: &Pipeline, input: &[Sample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
+    fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline {
         match pipes(input) {
             0 => plan::finish(draft, self.widths, part_sizes),
             _ => plan::finish_for_pipes(draft, self.params, narrow(fleet), self.widths, part_sizes),
@@ -80,7 +88,7 @@ impl Plan for TidewaterPlan {
 
     /// Four bases pack into a byte. But their number is a guess, which long names and poor compression can make three
     /// times too high.
-    fn stored_bytes_min(&self, input: &[Sample]) -> u64 {
+    fn stored_bytes_min(&self, input: &[InputSample]) -> u64 {
         bases(input) / 4 / 3
     }
 
@@ -94,26 +102,26 @@ fn narrow(fleet: Fleet) -> plan::Fleet {
     plan::Fleet { workers: narrow(fleet.workers), cores: narrow(fleet.cores) }
 }
 
-/// In the files, leaving out the pipes.
-fn bases(input: &[Sample]) -> u64 {
+/// An estimate of the bases in the files. Pipes count as empty.
+fn bases(input: &[InputSample]) -> u64 {
     input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
 }
 
-pub(crate) fn pipes(input: &[Sample]) -> usize {
+pub(crate) fn pipes(input: &[InputSample]) -> usize {
     input.iter().filter(|(bytes, _)| bytes.is_none()).count()
 }
 
 /// The user has chosen every width, and the size of a part too, so there is nothing left to plan.
-impl Plan for UserPipeline {
-    fn draft(&self, _: &[Sample], _: Fleet) -> Pipeline {
+impl JobPlanner for UserPipeline {
+    fn draft(&self, _: &[InputSample], _: Fleet) -> Pipeline {
         self.draft.clone()
     }
 
-    fn cutting(&self, _: &Pipeline, _: &[Sample]) -> Cutting {
+    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> Cutting {
         Cutting::new(self.part_bytes)
     }
 
-    fn finish(&self, _: &Pipeline, _: &[Sample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
+    fn finish(&self, _: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
         Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..self.draft.clone() }
     }
 

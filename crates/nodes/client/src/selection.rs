@@ -17,7 +17,12 @@ pub enum BadSelection {
     Syntax(#[from] globset::Error),
     /// A pattern matches no file, which is most likely a typing mistake.
     #[error("no file of the result matches \"{pattern}\". It has {examples}")]
-    Unmatched { pattern: String, examples: String },
+    Unmatched {
+        /// The pattern, as it was given.
+        pattern: String,
+        /// A few of the paths that the result does have.
+        examples: String,
+    },
 }
 
 /// How many of a result's files an error names.

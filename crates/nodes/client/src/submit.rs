@@ -1,8 +1,8 @@
-//! From files to an acknowledged job.
+//! Submitting a job: from input files to the grid's acknowledgement.
 //!
-//! Every step can be repeated under the same key: opening finds the same upload, the files are cut into the
-//! same parts, saved parts are skipped, and submitting finds the same job. So a run that was killed at any point
-//! is finished by running it again, and never makes a second job.
+//! Every step is idempotent under the request's key: opening finds the same upload, the files are cut into the same
+//! parts, saved parts are skipped, and submitting finds the same job. So a run that was killed at any point is
+//! finished by running it again, and never makes a second job.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,14 +14,17 @@ use assay_program::{Catalog, Program};
 use indicatif::ProgressBar;
 
 use crate::{
-    Client, Error, Input, Plan,
+    Client, Error, Input, JobPlanner,
     input::set_length,
-    plan::{Sample, pipes},
+    plan::{InputSample, pipes},
     upload::{Cutter, Uploader},
 };
 
+/// Everything needed to submit one job.
 pub struct JobRequest {
-    pub plan: Box<dyn Plan>,
+    /// Chooses the job's pipeline.
+    pub plan: Box<dyn JobPlanner>,
+    /// What the job reads.
     pub input: Input,
     /// The idempotency key. [`JobRequest::fresh_key`] makes one.
     pub key: String,
@@ -32,6 +35,7 @@ pub struct JobRequest {
 }
 
 impl JobRequest {
+    /// A random idempotency key.
     pub fn fresh_key() -> String {
         format!("{:032x}", rand::random::<u128>())
     }
@@ -62,7 +66,8 @@ impl Client {
 
         let mut upload = self.open_upload(&opening).await?;
         let mut outcome = self.complete(request, &upload, &samples, fleet, program.clone(), progress).await;
-        // Notaries take no more parts once there is a job, and a twin with the same key may have got there first.
+        // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
+        // Opening the upload again then finds that job.
         if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
             upload = self.open_upload(&opening).await?;
             progress.reset();
@@ -79,7 +84,7 @@ impl Client {
         &self,
         JobRequest { plan, input, key, threads, name }: &JobRequest,
         upload: &Upload,
-        samples: &[Sample],
+        samples: &[InputSample],
         fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
@@ -110,7 +115,7 @@ impl Client {
         // Files can be read again, to resume. What came through a pipe may not come again.
         let acknowledged = match pipes(samples) {
             0 => self.submit_upload(&submission).await,
-            _ => uploader.outlasting_outages(|| self.submit_upload(&submission)).await,
+            _ => uploader.retry_through_outages(|| self.submit_upload(&submission)).await,
         };
         match acknowledged {
             Err(error @ Error::Unavailable(_)) => Err(error)
@@ -119,17 +124,17 @@ impl Client {
         }
     }
 
-    /// Only notaries can see into the bucket, and only for an upload, whose plan needs the size. So the size is
-    /// asked for under an upload of its own, which is then abandoned.
-    async fn measure(&self, urls: &[String], plan: &dyn Plan) -> anyhow::Result<Sample> {
+    /// The size of the input in a bucket. Only notaries can read the bucket, and only for an upload, but an upload's
+    /// plan needs the size. So the size is asked for under a temporary upload, which is then abandoned.
+    async fn measure(&self, urls: &[String], plan: &dyn JobPlanner) -> anyhow::Result<InputSample> {
         let draft = valid(plan.draft(&[], Fleet::default()))?;
-        let scout =
+        let size_query =
             NewUpload { key: JobRequest::fresh_key(), fingerprint: Hash::of(&[]), draft, expected_bytes: 0 };
-        let scout = self.open_upload(&scout).await?;
-        let uploader = Uploader::new(self, &scout, &ProgressBar::hidden());
+        let size_query = self.open_upload(&size_query).await?;
+        let uploader = Uploader::new(self, &size_query, &ProgressBar::hidden());
         let bytes =
             async { uploader.attach(plan.attachments()).await.and(uploader.measure(urls).await) }.await;
-        self.abandon_upload(scout.id).await?;
+        self.abandon_upload(size_query.id).await?;
         Ok((Some(bytes?), guess_head(&urls[0])))
     }
 }

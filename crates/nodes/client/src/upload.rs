@@ -31,11 +31,11 @@ use indicatif::ProgressBar;
 use reqwest::Method;
 use tokio::{sync::mpsc, task::JoinHandle};
 
-use self::window::Window;
+use self::window::UploadWindow;
 use crate::{
     Client, Error, LocalFile,
-    error::{Miss, send},
-    notaries::{Direction, Notaries, Notary},
+    error::{RequestFailure, send},
+    notaries::{NotaryEndpoint, NotaryPool, TransferDirection},
 };
 
 /// A side input's pieces are 64 MiB each.
@@ -51,11 +51,11 @@ type SignedAck = Signed<StorageAck>;
 
 /// Threads that cut files into parts, no faster than they are taken. They stop when this is dropped.
 pub(crate) struct Cutter {
-    parts: mpsc::Receiver<Part>,
+    parts: mpsc::Receiver<CutPart>,
     thread: JoinHandle<Result<Vec<InputSummary>, CutError>>,
 }
 
-struct Part {
+struct CutPart {
     place: PartPlace,
     name: PieceRef,
     bytes: Bytes,
@@ -72,7 +72,7 @@ impl Cutter {
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
             program.cut(&files, &cutting, &|place, bytes| {
-                let part = Part { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
+                let part = CutPart { place, name: PieceRef::of(&bytes), bytes: bytes.into() };
                 sender.blocking_send(part).map_err(|_| io::Error::other("the upload has stopped"))
             })
         });
@@ -86,16 +86,18 @@ impl Cutter {
         Ok(names.into_values().collect())
     }
 
-    fn parts(&mut self) -> impl Stream<Item = Part> {
+    fn parts(&mut self) -> impl Stream<Item = CutPart> {
         stream::poll_fn(|context| self.parts.poll_recv(context))
     }
 }
 
+/// Sends one upload's attachments and parts to the notaries, and collects their storage acknowledgements.
 pub(crate) struct Uploader {
     job: JobId,
-    notaries: Notaries,
+    notaries: NotaryPool,
     progress: ProgressBar,
-    /// Whether any of the input is in the store. From then on there is something to lose by giving up.
+    /// Whether any part has been saved. Before that an outage fails the upload at once, and afterwards it is waited
+    /// out.
     has_begun: AtomicBool,
     /// Whether the user has been told of the present outage.
     is_waiting: AtomicBool,
@@ -103,7 +105,8 @@ pub(crate) struct Uploader {
 
 impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
-        let notaries = Notaries::new(client, upload.id, Direction::Upload, upload.admission.clone());
+        let notaries =
+            NotaryPool::new(client, upload.id, TransferDirection::Upload, upload.admission.clone());
         let (has_begun, is_waiting) = Default::default();
         Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
     }
@@ -121,11 +124,11 @@ impl Uploader {
     }
 
     pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        let window = Window::new(self.notaries.urls().len());
+        let window = UploadWindow::new(self.notaries.urls().len());
         // The next part is not taken from the cutter until this one has room.
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
-        let saving = admitted.map(|(Part { place, name, bytes }, room)| async move {
+        let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
             let _room = room;
             Ok::<_, Error>((place, self.save(name, bytes).await?))
         });
@@ -136,20 +139,20 @@ impl Uploader {
 
     async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
         let path = part_path(self.job, name);
-        let save = |notary: Notary| async {
+        let save = |notary: NotaryEndpoint| async {
             if name.bytes >= ASK_FIRST_BYTES {
                 match send(notary.request(Method::GET, &path)).await {
-                    Err(Miss::Problem(problem)) if problem.cause == Cause::NotFound => {}
+                    Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
                     saved => return Ok(saved?.json().await?),
                 }
             }
             put(notary, &path, bytes.clone()).await
         };
-        self.outlasting_outages(|| self.notaries.run_for(Some(name.hash), save)).await
+        self.retry_through_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }
 
     /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.
-    pub async fn outlasting_outages<T, F: Future<Output = Result<T, Error>>>(
+    pub async fn retry_through_outages<T, F: Future<Output = Result<T, Error>>>(
         &self,
         transfer: impl Fn() -> F,
     ) -> Result<T, Error> {
@@ -169,6 +172,6 @@ impl Uploader {
     }
 }
 
-async fn put(notary: Notary, path: &str, bytes: Bytes) -> Result<SignedAck, Miss> {
+async fn put(notary: NotaryEndpoint, path: &str, bytes: Bytes) -> Result<SignedAck, RequestFailure> {
     Ok(send(notary.request(Method::PUT, path).body(bytes)).await?.json().await?)
 }

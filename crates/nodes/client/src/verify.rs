@@ -29,24 +29,39 @@ pub struct Verified {
     pub unrelated: Vec<PathBuf>,
 }
 
+/// Why a folder is not a verified result.
 #[derive(Debug, thiserror::Error)]
 pub enum Rejection {
+    /// This folder has no receipt.
     #[error("there is no {RECEIPT_FILE} in {}; name a folder that `assay job fetch` wrote", .0.display())]
     NoReceipt(PathBuf),
+    /// The receipt was edited, or its signature is wrong or by another key.
     #[error("{RECEIPT_FILE} is not genuine: {0}")]
     Receipt(BadReceipt),
+    /// This file of the result is absent.
     #[error("{} is missing", .0.display())]
     Missing(PathBuf),
+    /// This file does not match its hash.
     #[error("{} was changed", .0.display())]
     Changed(PathBuf),
+    /// This file, folder or link is not in the listing, and could be taken for part of the result.
     #[error("{} is not part of the result", .0.display())]
     Added(PathBuf),
+    /// The files match the listing, but give another root than the receipt's.
     #[error("the files have root {found}, but the receipt says {signed}")]
-    Root { found: Hash, signed: Hash },
+    Root {
+        /// The root that was computed from the files.
+        found: Hash,
+        /// The root in the receipt.
+        signed: Hash,
+    },
+    /// The files cannot be decoded as a k-mer result.
     #[error("the files have no root: {0}")]
     Rootless(assay_tidewater::Error),
+    /// This path could not be read.
     #[error("cannot read {}: {}", .0.display(), .1)]
     Unreadable(PathBuf, io::Error),
+    /// The `--only` patterns are invalid, or match nothing.
     #[error(transparent)]
     Selection(#[from] BadSelection),
 }
@@ -84,7 +99,7 @@ pub(crate) fn verify_files(
         _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
     })?;
     let receipt = SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)?;
-    let Contents { absent, unrelated } = Contents::of(dir, &receipt)?;
+    let FolderDifference { absent, unrelated } = FolderDifference::of(dir, &receipt)?;
     let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
     if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
         return Err(Rejection::Missing(file.path.clone().into()));
@@ -100,16 +115,18 @@ pub(crate) fn verify_files(
 }
 
 /// How the names in a folder differ from those in its receipt.
-struct Contents {
+struct FolderDifference {
     absent: BTreeSet<PathBuf>,
     unrelated: Vec<PathBuf>,
 }
 
-impl Contents {
-    /// Links are refused: what one points to can change after the check, or on the way to a reader.
+impl FolderDifference {
+    /// Compares the folder with the receipt. Symbolic links are refused, since their targets can change after the
+    /// check.
     ///
-    /// A k-mer result has three fixed names at its top, so its owner may keep other things beside them. A pipeline's
-    /// files may be numbered there, and one more would be read along with them by `cat out-*`, so it gets no such leave.
+    /// A k-mer result has three fixed names at its top, so its owner may keep other files beside them. A pipeline's
+    /// result may have numbered files there, and `cat out-*` would read an added one with them, so no other file is
+    /// allowed.
     fn of(dir: &Path, signed: &SignedReceipt) -> Result<Self, Rejection> {
         let listed = signed.files.iter().map(|file| Path::new(&file.path));
         let files: BTreeSet<&Path> = listed.chain([Path::new(RECEIPT_FILE)]).collect();

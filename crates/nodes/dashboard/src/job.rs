@@ -1,4 +1,5 @@
-//! One job, with each stage drawn as a row of cells. A cell is one task, or in a wide stage a run of them.
+//! The view of one job. Each stage is drawn as a row of cells, and a cell is one task or, in a wide stage, a range
+//! of tasks.
 
 use std::collections::BTreeSet;
 
@@ -11,10 +12,11 @@ use assay_ledger::{
 use assay_scheduler::{JobActivity, TASK_RANGES, task_range};
 use serde::Serialize;
 
-use crate::{Timeline, verdict::Verdict};
+use crate::{Timeline, conviction::ConvictionView};
 
 const TAINTS_MAX: usize = 12;
 
+/// All that the dashboard shows of one job. It is the reply to `/v1/jobs/ID/view`.
 #[derive(Serialize)]
 pub struct JobView {
     id: JobId,
@@ -53,6 +55,7 @@ struct StageView {
     cells: Vec<Cell>,
 }
 
+/// The state that one square of a stage's row shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 enum Cell {
@@ -65,25 +68,27 @@ enum Cell {
     Doubted,
 }
 
+/// One conviction, and the tasks of each stage that it tainted, which had to be recomputed.
 #[derive(Serialize)]
 struct TaintView {
     #[serde(flatten)]
-    verdict: Verdict,
-    /// The account's outputs that stood, because someone else had confirmed them.
+    conviction: ConvictionView,
+    /// How many of the account's outputs stayed valid, because another runner had confirmed them.
     spared: u32,
-    stages: Vec<StageTaint>,
+    stages: Vec<StageTaintView>,
 }
 
 #[derive(Serialize)]
-struct StageTaint {
+struct StageTaintView {
     tainted: u32,
-    /// The ledger remembers which tasks only for the start of a long cascade: this many of them.
+    /// How many of the tainted tasks the ledger can name. It keeps only a sample of a long list.
     located: usize,
     cells: BTreeSet<u32>,
 }
 
 impl JobView {
-    /// `activity` is the leader's latest word on the job. This visits every task, so call it where blocking is allowed.
+    /// Summarizes a job. `activity` is the leader's latest report on it. This visits every task, so call it where
+    /// blocking is allowed.
     pub fn of(ledger: &Ledger, job: &Job, activity: Option<&JobActivity>, timeline: Timeline) -> Self {
         let activity = activity.filter(|_| job.ending.is_none());
         let live = |at: usize| activity.and_then(|it| it.stages.get(at)).copied().unwrap_or_default();
@@ -157,7 +162,7 @@ fn mark_running(cells: Vec<Cell>, running_ranges: u128) -> Vec<Cell> {
     cells.into_iter().enumerate().map(mark).collect()
 }
 
-/// Takes the next `width` tasks. A cell shows their commonest state, but one doubt is never outvoted.
+/// Groups the next `width` tasks into cells. A cell shows its tasks' most common state, or `Doubted` if any one is.
 fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
     const STATES: [Cell; 6] =
         [Cell::Waiting, Cell::Running, Cell::Committed, Cell::Auditing, Cell::Proven, Cell::Doubted];
@@ -165,12 +170,12 @@ fn cells(width: u32, tasks: &mut impl Iterator<Item = Cell>) -> Vec<Cell> {
     for (index, state) in (0..width).zip(tasks) {
         votes[task_range(index, width) as usize][state as usize] += 1;
     }
-    let elect = |votes: [u32; STATES.len()]| {
+    let most_common = |votes: [u32; STATES.len()]| {
         let current =
             |&state: &Cell| (state == Cell::Doubted && votes[state as usize] > 0, votes[state as usize]);
         STATES.into_iter().max_by_key(current).unwrap_or(Cell::Waiting)
     };
-    votes.into_iter().map(elect).collect()
+    votes.into_iter().map(most_common).collect()
 }
 
 impl Cell {
@@ -202,10 +207,10 @@ impl TaintView {
             let sample = taint.sample.iter().filter(|task| task.stage == at).map(|task| task.index);
             let located: BTreeSet<u32> = sample.collect();
             let cells = located.iter().map(|&index| task_range(index, width)).collect();
-            StageTaint { tainted, located: located.len(), cells }
+            StageTaintView { tainted, located: located.len(), cells }
         };
         let stages = (0..).zip(&taint.tainted).map(stage).collect();
-        Self { verdict: Verdict::of(ledger, taint.conviction), spared: taint.spared, stages }
+        Self { conviction: ConvictionView::of(ledger, taint.conviction), spared: taint.spared, stages }
     }
 }
 

@@ -1,13 +1,16 @@
-//! The dashboard: one page, built into the binary, and the summaries of the ledger that it draws.
+//! The dashboard: a web page for holders of a token, and the summaries of the ledger that it draws.
 //!
-//! Each summary has a fixed greatest size, whatever the job or the fleet, so the page has no more to do at
-//! 400,000 tasks than at 400. The page is public and holds no data: it asks for that with the reader's token.
+//! Each summary has a bounded size, whatever the job or the fleet, so the page does no more work at 400,000 tasks
+//! than at 400. The page's files are public and hold no data. Its script requests the summaries with the reader's
+//! token.
 
+#![warn(missing_docs)]
+
+mod conviction;
 mod job;
 mod overview;
 mod page;
 mod timeline;
-mod verdict;
 
 pub use job::JobView;
 pub use overview::Overview;

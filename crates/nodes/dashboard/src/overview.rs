@@ -1,4 +1,4 @@
-//! The whole grid at a glance.
+//! The view of the whole grid.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -8,20 +8,21 @@ use assay_scheduler::JobActivity;
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::{job::work_done_percent, verdict::Verdict};
+use crate::{conviction::ConvictionView, job::work_done_percent};
 
 const JOBS_MAX: usize = 30;
 const LEADERS_MAX: usize = 8;
 const CONVICTIONS_MAX: usize = 6;
 
+/// The dashboard's sidebar: recent jobs, the leaderboard and recent convictions. It is the reply to `/v1/overview`.
 #[derive(Serialize)]
 pub struct Overview {
     /// Unfinished jobs first, then the newest.
     jobs: Vec<JobRow>,
     jobs_total: usize,
-    leaders: Vec<Leader>,
+    leaders: Vec<LeaderboardRow>,
     /// The newest first.
-    convictions: Vec<Verdict>,
+    convictions: Vec<ConvictionView>,
     convictions_total: usize,
 }
 
@@ -37,14 +38,14 @@ struct JobRow {
 }
 
 #[derive(Serialize)]
-struct Leader {
+struct LeaderboardRow {
     account: String,
     tasks: u64,
     bytes: u64,
 }
 
 impl Overview {
-    /// `activities` are the leader's latest word on the running jobs.
+    /// Summarizes the ledger. `activities` are the leader's latest reports on the running jobs.
     pub fn of(ledger: &Ledger, activities: &BTreeMap<JobId, JobActivity>) -> Self {
         let jobs = ledger
             .jobs()
@@ -58,10 +59,18 @@ impl Overview {
             jobs: jobs.map(|job| JobRow::of(job, activities.get(&job.id))).collect(),
             jobs_total: ledger.jobs().count(),
             leaders: leaders
-                .map(|it| Leader { account: it.name.clone(), tasks: it.proven_tasks, bytes: it.proven_bytes })
+                .map(|it| LeaderboardRow {
+                    account: it.name.clone(),
+                    tasks: it.proven_tasks,
+                    bytes: it.proven_bytes,
+                })
                 .collect(),
             convictions_total: convictions.len(),
-            convictions: convictions.rev().take(CONVICTIONS_MAX).map(|at| Verdict::of(ledger, at)).collect(),
+            convictions: convictions
+                .rev()
+                .take(CONVICTIONS_MAX)
+                .map(|at| ConvictionView::of(ledger, at))
+                .collect(),
         }
     }
 }

@@ -1,6 +1,6 @@
 // Asking the coordinator that served this page, and the notaries that hold results.
 
-const PATIENCE_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 
 export class Unauthorized extends Error {}
 
@@ -19,7 +19,7 @@ export const token = {
 
 async function request(url, bearer) {
   const headers = { authorization: `Bearer ${bearer}` };
-  const reply = await fetch(url, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const reply = await fetch(url, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (reply.ok) return reply;
   const problem = await reply.json().catch(() => ({ error: reply.statusText }));
   throw new ([401, 403].includes(reply.status) ? Unauthorized : Error)(problem.error);

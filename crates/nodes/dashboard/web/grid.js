@@ -35,13 +35,13 @@ export function jobs({ jobs, jobs_total }, selected) {
 
 export function leaders({ leaders }) {
   const row = (leader, place) =>
-    html(".volunteer", { title: `${plural(leader.tasks, "proven run")}, ${bytes(leader.bytes)} written` },
+    html(".volunteer", { title: `${plural(leader.tasks, "verified task")}, ${bytes(leader.bytes)} written` },
       html("span.note", place + 1),
       html("span.name", leader.account),
       bar(["proven", leader.tasks / leaders[0].tasks]),
       html("span", count(leader.tasks)));
   return [
-    title("Volunteers", "proven runs"),
+    title("Volunteers", "verified tasks"),
     leaders.length ? leaders.map(row) : html("p.note", "Credit is given when a job is finalized."),
   ];
 }

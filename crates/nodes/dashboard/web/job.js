@@ -17,7 +17,7 @@ export const welcome = () => [
   html("p.note", "Start one with ", html("code", "assay job submit READS.fq"), ", and it will appear here."),
 ];
 
-/** A program's parameters are its own affair, so only plain ones are shown. */
+/** A program's parameters can be any JSON, so only the first few scalars are shown. */
 function plainParams(json) {
   try {
     const plain = Object.entries(JSON.parse(json)).filter(([, value]) => typeof value !== "object");
@@ -47,13 +47,13 @@ export function heading(job) {
       job.ended_at ? figure(elapsed, "in all") : figure(job.eta_s == null ? "–" : `~${duration(job.eta_s)}`, `left, after ${elapsed}`),
       figure(count(proven), `of ${plural(tasks, "task")} verified`),
       figure(count(job.taints_total), job.taints_total === 1 ? "wrong result caught" : "wrong results caught", job.taints_total ? "bad" : ""),
-      figure(count(recomputed), "tasks redone for those"),
-      figure(count(regenerated), "redone as lost or slow")),
+      figure(count(recomputed), "tasks redone because of those"),
+      figure(count(regenerated), "redone because lost or slow")),
   ];
 }
 
 function stage(stage) {
-  const news = [
+  const facts = [
     stage.running && `${count(stage.running)} running`,
     stage.proven < stage.tasks && `${count(stage.proven)} verified`,
     stage.auditing && `${count(stage.auditing)} in audit`,
@@ -67,7 +67,7 @@ function stage(stage) {
     html(`.cells.${stage.cells.length <= 24 ? "few" : stage.cells.length <= 60 ? "some" : ""}`,
       { title: scale > 1 ? `Each square is about ${count(scale)} tasks` : "" },
       stage.cells.map((state) => html(`i.${state}`))),
-    html("p", news.filter(Boolean).join(" · ")),
+    html("p", facts.filter(Boolean).join(" · ")),
     html("p.note", `Checked by ${stage.proven_by}`));
 }
 

@@ -1,4 +1,4 @@
-// The page's one loop: ask, draw, rest. The address says which job and which conviction to show.
+// The page's main loop: poll, draw, pause. The URL's fragment says which job and which conviction to show.
 
 import { Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
@@ -9,12 +9,12 @@ import { taint } from "./taint.js";
 import { timeline } from "./timeline.js";
 
 const POLL_MS = 1000, POLL_MS_MAX = 10_000;
-/** Rest this many times as long as the answers took, so that a large job or a busy coordinator is asked less. */
-const REST_FACTOR = 20;
+/** Pause this many times as long as the requests took, so that a large job or a busy coordinator is asked less. */
+const PAUSE_FACTOR = 20;
 const byId = (id) => document.getElementById(id);
 const chosen = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
 
-/** Ends the current round's rest, even if that has not begun yet. */
+/** Ends the current pause, even if that has not begun yet. */
 let wake = () => {};
 
 async function draw() {
@@ -52,7 +52,7 @@ function signIn(needed, refusal = "") {
   byId("refusal").textContent = refusal;
   if (!needed) return;
   show("fleet");
-  show("pulse");
+  show("connection");
   byId("token").focus();
 }
 
@@ -66,19 +66,19 @@ document.addEventListener("visibilitychange", () => wake());
 
 for (;;) {
   const woken = new Promise((resolve) => (wake = resolve));
-  const rest = (ms) => (ms && setTimeout(wake, ms), woken);
+  const sleep = (ms) => (ms && setTimeout(wake, ms), woken);
   token.takeFromAddress();
   try {
     if (!token.get()) throw new Unauthorized();
     const start = performance.now();
     await draw();
-    const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, REST_FACTOR * (performance.now() - start)));
-    show("pulse", html("span.state.ready", "live"));
-    await rest(document.hidden ? null : pause);
+    const pause = Math.min(POLL_MS_MAX, Math.max(POLL_MS, PAUSE_FACTOR * (performance.now() - start)));
+    show("connection", html("span.state.ready", "live"));
+    await sleep(document.hidden ? null : pause);
   } catch (error) {
     const refused = error instanceof Unauthorized;
     if (refused) signIn(true, error.message);
-    else show("pulse", html("span.state.unreachable", `not live: ${error.message}`));
-    await rest(refused ? null : POLL_MS);
+    else show("connection", html("span.state.unreachable", `not live: ${error.message}`));
+    await sleep(refused ? null : POLL_MS);
   }
 }

@@ -65,7 +65,7 @@ function plot(spectrum, distinct, minCount, width) {
       svg("title", `${count(kmers)} k-mers were seen ${seen} times`));
   const level = (kmers) => [
     svg("line.rule", { x1: LEFT, x2: right, y1: y(kmers), y2: y(kmers) }),
-    svg("text.tally", { x: LEFT - 8, y: y(kmers) + 4 }, compact(kmers)),
+    svg("text.value", { x: LEFT - 8, y: y(kmers) + 4 }, compact(kmers)),
   ];
   const tick = (seen) => svg("text.tick", { x: x(seen), y: BOTTOM + 17 }, seen);
   return svg("svg.plot", { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img" },
@@ -85,7 +85,7 @@ export function receipt({ receipt }) {
     html(".root", html("span.note", "Root (the result's checksum)"), html("code", receipt.root.slice(0, 32), html("wbr"), receipt.root.slice(32))),
     html("dl",
       entry("Grid key", html("code.name", { title: receipt.grid_key }, receipt.grid_key)),
-      entry("Collusion", collusion ? raised(chance(collusion)) : "No proof rests on a volunteer's word"),
+      entry("Collusion", collusion ? raised(chance(collusion)) : "None: no check depends on trusting a volunteer"),
       forgery_per_try > 0 && entry("Forged seal", raised(chance(forgery_per_try)), " a try"),
       entry("Assumes", assumptions.map((it) => html("p", it))),
       entry("Check it", html("code", `assay job fetch ${receipt.job} --out DIR`), html("br"),

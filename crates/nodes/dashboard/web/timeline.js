@@ -44,7 +44,7 @@ function chart(series, times, end, width, label) {
   const area = (it) => svg(`polygon.${it.tone}`, { points: [...edge(it.above), ...edge(it.below).reverse()].join(" ") });
   const level = (value) => [
     svg("line.rule", { x1: LEFT, x2: x(end), y1: y(value), y2: y(value) }),
-    svg("text.tally", { x: LEFT - 6, y: Number(y(value)) + 4 }, value ? label(value) : "0"),
+    svg("text.value", { x: LEFT - 6, y: Number(y(value)) + 4 }, value ? label(value) : "0"),
   ];
   const step = TICK_SECONDS.find((step) => end / step <= width / 80) ?? end;
   const tick = (_, at) => svg("text.tick", { x: x(at * step), y: HEIGHT - 4 }, clock(at * step, step));

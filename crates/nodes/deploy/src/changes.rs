@@ -10,7 +10,7 @@ use assay_api::{Cluster, NodeHealth, NodeState};
 use assay_commitment::{Hash, NodeId, SecretKey};
 use assay_protocol::{KeyChange, RetiredKey};
 
-use crate::{Grid, Node, Status};
+use crate::{Grid, GridStatus, Node};
 
 /// Fewer coordinators survive no failure, and fewer notaries cannot keep three copies of a result.
 const STAYING_MIN: usize = 3;
@@ -80,10 +80,10 @@ impl Grid {
     }
 
     /// Drops the nodes that were draining, and returns them, if `status` shows that nothing depends on them any more.
-    pub fn remove_drained(&mut self, status: &Status) -> Result<Vec<Node>> {
+    pub fn remove_drained(&mut self, status: &GridStatus) -> Result<Vec<Node>> {
         ensure!(!self.changes.draining.is_empty(), "no host is draining: begin with `assay drain-host`");
-        for look in &status.0 {
-            self.check_drained(look).map_err(|why| anyhow!("the drain has not ended: {why}"))?;
+        for answer in &status.0 {
+            self.check_drained(answer).map_err(|why| anyhow!("the drain has not ended: {why}"))?;
         }
         let draining = std::mem::take(&mut self.changes.draining);
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
@@ -97,7 +97,8 @@ impl Grid {
         Ok(removed)
     }
 
-    /// A notary with old settings still stores objects on a draining one, and says that all is well.
+    /// Fails unless the drain has ended. Every node must have the newest settings: a notary with old ones still
+    /// stores objects on a draining notary, and reports that all copies exist.
     fn check_drained(&self, cluster: &Cluster) -> Result<()> {
         let staying = cluster.coordinators.iter().filter(|node| !node.draining);
         for node in staying.chain(&cluster.notaries) {
@@ -138,12 +139,12 @@ impl Grid {
     /// Puts the new secrets to use, unless `status` shows a node that is up and has not learned them.
     ///
     /// A node that is down does not hold this up. If it comes back with old settings, it refuses the work that it cannot do.
-    pub fn finish_rotation(&mut self, status: &Status) -> Result<()> {
+    pub fn finish_rotation(&mut self, status: &GridStatus) -> Result<()> {
         ensure!(
             self.next_grid_key.is_some() || self.has_unused_tally_secret(),
             "no rotation is under way: begin with `assay rotate`"
         );
-        for node in status.0.iter().flat_map(|look| look.coordinators.iter().chain(&look.notaries)) {
+        for node in status.0.iter().flat_map(|answer| answer.coordinators.iter().chain(&answer.notaries)) {
             ensure!(node.revision.is_none_or(|it| it == self.changes.revision), "{}", has_old_settings(node));
         }
         if let Some(next) = self.next_grid_key.take() {

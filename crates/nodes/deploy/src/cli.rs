@@ -4,23 +4,25 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use crate::{
     Grid, Secret,
-    folder::{Folder, folder_of},
+    folder::{OperatorFolder, folder_of},
     host::Host,
 };
 
+/// The commands that create and change a grid.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Found a grid: write the keys, certificates, configuration and services of its 1, 3 or 5 hosts
+    /// Create a grid: write the keys, certificates, configuration and services of its 1, 3 or 5 hosts
     Init(Init),
     /// Rewrite the hosts' folders after an edit to grid.toml
     Reconfigure {
         /// Accept a change to [store], although nothing moves what is stored
         #[arg(long)]
         forget_store: bool,
+        /// The operator's folder.
         #[command(flatten)]
         dir: Dir,
     },
-    /// Give a dead host's place in the grid to a new one
+    /// Replace a dead host with a new one
     ReplaceHost(ReplaceHost),
     /// Add hosts to a running grid, each with a coordinator and a notary
     AddHost {
@@ -30,22 +32,26 @@ pub enum Command {
         /// Give them no coordinator
         #[arg(long)]
         notary_only: bool,
+        /// The operator's folder.
         #[command(flatten)]
         dir: Dir,
     },
-    /// Begin to retire hosts that still run: their votes and their copies go to the others
+    /// Begin to retire hosts that still run: their coordinators stop voting, and the other hosts copy their data
     DrainHost {
-        /// As their folders are named
+        /// The hosts, by the names of their folders
         #[arg(required = true, value_name = "HOST")]
         hosts: Vec<String>,
+        /// The operator's folder.
         #[command(flatten)]
         dir: Dir,
     },
-    /// Drop the drained hosts. It asks the grid, and refuses while anything depends on them
+    /// Finish retiring the drained hosts. It asks the grid, and refuses while anything depends on them
     RemoveDrained(Dir),
     /// Begin to replace a secret: every host is to learn the new one, and none uses it yet
     Rotate {
+        /// Which secret
         secret: Secret,
+        /// The operator's folder.
         #[command(flatten)]
         dir: Dir,
     },
@@ -61,6 +67,7 @@ pub struct Dir {
     dir: PathBuf,
 }
 
+/// The arguments of `assay init`.
 #[derive(clap::Args)]
 pub struct Init {
     /// Public machines, each as NAME, IP or NAME=IP. With three, any one may fail, and with five, any two
@@ -74,17 +81,19 @@ pub struct Init {
     port: u16,
 }
 
+/// The arguments of `assay replace-host`.
 #[derive(clap::Args)]
 pub struct ReplaceHost {
-    /// The dead host, as its folder is named
+    /// The dead host, by the name of its folder
     old: String,
-    /// NAME, IP or NAME=IP
+    /// The new host, as NAME, IP or NAME=IP
     new: Host,
     /// The folder that `assay init` wrote
     #[arg(long, default_value = "grid")]
     dir: PathBuf,
 }
 
+/// Runs a command, and prints what the operator must do next.
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run()?,
@@ -121,11 +130,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 impl Dir {
-    fn folder(&self) -> Folder {
-        Folder(self.dir.clone())
+    fn folder(&self) -> OperatorFolder {
+        OperatorFolder(self.dir.clone())
     }
 
-    /// The notaries are in the order in which they were added, and a new host must come after those that are to know it.
+    /// Prints the hosts' folders in the order in which to install them. A new host must come after those that are to
+    /// know it, and the list of notaries is in the order in which they were added.
     fn say_how_to_install(&self, grid: &Grid) {
         println!("Copy each of these folders to its host, and there run as root: sh install.sh");
         println!("Go in this order, one host at a time.");
@@ -187,9 +197,9 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
 
 impl Init {
     fn run(self) -> anyhow::Result<()> {
-        let grid = Folder(self.dir.clone()).found(&self.hosts, self.port)?;
+        let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port)?;
         let (dir, first, last) = (self.dir.display(), self.port, self.port + 3);
-        println!("Founded the grid {}.", grid.grid_key.id());
+        println!("Created the grid {}.", grid.grid_key.id());
         println!("Keep {dir} safe and private: it holds every secret.\n");
         println!(
             "1. On each host, open ports {first}-{} for TCP and UDP, and put assay in /usr/local/bin.",
@@ -218,10 +228,10 @@ impl Init {
 
 impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
-        let grid = Folder(self.dir.clone()).replace(&self.old, &self.new)?;
+        let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
         let (dir, new) = (self.dir.display(), &self.new.name);
         println!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        println!("Go in this order, since the new host is turned away until the others know it.");
+        println!("Go in this order, since the new host is refused until the others know it.");
         let others: BTreeSet<_> = grid.nodes().map(folder_of).filter(|host| host != new).collect();
         others.into_iter().chain([new.as_str()]).for_each(|host| println!("     {dir}/{host}"));
         if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {

@@ -21,7 +21,7 @@ use assay_commitment::NodeId;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use crate::{Grid, Node, Status, authority::Authority, edits, host::Host};
+use crate::{Grid, GridStatus, Node, authority::Authority, edits, host::Host};
 
 const CONFIG_DIR: &str = "/etc/assay";
 const APPLIED: &str = "grid.applied.toml";
@@ -36,7 +36,8 @@ const ROOT_TOKEN_WARNING: &str = "\
 # Users may have the rest: the addresses, the file ca.crt, and this `grid_key`, which is public.
 ";
 
-pub struct Folder(pub PathBuf);
+/// The path of the operator's folder. Each method makes one change to the grid, and rewrites the hosts' folders.
+pub struct OperatorFolder(pub PathBuf);
 
 #[derive(Serialize)]
 struct ClientFile<'a> {
@@ -46,9 +47,9 @@ struct ClientFile<'a> {
     grid_key: NodeId,
 }
 
-impl Folder {
-    /// The coordinators get `port`, the notaries the next, and the relay the one after.
-    pub fn found(&self, hosts: &[Host], port: u16) -> Result<Grid> {
+impl OperatorFolder {
+    /// Creates a grid. The coordinators get `port`, the notaries the next, and the relay the one after.
+    pub fn initialize(&self, hosts: &[Host], port: u16) -> Result<Grid> {
         ensure!(
             [1, 3, 5].contains(&hosts.len()),
             "name 1, 3 or 5 hosts: an even number survives no more failures"
@@ -165,7 +166,7 @@ impl Folder {
     }
 
     /// Asks the running grid how it is.
-    pub async fn status(&self) -> Result<Status> {
+    pub async fn status(&self) -> Result<GridStatus> {
         self.read_grid(false)?.status(Some(self.0.join("ca.crt"))).await
     }
 
@@ -249,7 +250,7 @@ impl Folder {
         })
     }
 
-    /// For the owner's eyes only, and all or nothing: there may be no other copy of a key.
+    /// Writes a file atomically, since there may be no other copy of a key. Only its owner can read it.
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
         let write = |dir: &Path| -> io::Result<()> {
@@ -315,9 +316,10 @@ mod tests {
     #[test]
     fn a_replaced_host_is_locked_out_and_the_rest_of_the_grid_stays() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder(dir.path().to_owned());
-        let before = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400).unwrap().roster();
-        assert!(folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).is_err());
+        let folder = OperatorFolder(dir.path().to_owned());
+        let before =
+            folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400).unwrap().roster();
+        assert!(folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).is_err());
         assert!(folder.replace("a.test", &hosts("192.0.2.2")[0]).is_err());
 
         folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
@@ -337,8 +339,8 @@ mod tests {
     #[test]
     fn an_added_host_gets_a_certificate_and_the_others_keep_theirs() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder(dir.path().to_owned());
-        let mut grid = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let mut grid = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
         let edit = |grid: &Grid| {
             folder
                 .write("grid.toml", &toml::to_string(grid).unwrap())
@@ -368,8 +370,8 @@ mod tests {
     #[test]
     fn edits_that_would_lock_volunteers_out_are_refused() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder(dir.path().to_owned());
-        let grid = folder.found(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let grid = folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
         let edit = |change: fn(&mut Grid)| {
             let mut grid = grid.clone();
             change(&mut grid);
@@ -408,8 +410,8 @@ mod tests {
     #[test]
     fn a_bad_configuration_is_refused_with_its_line_and_no_secret() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder(dir.path().to_owned());
-        let token = folder.found(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap().root_token;
+        let folder = OperatorFolder(dir.path().to_owned());
+        let token = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap().root_token;
         let name = "192.0.2.1/coordinator.toml";
         folder.write(name, &folder.read(name).unwrap().replace("root_token", "root_toke")).unwrap();
         let Err(why) = assay_coordinator::Config::read(&dir.path().join(name)) else {

@@ -11,15 +11,19 @@ use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};
 
+/// The contents of `grid.toml`: every trusted node of a grid, and all its secrets.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grid {
+    /// The private key that signs receipts and capabilities.
     pub grid_key: SecretKey,
+    /// The operator's own access token.
     pub root_token: String,
+    /// The secret from which notaries derive each job's tally keys.
     pub tally_secret: Hash,
     /// Takes the place of `grid_key` when its rotation is finished.
     pub next_grid_key: Option<SecretKey>,
-    /// Those that rotations have added, oldest first.
+    /// The tally secrets that rotations have added, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_tally_secrets: Vec<Hash>,
     /// How many coordinators it has had in all, once it has gained or lost any.
@@ -28,8 +32,11 @@ pub struct Grid {
     /// The keys of coordinators that were replaced or retired. Old invitations still name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_coordinators: Vec<NodeId>,
+    /// The coordinators, including those that are draining.
     pub coordinators: Vec<Node>,
+    /// The notaries, in the order in which they were added.
     pub notaries: Vec<Node>,
+    /// The relay. A grid on loopback needs none.
     pub relay: Option<Node>,
     /// Gives the public page a domain name, and a certificate that browsers trust.
     pub website: Option<assay_coordinator::WebsiteConfig>,
@@ -43,16 +50,21 @@ pub struct Grid {
     pub changes: RosterChanges,
 }
 
+/// One coordinator, notary or relay.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
+    /// What logs and `assay cluster status` call it, such as `notary-2`.
     pub name: String,
+    /// Its private key, with which it proves who it is to other nodes.
     pub key: SecretKey,
     /// What clients call its machine: a domain name, or an IP address as a URL writes it.
     pub host: String,
     /// Where the world reaches it. The port serves both UDP and TCP.
     pub address: SocketAddr,
+    /// Its data folder, on its host.
     pub dir: PathBuf,
+    /// The certificate for its HTTP port, or `None` for plain HTTP.
     pub tls: Option<Tls>,
     /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
     #[serde(alias = "seat")]
@@ -60,7 +72,7 @@ pub struct Node {
 }
 
 impl Grid {
-    /// Draws fresh secrets.
+    /// A grid of these nodes, with fresh secrets.
     pub fn new(coordinators: Vec<Node>, notaries: Vec<Node>, relay: Option<Node>) -> Self {
         let (root_token, tally_secret) = (Hash(rand::random()).to_string(), Hash(rand::random()));
         Self {
@@ -81,10 +93,12 @@ impl Grid {
         }
     }
 
+    /// The coordinators, then the notaries, then the relay.
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.coordinators.iter().chain(&self.notaries).chain(&self.relay)
     }
 
+    /// The public description of the grid, which every node is given.
     pub fn roster(&self) -> Roster {
         Roster {
             grid_key: self.grid_key.id(),
@@ -95,6 +109,7 @@ impl Grid {
         }
     }
 
+    /// The configuration of one of the coordinators.
     pub fn coordinator_config(&self, node: &Node) -> assay_coordinator::Config {
         let (key, grid_key, root_token) = (node.key.clone(), self.grid_key.clone(), self.root_token.clone());
         let mut config = assay_coordinator::Config::new(
@@ -112,6 +127,7 @@ impl Grid {
         config
     }
 
+    /// The configuration of one of the notaries.
     pub fn notary_config(&self, node: &Node) -> assay_notary::Config {
         let (key, dir, bind) = (node.key.clone(), node.dir.clone(), node.bind());
         let config = assay_notary::Config::new(key, self.tally_secret, dir, bind, bind, self.roster())
@@ -124,6 +140,7 @@ impl Grid {
         }
     }
 
+    /// The configuration of the relay.
     pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
         let signed_roster = (self.changes.revision > 0).then(|| self.grid_key.sign(self.roster()));
         assay_relay::Config {
@@ -154,6 +171,7 @@ impl Node {
         }
     }
 
+    /// The base URL of its HTTP API.
     pub fn url(&self) -> String {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.authority())
     }

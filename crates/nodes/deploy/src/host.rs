@@ -5,6 +5,7 @@ use std::{
     str::FromStr,
 };
 
+/// A machine's name and address, as given on the command line.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {
     /// A domain name or an IP address. It is safe in a path, a URL and a shell script.

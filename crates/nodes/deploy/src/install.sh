@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs this host's part of the grid, and starts or restarts it. Run it as root, once the assay program is at
-# /usr/local/bin/assay. Pass --new-grid when the grid is first founded, and never again.
+# /usr/local/bin/assay. Pass --new-grid when the grid is first created, and never again.
 set -eu
 cd "$(dirname "$0")"
 case "${1:-}" in "" | --new-grid) ;; *) echo "usage: $0 [--new-grid]" >&2 && exit 2 ;; esac

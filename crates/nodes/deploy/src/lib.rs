@@ -1,7 +1,9 @@
-//! Founding and changing a grid: its keys, its certificates, and a folder to install on each of its hosts.
+//! Creating and changing a grid: its keys, its certificates, and a folder to install on each of its hosts.
 //!
 //! Each host runs a coordinator and a notary, and the first also runs the relay. All that is written follows from
 //! one [`Grid`], which is saved too, so that hosts can be added, drained and replaced later, and secrets rotated.
+
+#![warn(missing_docs)]
 
 mod authority;
 mod changes;
@@ -14,4 +16,4 @@ mod status;
 
 pub use changes::Secret;
 pub use grid::{Grid, Node};
-pub use status::Status;
+pub use status::GridStatus;

@@ -10,16 +10,16 @@ use crate::{Grid, Node};
 
 /// What `assay cluster status` says, twice in a row.
 ///
-/// The nodes answer at different instants. A notary that restarts with new settings has the others count their copies
-/// again, and one of those may have answered just before. Its second answer cannot be that old.
-pub struct Status(pub(crate) [Cluster; 2]);
+/// One answer can be stale. When a notary restarts with new settings, the others count their copies again, and one
+/// of them may have answered just before it heard of the restart. Its second answer comes after that.
+pub struct GridStatus(pub(crate) [Cluster; 2]);
 
 impl Grid {
     /// Asks every node how it is. `ca` is the file of the authority that signed their certificates.
-    pub async fn status(&self, ca: Option<PathBuf>) -> Result<Status> {
+    pub async fn status(&self, ca: Option<PathBuf>) -> Result<GridStatus> {
         let api = self.coordinators.iter().filter(|node| !self.is_draining(node)).map(Node::url).collect();
         let client = Client::new(Settings { api, token: self.root_token.clone(), ca })?;
-        let look = async || client.cluster().await.context("this step must first ask the running grid");
-        Ok(Status([look().await?, look().await?]))
+        let answer = async || client.cluster().await.context("this step must first ask the running grid");
+        Ok(GridStatus([answer().await?, answer().await?]))
     }
 }

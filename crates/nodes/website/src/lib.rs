@@ -1,7 +1,9 @@
 //! The grid's public page, built into the binary, and the summary of the ledger that it draws.
 //!
-//! Everything here is for strangers. The summary has a fixed greatest size, and holds only totals and credit: nothing
-//! about any one job, and nothing from which a conviction or a suspension could be read.
+//! Anybody may see all of it. So the summary has a bounded size, and holds only totals and credit: nothing about any
+//! one job, and nothing from which a conviction or a suspension could be inferred.
+
+#![warn(missing_docs)]
 
 mod page;
 mod ranking;

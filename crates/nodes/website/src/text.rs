@@ -16,18 +16,24 @@ const URL_BYTES_MAX: usize = 300;
 /// Why some text was refused. Each variant holds the name of the field, as its writer knows it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadText {
+    /// It is longer than this many bytes.
     #[error("the {0} is too long: the limit is {1} bytes, and a letter outside A to Z takes two or three")]
     TooLong(&'static str, usize),
+    /// It has characters or spacing that a name may not have.
     #[error(
         "the {0} must start with a letter or digit, and have only letters, digits, single spaces and . - _"
     )]
     NotAName(&'static str),
+    /// It mixes alphabets, as a name that imitates another would.
     #[error("the {0} mixes alphabets; please use one")]
     MixedScripts(&'static str),
+    /// It has control characters, or marks that change the direction of text.
     #[error("the {0} must be printable text")]
     Unprintable(&'static str),
+    /// It is empty, or only white space.
     #[error("the {0} must not be empty")]
     Empty(&'static str),
+    /// It is not an HTTP or HTTPS URL.
     #[error("the {0} must be a URL that starts with https:// or http://")]
     NotAUrl(&'static str),
 }
@@ -70,9 +76,9 @@ fn check_url(field: &'static str, url: &str) -> Result<(), BadText> {
 fn check_line(field: &'static str, line: &str, bytes_max: usize) -> Result<(), BadText> {
     check_length(field, line, bytes_max)?;
     // Line and paragraph separators, and the marks that override the direction of the text after them.
-    let steers_layout =
+    let changes_layout =
         |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    (!line.contains(steers_layout)).then_some(()).ok_or(BadText::Unprintable(field))
+    (!line.contains(changes_layout)).then_some(()).ok_or(BadText::Unprintable(field))
 }
 
 fn check_length(field: &'static str, text: &str, bytes_max: usize) -> Result<(), BadText> {

@@ -42,7 +42,7 @@ function drawProgress(progress) {
 const expanded = new Set();
 
 /** `describe` gives a row's name, and the small print after it. */
-function drawBoard(id, title, rows, whenEmpty, describe) {
+function drawLeaderboard(id, title, rows, whenEmpty, describe) {
   const heading = element("h3", {}, title, rows.length > 0 && element("span", { className: "note" }, "tasks"));
   if (rows.length === 0) return show(id, heading, note(whenEmpty));
   const shown = expanded.has(id) ? rows : rows.slice(0, ROWS_AT_FIRST);
@@ -82,9 +82,9 @@ let summary;
 function draw() {
   drawProject(summary.project);
   drawProgress(summary.progress);
-  drawBoard("volunteers", "Volunteers", summary.leaderboard, "Credit appears when the first job is finished.",
+  drawLeaderboard("volunteers", "Volunteers", summary.leaderboard, "Credit appears when the first job is finished.",
     ({ name, team }) => [name ?? "Anonymous", team]);
-  drawBoard("teams", "Teams", summary.teams, "No team has credit yet. Name one when you join.",
+  drawLeaderboard("teams", "Teams", summary.teams, "No team has credit yet. Name one when you join.",
     ({ name, members }) => [name, `${count(members)} ${plural(members, "member", "members")}`]);
   show("known-teams", summary.teams.map(({ name }) => element("option", { value: name })));
   drawDownloads(summary.downloads);

@@ -21,59 +21,59 @@ use self::launchd as system;
 use self::run_key as system;
 #[cfg(all(unix, not(target_os = "macos")))]
 use self::systemd as system;
-use crate::home::{Home, unless_absent};
+use crate::folder::{WorkerFolder, unless_absent};
 
 /// A program under one of these belongs to a package manager, which upgrades it in place.
 const PACKAGE_FOLDERS: [&str; 2] = ["/usr", "/opt"];
 
-/// Has the worker in `home` start at each login. It does not start it now.
-pub fn enable(home: &Home) -> io::Result<()> {
-    let (program, dir) = (lasting_program(home)?, std::path::absolute(home.path())?);
+/// Has the worker in `folder` start at each login. It does not start it now.
+pub fn enable(folder: &WorkerFolder) -> io::Result<()> {
+    let (program, dir) = (permanent_program(folder)?, std::path::absolute(folder.path())?);
     system::enable(text(&program)?, text(&dir)?)
 }
 
 /// Undoes [`enable`]. It stops no worker, and leaves alone an entry that is for another folder.
-pub fn disable(home: &Home) -> io::Result<()> {
-    if is_enabled(home) { system::disable() } else { Ok(()) }
+pub fn disable(folder: &WorkerFolder) -> io::Result<()> {
+    if is_enabled(folder) { system::disable() } else { Ok(()) }
 }
 
-/// Whether the user's entry is for the worker in `home`.
-pub fn is_enabled(home: &Home) -> bool {
-    std::path::absolute(home.path()).is_ok_and(|dir| text(&dir).is_ok_and(system::is_enabled))
+/// Whether the user's entry is for the worker in `folder`.
+pub fn is_enabled(folder: &WorkerFolder) -> bool {
+    std::path::absolute(folder.path()).is_ok_and(|dir| text(&dir).is_ok_and(system::is_enabled))
 }
 
 /// Asks the system's service manager to start the worker, and says whether it did. It then restarts it after a crash.
-pub fn start_as_service(home: &Home) -> bool {
-    is_enabled(home) && system::start()
+pub fn start_as_service(folder: &WorkerFolder) -> bool {
+    is_enabled(folder) && system::start()
 }
 
 /// The release of the copy that [`enable`] made, if it made one.
-pub fn copied_release(home: &Home) -> Option<String> {
-    fs::read_to_string(copy_in(home).with_extension("release")).ok()
+pub fn copied_release(folder: &WorkerFolder) -> Option<String> {
+    fs::read_to_string(copy_in(folder).with_extension("release")).ok()
 }
 
 /// Deletes the copy that [`enable`] made. Windows refuses while that is running.
-pub fn remove_program(home: &Home) -> io::Result<()> {
-    let copy = copy_in(home);
+pub fn remove_program(folder: &WorkerFolder) -> io::Result<()> {
+    let copy = copy_in(folder);
     unless_absent(fs::remove_file(&copy))?;
     let _ = ["old", "release"].map(|extension| fs::remove_file(copy.with_extension(extension)));
     let _ = copy.parent().map(fs::remove_dir);
     Ok(())
 }
 
-fn copy_in(home: &Home) -> PathBuf {
-    home.path().join("bin").join("assay").with_extension(env::consts::EXE_EXTENSION)
+fn copy_in(folder: &WorkerFolder) -> PathBuf {
+    folder.path().join("bin").join("assay").with_extension(env::consts::EXE_EXTENSION)
 }
 
 /// This program, at a path that will still be there at the next login.
-fn lasting_program(home: &Home) -> io::Result<PathBuf> {
-    let (running, copy) = (env::current_exe()?, std::path::absolute(copy_in(home))?);
+fn permanent_program(folder: &WorkerFolder) -> io::Result<PathBuf> {
+    let (running, copy) = (env::current_exe()?, std::path::absolute(copy_in(folder))?);
     if PACKAGE_FOLDERS.iter().any(|folder| running.starts_with(folder)) {
         return Ok(running);
     }
     if fs::canonicalize(&copy).ok() != Some(fs::canonicalize(&running)?) {
         let draft = copy.with_extension("new");
-        fs::create_dir_all(home.path().join("bin"))?;
+        fs::create_dir_all(folder.path().join("bin"))?;
         fs::copy(&running, &draft)?;
         fs::File::options().write(true).open(&draft)?.sync_all()?;
         if cfg!(windows) {

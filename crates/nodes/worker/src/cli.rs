@@ -17,10 +17,10 @@ use tokio::runtime::Runtime;
 
 use crate::{
     Config, KnownAnswer, autostart, control,
-    daemon::{self, Options},
-    home::{Home, Note, Record, key_at},
+    daemon::{self, DaemonOptions},
+    folder::{FlagFile, StateFile, WorkerFolder, key_at},
     page, restart,
-    settings::{Changes, Priority, Settings},
+    settings::{Changes, CpuPriority, Settings},
     update,
 };
 
@@ -31,35 +31,38 @@ const LOW_PRIORITY: u8 = 24;
 #[derive(Args)]
 #[command(about = None, long_about = None, args_conflicts_with_subcommands = true)]
 pub struct Cli {
+    /// `None` stands for [`Command::Open`].
     #[command(subcommand)]
     pub command: Option<Command>,
     #[command(flatten)]
-    folder: Folder,
+    dir: FolderArgs,
 }
 
+/// The commands of `assay worker`.
 #[derive(Subcommand)]
+#[expect(missing_docs, reason = "a flattened field has its help on its type")]
 pub enum Command {
     /// Open the worker's page in your browser, starting the worker if need be. This is the default
-    Open(Folder),
+    Open(FolderArgs),
     /// Start the worker now, and whenever you log in. It needs no administrator's rights
     Install {
         #[command(flatten)]
         invitation: InvitationFlag,
         #[command(flatten)]
-        folder: Folder,
+        dir: FolderArgs,
         #[command(flatten)]
         changes: Changes,
     },
     /// Stop the worker, delete its job data, and no longer start it at login
-    Uninstall(Folder),
+    Uninstall(FolderArgs),
     /// Lend this PC to a grid, in this terminal, until interrupted
-    Run(Box<Run>),
+    Run(Box<RunArgs>),
     /// Start the worker in the background
-    Start(Folder),
+    Start(FolderArgs),
     /// Show what the worker is doing, and the credit that it has earned
     Status {
         #[command(flatten)]
-        folder: Folder,
+        dir: FolderArgs,
         /// Print one JSON value
         #[arg(long)]
         json: bool,
@@ -67,46 +70,53 @@ pub enum Command {
     /// Change the worker's limits, at once if it is running, and show them
     Set {
         #[command(flatten)]
-        folder: Folder,
+        dir: FolderArgs,
         #[command(flatten)]
         changes: Changes,
     },
-    /// Finish the tasks under way, and take no more until resumed. What the worker holds is still served
+    /// Finish the tasks under way, and take no more until resumed. Other PCs can still fetch its results
     Pause {
         #[command(flatten)]
-        folder: Folder,
+        dir: FolderArgs,
         /// Give up the tasks under way
         #[arg(long)]
         now: bool,
     },
-    /// Go on after a pause
-    Resume(Folder),
-    /// Hand over what the worker holds, and stop it
-    Stop(Folder),
-    /// Hand over what the worker holds, stop it, and delete its job data
-    Leave(Folder),
+    /// Take tasks again after a pause
+    Resume(FolderArgs),
+    /// Pass the worker's results on to other PCs, and stop it
+    Stop(FolderArgs),
+    /// Pass the worker's results on to other PCs, stop it, and delete its job data
+    Leave(FolderArgs),
 }
 
+/// The `--dir` flag.
 #[derive(Args)]
-pub struct Folder {
+#[command(about = None, long_about = None)]
+pub struct FolderArgs {
     /// Where the worker keeps its key and data [default: assay/worker in your data folder]
     #[arg(long, env = "ASSAY_WORKER_DIR")]
     pub dir: Option<PathBuf>,
 }
 
+/// The `--invitation` flag.
 #[derive(Args)]
+#[command(about = None, long_about = None)]
 pub struct InvitationFlag {
     /// The code that the grid's operator gave you. It is remembered
     #[arg(long, env = "ASSAY_INVITATION", hide_env_values = true)]
     invitation: Option<String>,
 }
 
+/// The arguments of `assay worker run`.
 #[derive(Args)]
-pub struct Run {
+#[command(about = None, long_about = None)]
+#[expect(missing_docs, reason = "a flattened field has its help on its type")]
+pub struct RunArgs {
     #[command(flatten)]
     pub invitation: InvitationFlag,
     #[command(flatten)]
-    pub folder: Folder,
+    pub dir: FolderArgs,
     #[command(flatten)]
     pub changes: Changes,
     /// The longest to spend finishing tasks before a pause, or serving others before a stop
@@ -129,24 +139,25 @@ pub struct Run {
     pub relay_only: bool,
 }
 
+/// Runs a command. `known_answers` makes the self-test, and is called only if a worker is to run.
 pub async fn run(
-    Cli { command, folder }: Cli,
+    Cli { command, dir }: Cli,
     catalog: Arc<dyn Catalog>,
     known_answers: impl FnOnce() -> anyhow::Result<Vec<KnownAnswer>>,
 ) -> anyhow::Result<()> {
-    let command = command.unwrap_or(Command::Open(folder));
+    let command = command.unwrap_or(Command::Open(dir));
     // Only the newest program is sure to understand the folder's files. Uninstalling deletes that program.
     if !matches!(command, Command::Uninstall(_)) {
-        update::hand_over_to_newer(command.folder().home()?.path())?;
+        update::hand_over_to_newer(command.folder_args().folder()?.path())?;
     }
     match command {
-        Command::Open(folder) => open(&folder.home()?).await?,
-        Command::Install { invitation, folder, changes } => {
-            install(&folder.home()?, invitation.parse()?, changes).await?
+        Command::Open(dir) => open(&dir.folder()?).await?,
+        Command::Install { invitation, dir, changes } => {
+            install(&dir.folder()?, invitation.parse()?, changes).await?
         }
-        Command::Uninstall(folder) => uninstall(&folder.home()?).await?,
-        Command::Start(folder) => {
-            control::start(&folder.home()?).await?;
+        Command::Uninstall(dir) => uninstall(&dir.folder()?).await?,
+        Command::Start(dir) => {
+            control::start(&dir.folder()?).await?;
             eprintln!(
                 "The worker is running in the background. `assay worker status` says what it is doing."
             );
@@ -155,43 +166,43 @@ pub async fn run(
             let known_answers = known_answers()?;
             run.serve(|config| Config { known_answers: known_answers.clone(), ..config }, catalog).await?;
         }
-        Command::Status { folder, json } => {
-            let report = control::report(&folder.home()?).await?;
+        Command::Status { dir, json } => {
+            let report = control::report(&dir.folder()?).await?;
             print(&if json { serde_json::to_string(&report)? } else { report.to_string() })?;
         }
-        Command::Set { folder, changes } => print(&folder.home()?.change_settings(changes)?.describe())?,
-        Command::Pause { folder, now } => {
-            folder.running()?.pause(now)?;
+        Command::Set { dir, changes } => print(&dir.folder()?.change_settings(changes)?.describe())?,
+        Command::Pause { dir, now } => {
+            dir.running()?.pause(now)?;
             eprintln!("Paused. `assay worker resume` goes on.");
         }
-        Command::Resume(folder) => {
-            folder.home()?.resume()?;
-            folder.running()?;
+        Command::Resume(dir) => {
+            dir.folder()?.resume()?;
+            dir.running()?;
             eprintln!("Resumed.");
         }
-        Command::Stop(folder) => {
-            control::stop(&folder.running()?, Note::Stop).await?;
+        Command::Stop(dir) => {
+            control::stop(&dir.running()?, FlagFile::Stop).await?;
             eprintln!("The worker has stopped.");
         }
-        Command::Leave(folder) => leave(&folder.home()?).await?,
+        Command::Leave(dir) => leave(&dir.folder()?).await?,
     }
     Ok(())
 }
 
 impl Command {
-    fn folder(&self) -> &Folder {
+    fn folder_args(&self) -> &FolderArgs {
         match self {
-            Self::Run(run) => &run.folder,
-            Self::Open(folder)
-            | Self::Install { folder, .. }
-            | Self::Uninstall(folder)
-            | Self::Start(folder)
-            | Self::Status { folder, .. }
-            | Self::Set { folder, .. }
-            | Self::Pause { folder, .. }
-            | Self::Resume(folder)
-            | Self::Stop(folder)
-            | Self::Leave(folder) => folder,
+            Self::Run(run) => &run.dir,
+            Self::Open(dir)
+            | Self::Install { dir, .. }
+            | Self::Uninstall(dir)
+            | Self::Start(dir)
+            | Self::Status { dir, .. }
+            | Self::Set { dir, .. }
+            | Self::Pause { dir, .. }
+            | Self::Resume(dir)
+            | Self::Stop(dir)
+            | Self::Leave(dir) => dir,
         }
     }
 }
@@ -202,46 +213,50 @@ impl InvitationFlag {
     }
 }
 
-impl Folder {
-    fn home(&self) -> anyhow::Result<Home> {
+impl FolderArgs {
+    fn folder(&self) -> anyhow::Result<WorkerFolder> {
         let dir = self.dir.clone().or_else(|| Some(dirs::data_local_dir()?.join("assay").join("worker")));
-        Ok(Home::new(&dir.context("you have no data folder, so give one with --dir")?))
+        Ok(WorkerFolder::new(&dir.context("you have no data folder, so give one with --dir")?))
     }
 
-    fn running(&self) -> anyhow::Result<Home> {
-        let home = self.home()?;
-        let dir = home.path().display();
+    fn running(&self) -> anyhow::Result<WorkerFolder> {
+        let folder = self.folder()?;
+        let dir = folder.path().display();
         ensure!(
-            home.is_running()?,
+            folder.is_running()?,
             "no worker is running in {dir}. Start one with `assay worker run`, or give its --dir"
         );
-        Ok(home)
+        Ok(folder)
     }
 }
 
-impl Run {
+impl RunArgs {
     /// A runtime whose threads, like the calling one, have the chosen priority.
     pub fn runtime(&self) -> io::Result<Runtime> {
         // Settings that cannot be read are reported once the worker starts.
         let Settings { priority, cores, .. } = self.settings().unwrap_or_default();
-        adopt(priority);
+        set_thread_priority(priority);
         // One thread can fill any home link. Kernels have threads of their own.
         let threads = cores.div_ceil(4) as usize;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(threads).on_thread_start(move || adopt(priority)).enable_all().build()
+        runtime
+            .worker_threads(threads)
+            .on_thread_start(move || set_thread_priority(priority))
+            .enable_all()
+            .build()
     }
 
-    /// Runs the daemon until it is stopped. `adjust` has the last word on each worker that it starts.
+    /// Runs the daemon until it is stopped. `adjust` may change the configuration of each worker that it starts.
     pub async fn serve(
         &self,
         adjust: impl Fn(Config) -> Config,
         catalog: Arc<dyn Catalog>,
     ) -> anyhow::Result<()> {
-        let options = Options {
-            home: self.folder.home()?,
+        let options = DaemonOptions {
+            folder: self.dir.folder()?,
             invitation: self.given_invitation()?,
             changes: self.changes(),
-            patience: Duration::from_secs(self.hand_over),
+            drain_timeout: Duration::from_secs(self.hand_over),
             keep_running: self.keep_running,
             has_page: !self.no_page,
         };
@@ -258,7 +273,7 @@ impl Run {
     }
 
     fn config_for(&self, invitation: Invitation, settings: &Settings) -> anyhow::Result<Config> {
-        let mut config = Config::new(invitation, self.folder.home()?.path().to_owned());
+        let mut config = Config::new(invitation, self.dir.folder()?.path().to_owned());
         if let Some(path) = &self.key_file {
             config.key =
                 Some(key_at(path).with_context(|| format!("cannot use the key file {}", path.display()))?);
@@ -275,7 +290,7 @@ impl Run {
     }
 
     fn invitation(&self) -> anyhow::Result<Invitation> {
-        let invitation = self.given_invitation()?.or(self.folder.home()?.invitation());
+        let invitation = self.given_invitation()?.or(self.dir.folder()?.invitation());
         invitation
             .context("give --invitation, which the grid's operator can make for you, or run `assay worker`")
     }
@@ -285,24 +300,25 @@ impl Run {
     }
 
     fn settings(&self) -> anyhow::Result<Settings> {
-        Ok(self.folder.home()?.settings()?.with(self.changes())?)
+        Ok(self.dir.folder()?.settings()?.with(self.changes())?)
     }
 }
 
-fn adopt(priority: Priority) {
-    if let (Priority::Low, Ok(low)) = (priority, LOW_PRIORITY.try_into()) {
+fn set_thread_priority(priority: CpuPriority) {
+    if let (CpuPriority::Low, Ok(low)) = (priority, LOW_PRIORITY.try_into()) {
         // It fails if the priority is lower still, which is as good.
         let _ = set_current_thread_priority(ThreadPriority::Crossplatform(low));
     }
 }
 
-async fn open(home: &Home) -> anyhow::Result<()> {
-    control::retire_older_release(home).await?;
-    let report = control::start(home).await?;
-    let link: String =
-        home.read(Record::PageLink).context("this worker has no page. Was it started with --no-page?")?;
+async fn open(folder: &WorkerFolder) -> anyhow::Result<()> {
+    control::replace_older_release(folder).await?;
+    let report = control::start(folder).await?;
+    let link: String = folder
+        .read(StateFile::PageLink)
+        .context("this worker has no page. Was it started with --no-page?")?;
     eprintln!("{}. The worker keeps running after this window closes.", report.summary);
-    match page::open_in_browser(home, &link) {
+    match page::open_in_browser(folder, &link) {
         Ok(()) => {
             eprintln!("Its page should open in your browser. If not, use this link, and show it to nobody:")
         }
@@ -316,41 +332,49 @@ fn print(text: &str) -> io::Result<()> {
     writeln!(io::stdout(), "{text}")
 }
 
-async fn install(home: &Home, invitation: Option<Invitation>, changes: Changes) -> anyhow::Result<()> {
-    home.change_settings(changes)?;
-    invitation.iter().try_for_each(|it| home.save_invitation(it)).context("cannot save the invitation")?;
-    autostart::enable(home).context("cannot make the worker start at login")?;
+async fn install(
+    folder: &WorkerFolder,
+    invitation: Option<Invitation>,
+    changes: Changes,
+) -> anyhow::Result<()> {
+    folder.change_settings(changes)?;
+    invitation.iter().try_for_each(|it| folder.save_invitation(it)).context("cannot save the invitation")?;
+    autostart::enable(folder).context("cannot make the worker start at login")?;
     eprintln!("The worker will start whenever you log in. `assay worker uninstall` undoes that.");
-    if home.invitation().is_none() {
-        return open(home).await;
+    if folder.invitation().is_none() {
+        return open(folder).await;
     }
-    control::retire_older_release(home).await?;
-    let report = control::start(home).await?;
+    control::replace_older_release(folder).await?;
+    let report = control::start(folder).await?;
     eprintln!("It will use {}. `assay worker` opens its page.", report.settings.describe());
-    if home.has(Note::Paused) {
+    if folder.has_flag(FlagFile::Paused) {
         eprintln!("It is still paused, as you left it. `assay worker resume` goes on.");
     }
     Ok(())
 }
 
-async fn uninstall(home: &Home) -> anyhow::Result<()> {
-    autostart::disable(home).context("cannot stop the worker from starting at login")?;
-    control::stop(home, Note::Leave).await?;
-    home.clear().context("cannot delete the job data")?;
-    if let Err(error) = autostart::remove_program(home).and(update::remove_all(home.path())) {
+async fn uninstall(folder: &WorkerFolder) -> anyhow::Result<()> {
+    autostart::disable(folder).context("cannot stop the worker from starting at login")?;
+    control::stop(folder, FlagFile::Leave).await?;
+    folder.delete_job_data().context("cannot delete the job data")?;
+    if let Err(error) = autostart::remove_program(folder).and(update::remove_all(folder.path())) {
         eprintln!("The copy of the program could not be deleted: {error}");
     }
     eprintln!("The worker has stopped, will not start at login, and its job data is deleted.");
-    eprintln!("Your invitation and limits are still in {}, which you may delete.", home.path().display());
+    eprintln!("Your invitation and limits are still in {}, which you may delete.", folder.path().display());
     Ok(())
 }
 
-async fn leave(home: &Home) -> anyhow::Result<()> {
-    control::stop(home, Note::Leave).await?;
-    ensure!(home.invitation().is_some(), "no worker has run in {}. Give its --dir", home.path().display());
-    home.clear().context("cannot delete the job data")?;
+async fn leave(folder: &WorkerFolder) -> anyhow::Result<()> {
+    control::stop(folder, FlagFile::Leave).await?;
+    ensure!(
+        folder.invitation().is_some(),
+        "no worker has run in {}. Give its --dir",
+        folder.path().display()
+    );
+    folder.delete_job_data().context("cannot delete the job data")?;
     eprintln!("The worker has stopped, and its job data is deleted. `assay worker run` joins again.");
-    if autostart::is_enabled(home) {
+    if autostart::is_enabled(folder) {
         eprintln!("So does your next login, unless you run `assay worker uninstall`.");
     }
     Ok(())

@@ -15,9 +15,9 @@ use crate::{
     autostart,
     daemon::{TICK, today},
     data_usage::DataUsage,
+    folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
-    home::{Home, Note, Record},
-    report::{Report, State},
+    report::{StatusReport, WorkerState},
     update::is_older,
 };
 
@@ -25,22 +25,23 @@ use crate::{
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts a daemon that outlives this process and its terminal, unless one is running. Returns its first report.
-pub async fn start(home: &Home) -> anyhow::Result<Report> {
-    // The usual reason for a failed start, which is best told here.
-    home.settings()?;
-    let log = home.path().join("worker.log");
-    let mut child = match home.is_running()? || autostart::start_as_service(home) {
+pub async fn start(folder: &WorkerFolder) -> anyhow::Result<StatusReport> {
+    // Damaged settings are the usual reason for a failed start, and are best reported here.
+    folder.settings()?;
+    let log = folder.path().join("worker.log");
+    let mut child = match folder.is_running()? || autostart::start_as_service(folder) {
         true => None,
         false => Some(
-            home.create()
-                .and_then(|()| spawn(home, File::create(&log)?))
+            folder
+                .create()
+                .and_then(|()| spawn(folder, File::create(&log)?))
                 .context("cannot start the worker")?,
         ),
     };
     let deadline = Instant::now() + ANSWER_TIMEOUT;
     loop {
-        let report = report(home).await?;
-        if report.state != State::Stopped {
+        let report = report(folder).await?;
+        if report.state != WorkerState::Stopped {
             return Ok(report);
         }
         if child.as_mut().is_some_and(|child| !matches!(child.try_wait(), Ok(None))) {
@@ -53,21 +54,21 @@ pub async fn start(home: &Home) -> anyhow::Result<Report> {
     }
 }
 
-/// Makes way for this program if an older release is installed or running. Opening a new download is then all
-/// that an upgrade by hand takes.
-pub async fn retire_older_release(home: &Home) -> anyhow::Result<()> {
-    if autostart::is_enabled(home) && autostart::copied_release(home).is_some_and(|it| is_older(&it)) {
-        autostart::enable(home).context("cannot replace the older release that starts at login")?;
+/// Replaces an older release that is installed or running with this program. So to upgrade by hand, a volunteer only
+/// has to open the new download.
+pub async fn replace_older_release(folder: &WorkerFolder) -> anyhow::Result<()> {
+    if autostart::is_enabled(folder) && autostart::copied_release(folder).is_some_and(|it| is_older(&it)) {
+        autostart::enable(folder).context("cannot replace the older release that starts at login")?;
     }
-    if home.is_running()? && is_older(&report(home).await?.release) {
+    if folder.is_running()? && is_older(&report(folder).await?.release) {
         eprintln!("An older release is running, and this one will take over.");
-        stop(home, Note::Stop).await?;
+        stop(folder, FlagFile::Stop).await?;
     }
     Ok(())
 }
 
-fn spawn(home: &Home, log: File) -> io::Result<Child> {
-    let dir = std::path::absolute(home.path())?;
+fn spawn(folder: &WorkerFolder, log: File) -> io::Result<Child> {
+    let dir = std::path::absolute(folder.path())?;
     let mut command = Command::new(env::current_exe()?);
     // An old invitation in the environment must not replace the one that is saved.
     command.args(["worker", "run", "--keep-running", "--dir"]).arg(&dir).env_remove("ASSAY_INVITATION");
@@ -88,33 +89,35 @@ fn detach(command: &mut Command) -> &mut Command {
     std::os::windows::process::CommandExt::creation_flags(command, CREATE_NO_WINDOW)
 }
 
-/// Asks the daemon, or goes by its files if it is not running.
-pub async fn report(home: &Home) -> anyhow::Result<Report> {
+/// Asks the daemon for its status. If none is running, builds one from the folder's files.
+pub async fn report(folder: &WorkerFolder) -> anyhow::Result<StatusReport> {
     let (deadline, mut has_asked) = (Instant::now() + ANSWER_TIMEOUT, false);
-    while home.is_running()? {
+    while folder.is_running()? {
         if !std::mem::replace(&mut has_asked, true) {
-            home.post(Note::StatusWanted)?;
+            folder.set_flag(FlagFile::StatusWanted)?;
         }
-        if !home.has(Note::StatusWanted) {
-            return home.read(Record::Status).context("cannot read the worker's status. Is its disk full?");
+        if !folder.has_flag(FlagFile::StatusWanted) {
+            return folder
+                .read(StateFile::Status)
+                .context("cannot read the worker's status. Is its disk full?");
         }
         if Instant::now() > deadline {
-            bail!("the worker in {} does not answer. Is it suspended?", home.path().display());
+            bail!("the worker in {} does not answer. Is it suspended?", folder.path().display());
         }
         sleep(TICK / 5).await;
     }
-    let settings = home.settings()?;
-    let month = DataUsage::load(home, &settings)?.month(&settings, today());
-    Ok(GridInfo::load(home).complete(Report::new(State::Stopped, settings, month, None)))
+    let settings = folder.settings()?;
+    let month = DataUsage::load(folder, &settings)?.month(&settings, today());
+    Ok(GridInfo::load(folder).complete(StatusReport::new(WorkerState::Stopped, settings, month, None)))
 }
 
-/// Posts [`Note::Stop`] or [`Note::Leave`], and waits until no daemon is running.
-pub async fn stop(home: &Home, note: Note) -> io::Result<()> {
-    if home.is_running()? {
-        home.post(note)?;
+/// Sets [`FlagFile::Stop`] or [`FlagFile::Leave`], and waits until no daemon is running.
+pub async fn stop(folder: &WorkerFolder, flag: FlagFile) -> io::Result<()> {
+    if folder.is_running()? {
+        folder.set_flag(flag)?;
         eprintln!("Handing over what the worker holds...");
     }
-    while home.is_running()? {
+    while folder.is_running()? {
         sleep(TICK).await;
     }
     Ok(())

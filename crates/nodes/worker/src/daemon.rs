@@ -1,11 +1,12 @@
-//! The process that stays on a volunteer's PC.
+//! The long-running process on a volunteer's PC.
 //!
-//! It waits until it may connect, runs one [`Worker`] until it has to disconnect, and repeats. Four times a second it
-//! looks at the owner's settings and notes, the sensors and the data count, steers the worker by them, and publishes
-//! a [`Report`].
+//! It waits until it may connect, runs one [`Worker`] until it has to disconnect, and repeats. Four times a second
+//! it reads the owner's settings and flag files, the sensors and the data count. It then pauses, resumes or stops
+//! the worker accordingly, and publishes a [`StatusReport`].
 //!
-//! Whatever the reason for a pause, the worker first drains: it asks for no more work, and finishes what it has. A
-//! task that is given up must be done again, and the scheduler cannot tell one who gives up from one who stalls.
+//! Before any pause the worker *drains*: it asks for no more work, and finishes what it has. A task that is dropped
+//! must be done again, and the scheduler would take the worker for one that stalls. Before it disconnects, it *hands
+//! over*: it serves its outputs until the grid no longer needs them.
 
 use std::{
     convert::Infallible,
@@ -28,32 +29,32 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Config, Error, Worker,
-    ceiling::Ceiling,
-    data_usage::{Allowance, DataUsage},
+    data_usage::{DataBudget, DataUsage},
+    folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
-    home::{Home, Note, Record},
-    narrator::Narrator,
+    memory_limit::MemoryLimit,
     page::Page,
-    report::{self, Report, State},
+    progress_log::ProgressLog,
+    report::{self, StatusReport, WorkerState},
     sensors::Sensors,
     settings::{Changes, Settings},
     signals::StopSignals,
     update::Updater,
 };
 
-/// How often the daemon looks around.
+/// How often the daemon polls its folder, its sensors and its worker.
 pub const TICK: Duration = Duration::from_millis(250);
 /// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
 const RETRY_AFTER: Duration = Duration::from_secs(3600);
 
 /// What the command line decides, apart from the worker's own [`Config`].
-pub struct Options {
-    pub home: Home,
+pub struct DaemonOptions {
+    pub folder: WorkerFolder,
     /// Both of these are saved once the folder is ours.
     pub invitation: Option<Invitation>,
     pub changes: Changes,
     /// The longest that draining may take, and the longest that a hand-over may.
-    pub patience: Duration,
+    pub drain_timeout: Duration,
     /// Whether to wait, instead of exiting, when the worker is refused or cannot start.
     pub keep_running: bool,
     /// Whether to serve the local page. Without one, nobody is taken to be watching.
@@ -64,12 +65,12 @@ pub struct Options {
 pub type Configure<'a> = &'a dyn Fn(Invitation, &Settings) -> anyhow::Result<Config>;
 
 struct Daemon {
-    home: Home,
-    options: Options,
+    folder: WorkerFolder,
+    options: DaemonOptions,
     catalog: Arc<dyn Catalog>,
     settings: Settings,
     are_settings_damaged: bool,
-    ceiling: Arc<Ceiling>,
+    memory_limit: Arc<MemoryLimit>,
     sensors: Sensors,
     usage: DataUsage,
     /// How much of the present worker's traffic `usage` has counted.
@@ -79,8 +80,8 @@ struct Daemon {
     stop_requests: u32,
     blocked: Option<Blocked>,
     updater: Updater,
-    narrator: Narrator,
-    reports: watch::Sender<Report>,
+    progress_log: ProgressLog,
+    reports: watch::Sender<StatusReport>,
     info: Arc<GridInfo>,
     status_wanted: Arc<Notify>,
 }
@@ -94,37 +95,44 @@ struct Blocked {
 
 /// Runs until it is told to stop.
 pub async fn run(
-    options: Options,
+    options: DaemonOptions,
     configure: Configure<'_>,
     catalog: Arc<dyn Catalog>,
 ) -> anyhow::Result<()> {
-    let home = options.home.clone();
-    let unusable = |cause| Error::Folder { dir: home.path().to_owned(), cause };
-    let _lock = claim(&home).await.map_err(unusable)?;
-    [Note::Stop, Note::Leave].into_iter().try_for_each(|note| home.take_down(note)).map_err(unusable)?;
-    options.invitation.iter().try_for_each(|it| home.save_invitation(it)).map_err(unusable)?;
-    home.remove(Record::PageLink).map_err(unusable)?;
+    let folder = options.folder.clone();
+    let unusable = |cause| Error::Folder { dir: folder.path().to_owned(), cause };
+    let _lock = claim(&folder).await.map_err(unusable)?;
+    [FlagFile::Stop, FlagFile::Leave]
+        .into_iter()
+        .try_for_each(|flag| folder.clear_flag(flag))
+        .map_err(unusable)?;
+    options.invitation.iter().try_for_each(|it| folder.save_invitation(it)).map_err(unusable)?;
+    folder.remove(StateFile::PageLink).map_err(unusable)?;
 
-    let page = if options.has_page { bind_page(&home).await } else { None };
+    let page = if options.has_page { bind_page(&folder).await } else { None };
     let mut daemon = Daemon::new(options, catalog)?;
     let (reports, info) = (daemon.reports.subscribe(), daemon.info.clone());
-    let page = page.map(|page| page.serve(home.clone(), reports.clone(), info.clone()));
+    let page = page.map(|page| page.serve(folder.clone(), reports.clone(), info.clone()));
     let _page = page.map(|serving| AbortOnDropHandle::new(tokio::spawn(serving)));
-    let answers = answer_status(&home, daemon.status_wanted.clone(), reports, info);
+    let answers = answer_status(&folder, daemon.status_wanted.clone(), reports, info);
     let outcome = tokio::select! {
         outcome = daemon.connect_while_allowed(configure) => outcome,
         never = answers => match never {},
     };
-    if home.has(Note::Leave) {
-        home.clear().and_then(|()| home.take_down(Note::Leave)).context("cannot delete the job data")?;
+    if folder.has_flag(FlagFile::Leave) {
+        folder
+            .delete_job_data()
+            .and_then(|()| folder.clear_flag(FlagFile::Leave))
+            .context("cannot delete the job data")?;
     }
     outcome
 }
 
-/// A command that checks for a daemon holds the lock for an instant, so one refusal proves nothing.
-async fn claim(home: &Home) -> io::Result<std::fs::File> {
+/// Takes the folder's lock. It tries a few times, because a command that checks for a daemon holds the lock for an
+/// instant.
+async fn claim(folder: &WorkerFolder) -> io::Result<std::fs::File> {
     for _ in 0..4 {
-        if let Some(lock) = home.lock()? {
+        if let Some(lock) = folder.lock()? {
             return Ok(lock);
         }
         sleep(TICK).await;
@@ -133,8 +141,8 @@ async fn claim(home: &Home) -> io::Result<std::fs::File> {
 }
 
 /// The worker is useful without its page, so a failure is only logged.
-async fn bind_page(home: &Home) -> Option<Page> {
-    let page = Page::bind(home)
+async fn bind_page(folder: &WorkerFolder) -> Option<Page> {
+    let page = Page::bind(folder)
         .await
         .inspect_err(|error| tracing::warn!(%error, "cannot serve the local page"))
         .ok()?;
@@ -147,9 +155,9 @@ async fn bind_page(home: &Home) -> Option<Page> {
 
 /// Runs beside the daemon's loop, so that waiting for a coordinator delays no limit.
 async fn answer_status(
-    home: &Home,
+    folder: &WorkerFolder,
     wanted: Arc<Notify>,
-    reports: watch::Receiver<Report>,
+    reports: watch::Receiver<StatusReport>,
     info: Arc<GridInfo>,
 ) -> Infallible {
     loop {
@@ -157,7 +165,9 @@ async fn answer_status(
         let before = reports.borrow().clone();
         info.refresh(&before).await;
         let report = info.complete(reports.borrow().clone());
-        if let Err(error) = home.write(Record::Status, &report).and(home.take_down(Note::StatusWanted)) {
+        if let Err(error) =
+            folder.write(StateFile::Status, &report).and(folder.clear_flag(FlagFile::StatusWanted))
+        {
             tracing::warn!(%error, "cannot write the status");
         }
     }
@@ -169,28 +179,30 @@ pub fn today() -> Date {
 }
 
 impl Daemon {
-    fn new(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
-        let home = options.home.clone();
-        let settings = home.change_settings(options.changes)?;
-        let (usage, ceiling) = (DataUsage::load(&home, &settings)?, Arc::new(Ceiling::over(&settings)));
-        ceiling.enforce().context("cannot enforce the memory limit")?;
-        let report = Report::new(State::Starting, settings, usage.month(&settings, today()), None);
+    fn new(options: DaemonOptions, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
+        let folder = options.folder.clone();
+        let settings = folder.change_settings(options.changes)?;
+        let (usage, memory_limit) =
+            (DataUsage::load(&folder, &settings)?, Arc::new(MemoryLimit::over(&settings)));
+        memory_limit.enforce().context("cannot enforce the memory limit")?;
+        let report =
+            StatusReport::new(WorkerState::Starting, settings, usage.month(&settings, today()), None);
         Ok(Self {
-            updater: Updater::new(home.path()),
-            info: Arc::new(GridInfo::load(&home)),
+            updater: Updater::new(folder.path()),
+            info: Arc::new(GridInfo::load(&folder)),
             catalog,
-            home,
+            folder,
             options,
             settings,
             are_settings_damaged: false,
-            ceiling,
+            memory_limit,
             sensors: Sensors::default(),
             usage,
             counted_bytes: 0,
             signals: StopSignals::listen()?,
             stop_requests: 0,
             blocked: None,
-            narrator: Narrator::new(),
+            progress_log: ProgressLog::new(),
             reports: watch::Sender::new(report),
             status_wanted: Arc::default(),
         })
@@ -214,14 +226,16 @@ impl Daemon {
     async fn wait_until_allowed(&mut self) -> Option<Invitation> {
         while !self.is_stopping() {
             self.follow_settings(None);
-            let invitation = self.home.invitation();
+            let invitation = self.folder.invitation();
             self.blocked
                 .take_if(|it| it.until <= Instant::now() || Some(&it.invitation) != invitation.as_ref());
             match (&invitation, &self.blocked) {
-                (None, _) => self.publish(State::NeedsInvitation, None),
-                (_, Some(Blocked { why, .. })) => self.publish(State::Blocked, Some(report::offline(why))),
-                _ if self.usage.allowance(&self.settings, today(), 0) >= Allowance::Closing => {
-                    self.publish(State::DataCapReached, None);
+                (None, _) => self.publish(WorkerState::NeedsInvitation, None),
+                (_, Some(Blocked { why, .. })) => {
+                    self.publish(WorkerState::Blocked, Some(report::offline(why)))
+                }
+                _ if self.usage.data_budget(&self.settings, today(), 0) >= DataBudget::Closing => {
+                    self.publish(WorkerState::DataCapReached, None);
                 }
                 _ => return invitation,
             }
@@ -231,7 +245,7 @@ impl Daemon {
     }
 
     async fn run_worker(&mut self, config: Config) -> anyhow::Result<()> {
-        self.publish(State::Starting, None);
+        self.publish(WorkerState::Starting, None);
         self.save_data_count()?;
         let invitation = config.invitation.clone();
         let worker = Worker::start(config, self.catalog.clone()).await?;
@@ -255,17 +269,17 @@ impl Daemon {
 
     async fn work_and_hand_over(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
         self.work(worker, invitation).await?;
-        let mut hand_over = pin!(worker.hand_over(self.options.patience));
+        let mut hand_over = pin!(worker.hand_over(self.options.drain_timeout));
         loop {
-            let (status, allowance) = self.observe(worker)?;
-            if self.stop_requests > 1 || allowance == Allowance::Spent {
+            let (status, data_budget) = self.observe(worker)?;
+            if self.stop_requests > 1 || data_budget == DataBudget::Spent {
                 return Ok(());
             }
-            self.publish_for(worker, State::Leaving, status);
+            self.publish_for(worker, WorkerState::Leaving, status);
             tokio::select! {
                 is_done = &mut hand_over => break match is_done {
                     true => tracing::info!("nothing depends on this worker any more. Thank you"),
-                    false => tracing::info!("stopped before the hand-over was done; the grid will make up for it"),
+                    false => tracing::info!("stopped before the hand-over was done; the grid will redo what it still needs"),
                 },
                 () = self.tick() => {}
             }
@@ -277,49 +291,52 @@ impl Daemon {
     /// used its data.
     async fn work(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
         let mut draining_since = None;
-        while !self.is_stopping() && self.home.invitation().is_none_or(|saved| saved == *invitation) {
-            let (status, allowance) = self.observe(worker)?;
-            let state = self.reason_to_pause(allowance).unwrap_or(State::Running);
+        while !self.is_stopping() && self.folder.invitation().is_none_or(|saved| saved == *invitation) {
+            let (status, data_budget) = self.observe(worker)?;
+            let state = self.reason_to_pause(data_budget).unwrap_or(WorkerState::Running);
             let has_drained = draining_since.is_some_and(|since| self.has_drained(&status, since));
             match state {
-                _ if allowance == Allowance::Spent || (allowance == Allowance::Closing && has_drained) => {
+                _ if data_budget == DataBudget::Spent
+                    || (data_budget == DataBudget::Closing && has_drained) =>
+                {
                     break;
                 }
-                State::Updating if has_drained => {
+                WorkerState::Updating if has_drained => {
                     self.settle_data_count();
                     self.updater.restart();
                 }
-                State::Running => worker.runner().set_paused(false),
+                WorkerState::Running => worker.runner().set_paused(false),
                 _ if has_drained => worker.runner().set_paused(true),
                 _ => worker.runner().drain(),
             }
-            draining_since = (state != State::Running).then(|| draining_since.unwrap_or_else(Instant::now));
+            draining_since =
+                (state != WorkerState::Running).then(|| draining_since.unwrap_or_else(Instant::now));
             self.publish_for(worker, state, status);
             self.tick().await;
         }
         Ok(())
     }
 
-    fn reason_to_pause(&self, allowance: Allowance) -> Option<State> {
+    fn reason_to_pause(&self, data_budget: DataBudget) -> Option<WorkerState> {
         let reasons = [
-            (self.updater.is_ready(), State::Updating),
-            (self.home.has(Note::Paused), State::Paused),
-            (allowance >= Allowance::Low, State::DataLow),
-            (!self.settings.hours.contain(ZonedDateTime::now().time()), State::OutOfHours),
-            (self.sensors.is_on_battery, State::OnBattery),
-            (self.sensors.is_busy(), State::PcBusy),
+            (self.updater.is_ready(), WorkerState::Updating),
+            (self.folder.has_flag(FlagFile::Paused), WorkerState::Paused),
+            (data_budget >= DataBudget::Low, WorkerState::DataLow),
+            (!self.settings.hours.contain(ZonedDateTime::now().time()), WorkerState::OutOfHours),
+            (self.sensors.is_on_battery, WorkerState::OnBattery),
+            (self.sensors.is_busy(), WorkerState::PcBusy),
         ];
         reasons.into_iter().find_map(|(applies, state)| applies.then_some(state))
     }
 
     fn has_drained(&self, status: &RunnerStatus, since: Instant) -> bool {
         status.attempts.is_empty()
-            || since.elapsed() >= self.options.patience
-            || self.home.has(Note::PauseNow)
+            || since.elapsed() >= self.options.drain_timeout
+            || self.folder.has_flag(FlagFile::PauseNow)
     }
 
     /// Catches up with the settings, the sensors and the worker's traffic.
-    fn observe(&mut self, worker: &Worker) -> anyhow::Result<(RunnerStatus, Allowance)> {
+    fn observe(&mut self, worker: &Worker) -> anyhow::Result<(RunnerStatus, DataBudget)> {
         self.follow_settings(Some(worker));
         self.sensors.sample(&self.settings);
         let status = worker.status();
@@ -328,8 +345,8 @@ impl Daemon {
         self.updater.follow(&status, &self.settings);
         self.usage.add(self.updater.take_downloaded_bytes(), today());
         self.save_data_count()?;
-        let allowance = self.usage.allowance(&self.settings, today(), status.disk_bytes);
-        Ok((status, allowance))
+        let data_budget = self.usage.data_budget(&self.settings, today(), status.disk_bytes);
+        Ok((status, data_budget))
     }
 
     /// A cap whose count cannot be saved could not be kept, so that is an error.
@@ -348,13 +365,13 @@ impl Daemon {
 
     /// If the file is missing or damaged, the limits stay as they are.
     fn follow_settings(&mut self, worker: Option<&Worker>) {
-        let saved = self.home.saved_settings();
+        let saved = self.folder.saved_settings();
         let were_damaged = std::mem::replace(&mut self.are_settings_damaged, saved.is_err());
         match saved {
             Ok(Some(settings)) if settings != self.settings => {
                 tracing::info!("the limits are now {}", settings.describe());
                 self.settings = settings;
-                self.ceiling.follow(&settings);
+                self.memory_limit.follow(&settings);
                 worker.inspect(|worker| worker.follow(&settings));
             }
             Err(error) if !were_damaged => tracing::warn!("{error}"),
@@ -362,29 +379,29 @@ impl Daemon {
         }
     }
 
-    fn publish(&mut self, state: State, status: Option<RunnerStatus>) {
-        self.send(Report::new(state, self.settings, self.usage.month(&self.settings, today()), status));
+    fn publish(&mut self, state: WorkerState, status: Option<RunnerStatus>) {
+        self.send(StatusReport::new(state, self.settings, self.usage.month(&self.settings, today()), status));
     }
 
-    fn publish_for(&mut self, worker: &Worker, state: State, status: RunnerStatus) {
+    fn publish_for(&mut self, worker: &Worker, state: WorkerState, status: RunnerStatus) {
         let month = self.usage.month(&self.settings, today());
-        let jobs = report::jobs_at_work(&status, &*self.catalog);
-        self.send(Report {
+        let jobs = report::active_jobs(&status, &*self.catalog);
+        self.send(StatusReport {
             id: Some(worker.id()),
             jobs,
             update: self.updater.describe(),
-            ..Report::new(state, self.settings, month, Some(status))
+            ..StatusReport::new(state, self.settings, month, Some(status))
         });
     }
 
-    fn send(&mut self, report: Report) {
-        self.narrator.tell(&report);
+    fn send(&mut self, report: StatusReport) {
+        self.progress_log.update(&report);
         if self.options.has_page {
             self.info.learn_project(&report);
         }
-        let is_settled = report.state != State::Starting;
+        let is_settled = report.state != WorkerState::Starting;
         self.reports.send_replace(report);
-        if is_settled && self.home.has(Note::StatusWanted) {
+        if is_settled && self.folder.has_flag(FlagFile::StatusWanted) {
             self.status_wanted.notify_waiters();
         }
     }
@@ -394,10 +411,10 @@ impl Daemon {
             () = sleep(TICK) => {}
             () = self.signals.next() => self.stop_requests += 1,
         }
-        if self.home.has(Note::Stop) || self.home.has(Note::Leave) {
+        if self.folder.has_flag(FlagFile::Stop) || self.folder.has_flag(FlagFile::Leave) {
             self.stop_requests = self.stop_requests.max(1);
         }
-        if self.is_stopping() && !self.ceiling.begin_leaving() {
+        if self.is_stopping() && !self.memory_limit.begin_leaving() {
             tracing::info!("stopping; interrupt again to stop at once");
         }
     }

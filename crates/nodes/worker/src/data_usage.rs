@@ -12,17 +12,17 @@ use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    home::{Home, Record},
+    folder::{StateFile, WorkerFolder},
     settings::Settings,
 };
 
-/// The worker takes no more tasks when less than one part in this many of the cap is left, beyond what it holds.
+/// The worker takes no more tasks once the data that is left is below the size of its outputs plus 1/N of the cap.
 const LOW_ONE_IN: u64 = 10;
-/// The last part in this many is for handing over.
+/// The last 1/N of the cap is kept for handing over.
 const CLOSING_ONE_IN: u64 = 20;
 /// The margin is what the rate limits pass in this long, which is 37.5 MB by default...
 const MARGIN_SECONDS: u64 = 5;
-/// ...but at most one part in this many of the cap.
+/// ...but at most 1/N of the cap.
 const MARGIN_ONE_IN: u64 = 50;
 /// Without a cap the count is only shown, so it is saved afterwards, in steps of this.
 const UNCAPPED_STEP_BYTES: i128 = 100_000_000;
@@ -33,7 +33,7 @@ const _: () = assert!(LOW_ONE_IN < CLOSING_ONE_IN && CLOSING_ONE_IN < MARGIN_ONE
 
 /// The bytes that a worker has moved on each recent day.
 pub struct DataUsage {
-    home: Home,
+    folder: WorkerFolder,
     days: BTreeMap<Date, u64>,
     /// How much more the file claims than has been used. It is negative if the file lags.
     saved_ahead_bytes: i128,
@@ -50,7 +50,7 @@ pub struct Month {
 
 /// What the rest of the month's data allows. The worker winds down in steps, so that the grid loses no work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Allowance {
+pub enum DataBudget {
     Plenty,
     /// Take no more tasks, and keep what is left for serving the outputs that are held.
     Low,
@@ -62,19 +62,19 @@ pub enum Allowance {
 
 impl DataUsage {
     /// Reads the count, which is zero for a new worker.
-    pub fn load(home: &Home, settings: &Settings) -> io::Result<Self> {
-        let days = match home.read(Record::DataUsage) {
+    pub fn load(folder: &WorkerFolder, settings: &Settings) -> io::Result<Self> {
+        let days = match folder.read(StateFile::DataUsage) {
             Ok(days) => days,
             Err(error) if error.kind() == io::ErrorKind::NotFound || settings.monthly_data.0.is_none() => {
                 BTreeMap::new()
             }
             Err(error) => {
-                let path = home.path_of(Record::DataUsage);
+                let path = folder.path_of(StateFile::DataUsage);
                 let why = format!("cannot read {} ({error}). Delete it to count from zero", path.display());
                 return Err(io::Error::other(why));
             }
         };
-        Ok(Self { home: home.clone(), days, saved_ahead_bytes: 0 })
+        Ok(Self { folder: folder.clone(), days, saved_ahead_bytes: 0 })
     }
 
     /// Counts bytes that have been sent or received.
@@ -105,15 +105,15 @@ impl DataUsage {
     }
 
     /// What a worker that holds `held_bytes` of job data may still do.
-    pub fn allowance(&self, settings: &Settings, today: Date, held_bytes: u64) -> Allowance {
+    pub fn data_budget(&self, settings: &Settings, today: Date, held_bytes: u64) -> DataBudget {
         let Month { used_bytes, cap_bytes: Some(cap), .. } = self.month(settings, today) else {
-            return Allowance::Plenty;
+            return DataBudget::Plenty;
         };
         match cap.saturating_sub(used_bytes) {
-            left if left <= margin_bytes(settings) => Allowance::Spent,
-            left if left <= cap / CLOSING_ONE_IN => Allowance::Closing,
-            left if left <= held_bytes.saturating_add(cap / LOW_ONE_IN) => Allowance::Low,
-            _ => Allowance::Plenty,
+            left if left <= margin_bytes(settings) => DataBudget::Spent,
+            left if left <= cap / CLOSING_ONE_IN => DataBudget::Closing,
+            left if left <= held_bytes.saturating_add(cap / LOW_ONE_IN) => DataBudget::Low,
+            _ => DataBudget::Plenty,
         }
     }
 
@@ -133,7 +133,7 @@ impl DataUsage {
         let mut days = self.days.clone();
         let claimed = days.entry(today).or_default();
         *claimed = claimed.saturating_add(ahead_bytes);
-        self.home.write(Record::DataUsage, &days)?;
+        self.folder.write(StateFile::DataUsage, &days)?;
         self.saved_ahead_bytes = ahead_bytes.into();
         Ok(())
     }
@@ -158,7 +158,7 @@ mod tests {
     fn capped() -> (tempfile::TempDir, DataUsage, Settings) {
         let dir = tempfile::tempdir().unwrap();
         let settings = Settings { monthly_data: "100GB".parse().unwrap(), ..Settings::default() };
-        let usage = DataUsage::load(&Home::new(dir.path()), &settings).unwrap();
+        let usage = DataUsage::load(&WorkerFolder::new(dir.path()), &settings).unwrap();
         (dir, usage, settings)
     }
 
@@ -166,7 +166,7 @@ mod tests {
     fn a_crash_at_any_moment_forgets_no_byte_and_a_clean_stop_adds_none() {
         let (_dir, mut usage, settings) = capped();
         let after_restart = |usage: &DataUsage| {
-            DataUsage::load(&usage.home, &settings).unwrap().month(&settings, TODAY).used_bytes
+            DataUsage::load(&usage.folder, &settings).unwrap().month(&settings, TODAY).used_bytes
         };
         // Each step is a second at the rate limits.
         let (step, margin) = (7_500_000, margin_bytes(&settings));
@@ -184,14 +184,14 @@ mod tests {
         let (_dir, mut usage, settings) = capped();
         let mut after = |bytes, held_bytes| {
             usage.add(bytes, TODAY);
-            usage.allowance(&settings, TODAY, held_bytes)
+            usage.data_budget(&settings, TODAY, held_bytes)
         };
-        assert_eq!(after(80 * GB, 0), Allowance::Plenty);
-        assert_eq!(after(0, 12 * GB), Allowance::Low);
-        assert_eq!(after(16 * GB, 0), Allowance::Closing);
-        assert_eq!(after(4 * GB - 1000, 0), Allowance::Spent);
-        assert_eq!(usage.allowance(&settings, date(2027, 3, 31), 0), Allowance::Spent);
-        assert_eq!(usage.allowance(&settings, date(2027, 4, 1), 0), Allowance::Plenty);
+        assert_eq!(after(80 * GB, 0), DataBudget::Plenty);
+        assert_eq!(after(0, 12 * GB), DataBudget::Low);
+        assert_eq!(after(16 * GB, 0), DataBudget::Closing);
+        assert_eq!(after(4 * GB - 1000, 0), DataBudget::Spent);
+        assert_eq!(usage.data_budget(&settings, date(2027, 3, 31), 0), DataBudget::Spent);
+        assert_eq!(usage.data_budget(&settings, date(2027, 4, 1), 0), DataBudget::Plenty);
     }
 
     #[test]

@@ -15,8 +15,8 @@ use assay_protocol::{Ask, Credit, Reply};
 use tokio::time::timeout;
 
 use crate::{
-    home::{Home, Record},
-    report::Report,
+    folder::{StateFile, WorkerFolder},
+    report::StatusReport,
 };
 
 /// How long somebody who asks for the status waits for a coordinator.
@@ -27,12 +27,12 @@ const NAMES_MAX: usize = 64;
 
 /// The last answers, and the means to ask again.
 pub struct GridInfo {
-    home: Home,
-    known: Mutex<Known>,
+    folder: WorkerFolder,
+    known: Mutex<CachedAnswers>,
 }
 
 #[derive(Default)]
-struct Known {
+struct CachedAnswers {
     /// Present while the worker is connected.
     asker: Option<Asker>,
     credit: Option<Credit>,
@@ -42,9 +42,9 @@ struct Known {
 }
 
 impl GridInfo {
-    pub fn load(home: &Home) -> Self {
-        let known = Known { credit: home.read(Record::Credit).ok(), ..Known::default() };
-        Self { home: home.clone(), known: Mutex::new(known) }
+    pub fn load(folder: &WorkerFolder) -> Self {
+        let known = CachedAnswers { credit: folder.read(StateFile::Credit).ok(), ..CachedAnswers::default() };
+        Self { folder: folder.clone(), known: Mutex::new(known) }
     }
 
     /// Call it when the worker connects or disconnects.
@@ -54,7 +54,7 @@ impl GridInfo {
     }
 
     /// Adds all that is known to a report.
-    pub fn complete(&self, mut report: Report) -> Report {
+    pub fn complete(&self, mut report: StatusReport) -> StatusReport {
         let known = self.known.lock().unwrap();
         (report.credit, report.is_credit_current) = (known.credit.clone(), known.is_credit_current);
         for job in &mut report.jobs {
@@ -64,14 +64,14 @@ impl GridInfo {
     }
 
     /// Asks once, if nothing was ever learnt, so that the status can name the project after the worker has stopped.
-    pub fn learn_project(self: &Arc<Self>, report: &Report) {
-        if matches!(*self.known.lock().unwrap(), Known { credit: None, asked: None, .. }) {
+    pub fn learn_project(self: &Arc<Self>, report: &StatusReport) {
+        if matches!(*self.known.lock().unwrap(), CachedAnswers { credit: None, asked: None, .. }) {
             self.refresh_in_background(report);
         }
     }
 
     /// Starts a [`refresh`](Self::refresh) if the last is old, or the report has a new job.
-    pub fn refresh_in_background(self: &Arc<Self>, report: &Report) {
+    pub fn refresh_in_background(self: &Arc<Self>, report: &StatusReport) {
         let mut known = self.known.lock().unwrap();
         let has_new_job = report.jobs.iter().any(|job| !known.names.contains_key(&job.id));
         let period = if has_new_job || !known.is_credit_current { ASK_TIMEOUT } else { REFRESH_PERIOD };
@@ -83,7 +83,7 @@ impl GridInfo {
     }
 
     /// Asks for the credit, and for the names of the report's jobs. It takes at most [`ASK_TIMEOUT`].
-    pub async fn refresh(&self, report: &Report) {
+    pub async fn refresh(&self, report: &StatusReport) {
         let Some(asker) = self.known.lock().unwrap().asker.clone() else { return };
         let names = timeout(ASK_TIMEOUT, self.learn_names(&asker, report));
         let credit = match tokio::join!(timeout(ASK_TIMEOUT, asker.ask(&Ask::Credit)), names).0 {
@@ -94,12 +94,12 @@ impl GridInfo {
         known.is_credit_current = credit.is_some();
         if credit.is_some() && known.credit != credit {
             // If this fails, only a stopped worker's status is the poorer.
-            let _ = self.home.write(Record::Credit, &credit);
+            let _ = self.folder.write(StateFile::Credit, &credit);
             known.credit = credit;
         }
     }
 
-    async fn learn_names(&self, asker: &Asker, report: &Report) {
+    async fn learn_names(&self, asker: &Asker, report: &StatusReport) {
         for job in &report.jobs {
             if !self.known.lock().unwrap().names.contains_key(&job.id)
                 && let Ok(Reply::JobName(name)) = asker.ask(&Ask::JobName(job.id)).await

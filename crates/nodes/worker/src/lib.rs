@@ -1,20 +1,22 @@
-//! The volunteer's daemon: a runner kept within the limits that its PC's owner sets.
+//! The program on a volunteer's PC: a runner that keeps to the limits that the PC's owner sets.
 //!
-//! [`Worker`] is the library's entry, and thousands can share a process. [`cli`] adds what one PC needs: a daemon
-//! that keeps to the owner's remembered settings, its local web page, and the commands that install, change, pause,
+//! [`Worker`] is one worker, and thousands can share a process in tests. [`cli`] adds what a real PC needs: a daemon
+//! that follows the owner's saved settings, its local web page, and the commands that install, configure, pause,
 //! query and stop it.
 
+#![warn(missing_docs)]
+
 mod autostart;
-mod ceiling;
 pub mod cli;
 mod control;
 mod daemon;
 mod data_usage;
+mod folder;
 mod grid_info;
-mod home;
 mod limits;
-mod narrator;
+mod memory_limit;
 mod page;
+mod progress_log;
 mod report;
 mod restart;
 mod self_test;

@@ -89,6 +89,7 @@ impl fmt::Display for BusyThreshold {
 pub struct Rate(pub Option<f64>);
 
 impl Rate {
+    /// No cap.
     pub const UNLIMITED: Self = Self(None);
     /// Slower than this, a holder's peers take it for stalled.
     const MBIT_MIN: f64 = 0.1;
@@ -111,6 +112,7 @@ impl Rate {
         self.0.map_or_else(|| self.to_string(), |mbit| format!("{mbit} Mbit/s"))
     }
 
+    /// The cap, or `None` if there is none.
     pub fn bytes_per_second(self) -> Option<u64> {
         self.0.map(|mbit| (mbit * 1e6 / 8.0) as u64)
     }
@@ -144,6 +146,7 @@ impl Hours {
     /// The whole day.
     pub const ANY: Self = Self { from: Time::midnight(), until: Time::midnight() };
 
+    /// Whether this time of day lies within the hours.
     pub fn contain(self, time: Time) -> bool {
         let Self { from, until } = self;
         if from < until { from <= time && time < until } else { from <= time || time < until }

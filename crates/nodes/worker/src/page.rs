@@ -8,7 +8,8 @@ mod guard;
 
 use std::{convert::Infallible, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
-use axum::{Router, http::header, middleware, routing::get};
+use assay_api::web_page::{self, ConnectTo};
+use axum::middleware;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tokio::{
@@ -18,11 +19,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::guard::Token;
+use self::guard::PageToken;
 use crate::{
+    folder::{StateFile, WorkerFolder, save},
     grid_info::GridInfo,
-    home::{Home, Record, save},
-    report::Report,
+    report::StatusReport,
 };
 
 /// Any user of the PC can connect, and must not be able to use up the worker's descriptors or memory.
@@ -31,45 +32,42 @@ const CONNECTIONS_MAX: usize = 64;
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-const FILES: [(&str, &str, &str); 5] = [
-    ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
-    ("/style.css", "text/css; charset=utf-8", include_str!("../web/style.css")),
-    ("/main.js", "text/javascript; charset=utf-8", include_str!("../web/main.js")),
-    ("/limits.js", "text/javascript; charset=utf-8", include_str!("../web/limits.js")),
-    ("/mark.svg", "image/svg+xml", include_str!("../web/mark.svg")),
+const FILES: &[(&str, &str)] = &[
+    ("/", include_str!("../web/index.html")),
+    ("/logo.svg", web_page::LOGO),
+    ("/style.css", include_str!("../web/style.css")),
+    ("/main.js", include_str!("../web/main.js")),
+    ("/limits.js", include_str!("../web/limits.js")),
 ];
 
 /// A page that has its port, and is ready to be served.
 pub struct Page {
     listener: TcpListener,
-    token: Token,
+    token: PageToken,
     /// The page's address, with its token.
     pub link: String,
 }
 
 impl Page {
     /// Takes any free port on loopback, and saves the link where only the folder's owner can read it.
-    pub async fn bind(home: &Home) -> io::Result<Self> {
-        let (listener, token) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, Token::random());
+    pub async fn bind(folder: &WorkerFolder) -> io::Result<Self> {
+        let (listener, token) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, PageToken::random());
         // A fragment is sent to no server, and appears in no Referer.
         let link = format!("http://{}/#token={token}", listener.local_addr()?);
-        home.write(Record::PageLink, &link)?;
+        folder.write(StateFile::PageLink, &link)?;
         Ok(Self { listener, token, link })
     }
 
     /// Serves for as long as it is polled.
     pub async fn serve(
         self,
-        home: Home,
-        reports: watch::Receiver<Report>,
+        folder: WorkerFolder,
+        reports: watch::Receiver<StatusReport>,
         info: Arc<GridInfo>,
     ) -> Infallible {
-        let api = api::router(home, reports, info)
+        let api = api::router(folder, reports, info)
             .layer(middleware::from_fn_with_state(self.token, guard::authorize));
-        let router =
-            FILES.into_iter().fold(Router::new().nest("/api", api), |router, (path, content_type, body)| {
-                router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], body)))
-            });
+        let router = web_page::router(FILES, ConnectTo::SameOrigin).nest("/api", api);
         let service = TowerToHyperService::new(router.layer(middleware::from_fn(guard::isolate)));
 
         let mut connections = JoinSet::new();
@@ -93,8 +91,8 @@ impl Page {
 /// Opens the link in the user's browser.
 ///
 /// Every user of the PC can read a program's arguments, so the browser is given a private file that leads to the link.
-pub fn open_in_browser(home: &Home, link: &str) -> io::Result<()> {
-    let file = home.path().join("open-page.html");
+pub fn open_in_browser(folder: &WorkerFolder, link: &str) -> io::Result<()> {
+    let file = folder.path().join("open-page.html");
     let html = format!(
         "<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={link}\"><a href=\"{link}\">Open the page</a>\n"
     );

@@ -14,16 +14,16 @@ use crate::{data_usage::Month, settings::Settings};
 
 /// All that a volunteer may want to know about their worker.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Report {
+pub struct StatusReport {
     /// `None` unless it is connected, or trying to be.
     pub id: Option<NodeId>,
     /// The release of the program that made this report.
     #[serde(default)]
     pub release: String,
-    pub state: State,
+    pub state: WorkerState,
     /// The state in words.
     pub summary: String,
-    pub jobs: Vec<JobAtWork>,
+    pub jobs: Vec<ActiveJob>,
     pub settings: Settings,
     pub month: Month,
     /// `None` if no coordinator has ever said.
@@ -39,7 +39,7 @@ pub struct Report {
 
 /// A job that the worker has tasks of, in words for a volunteer.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct JobAtWork {
+pub struct ActiveJob {
     pub id: JobId,
     /// What its submitter called it.
     pub name: Option<String>,
@@ -51,7 +51,7 @@ pub struct JobAtWork {
 /// What the worker is doing, or why it is not computing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum State {
+pub enum WorkerState {
     Starting,
     Running,
     Paused,
@@ -70,9 +70,9 @@ pub enum State {
     Updating,
 }
 
-impl Report {
+impl StatusReport {
     /// A report without credit. A worker that is not connected has no `status`.
-    pub fn new(state: State, settings: Settings, month: Month, status: Option<RunnerStatus>) -> Self {
+    pub fn new(state: WorkerState, settings: Settings, month: Month, status: Option<RunnerStatus>) -> Self {
         let status = status.unwrap_or_else(|| offline("it is not connected"));
         let summary = summarize(state, &settings, &month, &status);
         Self {
@@ -96,46 +96,56 @@ pub fn offline(why: &str) -> RunnerStatus {
     RunnerStatus { offline: Some(why.to_owned()), ..RunnerStatus::default() }
 }
 
-fn summarize(state: State, settings: &Settings, month: &Month, status: &RunnerStatus) -> String {
+fn summarize(state: WorkerState, settings: &Settings, month: &Month, status: &RunnerStatus) -> String {
     let why_offline = status.offline.as_deref();
     let reason = match (state, why_offline) {
-        (State::Starting, _) => "Starting".into(),
-        (State::Running, Some(why)) if status.incompatible.is_some() => format!("Waiting, because {why}"),
-        (State::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
-        (State::Running, None) if status.attempts.is_empty() => "Connected, and waiting for work".into(),
-        (State::Running, None) => {
+        (WorkerState::Starting, _) => "Starting".into(),
+        (WorkerState::Running, Some(why)) if status.incompatible.is_some() => {
+            format!("Waiting, because {why}")
+        }
+        (WorkerState::Running, Some(why)) => format!("Trying to reach the grid ({why})"),
+        (WorkerState::Running, None) if status.attempts.is_empty() => {
+            "Connected, and waiting for work".into()
+        }
+        (WorkerState::Running, None) => {
             return format!("Working on {}", count(status.attempts.len() as u64, "task"));
         }
-        (State::Paused, _) => "Paused by you".into(),
-        (State::OutOfHours, _) => format!("Paused outside its hours, {}", settings.hours),
-        (State::OnBattery, _) => "Paused while the PC is on battery".into(),
-        (State::PcBusy, _) => "Paused while the PC is busy".into(),
-        (State::DataLow, _) => "Paused, to keep the rest of this month's data for sending results".into(),
-        (State::DataCapReached, _) => {
+        (WorkerState::Paused, _) => "Paused by you".into(),
+        (WorkerState::OutOfHours, _) => format!("Paused outside its hours, {}", settings.hours),
+        (WorkerState::OnBattery, _) => "Paused while the PC is on battery".into(),
+        (WorkerState::PcBusy, _) => "Paused while the PC is busy".into(),
+        (WorkerState::DataLow, _) => {
+            "Paused, to keep the rest of this month's data for sending results".into()
+        }
+        (WorkerState::DataCapReached, _) => {
             format!("Offline until {}: this month's data is used up", month.resets_on)
         }
-        (State::NeedsInvitation, _) => "Waiting for an invitation code".into(),
-        (State::Blocked, why) => format!(
+        (WorkerState::NeedsInvitation, _) => "Waiting for an invitation code".into(),
+        (WorkerState::Blocked, why) => format!(
             "Cannot work: {}. It tries again every hour, and at once if you stop it and start it",
             why.unwrap_or_default()
         ),
-        (State::Leaving, _) => return "Passing its results on to other PCs, before it disconnects".into(),
-        (State::Stopped, _) => "Stopped".into(),
-        (State::Updating, _) => "Restarting as a newer release".into(),
+        (WorkerState::Leaving, _) => {
+            return "Passing its results on to other PCs, before it disconnects".into();
+        }
+        (WorkerState::Stopped, _) => "Stopped".into(),
+        (WorkerState::Updating, _) => "Restarting as a newer release".into(),
     };
     match status.attempts.len() {
         0 => reason,
-        _ if state == State::Running => reason,
+        _ if state == WorkerState::Running => reason,
         tasks => format!("{reason}, but finishing {} first", count(tasks as u64, "task")),
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for StatusReport {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let status = &self.status;
         let advice = match self.state {
-            State::Paused => ". `assay worker resume` goes on",
-            State::Stopped | State::NeedsInvitation => ". `assay worker` starts it, and opens its page",
+            WorkerState::Paused => ". `assay worker resume` goes on",
+            WorkerState::Stopped | WorkerState::NeedsInvitation => {
+                ". `assay worker` starts it, and opens its page"
+            }
             _ => "",
         };
         writeln!(f, "state    {}{advice}", self.summary)?;
@@ -171,7 +181,7 @@ impl fmt::Display for Report {
     }
 }
 
-impl fmt::Display for JobAtWork {
+impl fmt::Display for ActiveJob {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let name = self.name.as_ref().map_or(String::new(), |name| format!(", \"{}\"", printable(name)));
         writeln!(f, "job      {}{name}", self.id)?;
@@ -179,7 +189,7 @@ impl fmt::Display for JobAtWork {
     }
 }
 
-impl Report {
+impl StatusReport {
     fn write_credit(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Some(Credit { account, tasks, bytes, rank, ranked_accounts, team, project }) = &self.credit
         else {
@@ -203,10 +213,10 @@ pub fn totals(status: &RunnerStatus) -> String {
 }
 
 /// The attempts under way, job by job. Like ones share a line.
-pub fn jobs_at_work(status: &RunnerStatus, catalog: &dyn Catalog) -> Vec<JobAtWork> {
+pub fn active_jobs(status: &RunnerStatus, catalog: &dyn Catalog) -> Vec<ActiveJob> {
     let mut attempts: Vec<_> = status.attempts.iter().collect();
     attempts.sort_by_key(|it| (it.job, it.task.stage, it.kind));
-    let job = |attempts: &[&RunningAttempt]| JobAtWork {
+    let job = |attempts: &[&RunningAttempt]| ActiveJob {
         id: attempts[0].job,
         name: None,
         purpose: catalog.purpose(&attempts[0].program).map(str::to_owned),

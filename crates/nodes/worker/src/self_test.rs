@@ -1,7 +1,7 @@
-//! Known answers, checked before joining.
+//! The known-answer test that a worker passes before it joins.
 //!
-//! The grid cannot tell a faulty processor or a miscompiled build from a liar, and convicts both for good. So a
-//! worker first runs small jobs, and stays out unless every root that it would have signed is the known one.
+//! The grid cannot tell a faulty processor or a miscompiled build from a liar, and convicts both. So a worker first
+//! runs a few small jobs, and does not join unless every root that it would have signed is the known one.
 
 use std::{io, path::PathBuf, sync::Arc};
 
@@ -11,11 +11,14 @@ use assay_program::{Catalog, Fault, Room, Scratch};
 
 const MEMORY_BYTES: usize = 64 << 20;
 
-/// A job that takes milliseconds.
+/// A job that takes milliseconds, and the fingerprint of its right outputs.
 #[derive(Clone)]
 pub struct KnownAnswer {
+    /// The job's stages and program.
     pub pipeline: Pipeline,
+    /// The program's attachments, such as a WebAssembly module.
     pub attachments: Vec<Piece>,
+    /// The job's input.
     pub parts: Vec<Piece>,
     /// The hash of the program's name and version, and of every task's root.
     pub fingerprint: Hash,
@@ -23,19 +26,33 @@ pub struct KnownAnswer {
     pub is_optional: bool,
 }
 
+/// Why a PC may not join.
 #[derive(Debug, thiserror::Error)]
 pub enum SelfTestError {
+    /// The outputs were wrong, or the kernel crashed.
     #[error(
         "this PC failed the self-test of \"{program}\": {cause}. It will not join, since wrong answers would \
          get your account suspended. Install assay afresh; if that does not help, test the PC's memory and \
          undo any overclocking"
     )]
-    Wrong { program: String, cause: String },
+    Wrong {
+        /// The program's name.
+        program: String,
+        /// How the outputs differed, or how it crashed.
+        cause: String,
+    },
+    /// The test could not finish, as on a full disk.
     #[error("this PC could not run the self-test of \"{program}\": {cause}")]
-    Unfinished { program: String, cause: io::Error },
+    Unfinished {
+        /// The program's name.
+        program: String,
+        /// What stopped it.
+        cause: io::Error,
+    },
 }
 
 impl KnownAnswer {
+    /// Runs the job, with its scratch files in the folder `scratch`, and compares the outputs with the known ones.
     pub async fn check(self, catalog: Arc<dyn Catalog>, scratch: PathBuf) -> Result<(), SelfTestError> {
         let (program, expected, is_optional) =
             (self.pipeline.program.name.clone(), self.fingerprint, self.is_optional);

@@ -42,7 +42,7 @@ impl Sensors {
             Some(threshold) => {
                 self.cpu = self.cpu.take().or_else(CpuMeter::new);
                 let percent = self.cpu.as_mut().and_then(CpuMeter::others_percent);
-                self.busy.note(percent.is_some_and(|percent| percent > threshold.into()), now);
+                self.busy.record(percent.is_some_and(|percent| percent > threshold.into()), now);
             }
             None => (self.busy, self.cpu) = Default::default(),
         }
@@ -63,7 +63,7 @@ struct Debounced {
 }
 
 impl Debounced {
-    fn note(&mut self, is_busy: bool, now: Instant) {
+    fn record(&mut self, is_busy: bool, now: Instant) {
         let since = *self.contradicted_since.get_or_insert(now);
         if is_busy == self.is_busy || now >= since + if is_busy { BUSY_AFTER } else { IDLE_AFTER } {
             *self = Self { is_busy, contradicted_since: None };
@@ -81,7 +81,7 @@ mod tests {
         let mut after = |is_busy, samples| {
             for _ in 0..samples {
                 now += SAMPLE_PERIOD;
-                busy.note(is_busy, now);
+                busy.record(is_busy, now);
             }
             busy.is_busy
         };

@@ -31,7 +31,7 @@ pub struct Settings {
     pub hours: Hours,
     pub pause_on_battery: bool,
     pub pause_when_busy: BusyThreshold,
-    pub priority: Priority,
+    pub priority: CpuPriority,
     pub allow_updates: bool,
 }
 
@@ -73,7 +73,7 @@ pub struct Changes {
     pub pause_when_busy: Option<BusyThreshold>,
     /// Whether to give way to your other programs. A change applies from the next start [default: low]
     #[arg(long)]
-    pub priority: Option<Priority>,
+    pub priority: Option<CpuPriority>,
     /// Whether the worker may install a newer signed release when the grid needs one [default: no]
     #[arg(long, value_name = "yes|no")]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
@@ -83,7 +83,7 @@ pub struct Changes {
 /// The scheduling priority of the worker's threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Priority {
+pub enum CpuPriority {
     Low,
     Normal,
 }
@@ -111,7 +111,7 @@ impl Default for Settings {
             hours: Hours::ANY,
             pause_on_battery: true,
             pause_when_busy: BusyThreshold(None),
-            priority: Priority::Low,
+            priority: CpuPriority::Low,
             allow_updates: false,
         }
     }

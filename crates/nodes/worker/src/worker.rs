@@ -15,24 +15,32 @@ use assay_program::Catalog;
 use assay_protocol::Invitation;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup, RunnerStatus};
 
-use crate::{KnownAnswer, Rate, SelfTestError, home::Home, settings::Settings};
+use crate::{KnownAnswer, Rate, SelfTestError, folder::WorkerFolder, settings::Settings};
 
 /// With no coordinator to hand over to, a leaving worker waits only this long for one.
-const OFFLINE_PATIENCE: Duration = Duration::from_secs(2);
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What one [`Worker`] is started with.
 pub struct Config {
+    /// Names the grid to join, and the account to work for.
     pub invitation: Invitation,
+    /// The folder for its outputs and scratch files.
     pub dir: PathBuf,
     /// By default one is made at the first start, and kept in `dir`.
     pub key: Option<SecretKey>,
+    /// Its cores, memory and disk.
     pub limits: Limits,
+    /// The cap on all that it sends.
     pub upload: Rate,
+    /// The cap on all that it receives.
     pub download: Rate,
     /// By default any port, on loopback alone if that is where the whole grid is.
     pub bind: Option<SocketAddr>,
+    /// Whether to send everything through the grid's relay.
     pub relay_only: bool,
     /// It joins only if it gets all of these right.
     pub known_answers: Vec<KnownAnswer>,
+    /// Makes it misbehave, in tests and benchmarks.
     #[cfg(feature = "lab")]
     pub fault_hooks: Option<Arc<dyn assay_runner::FaultHooks>>,
 }
@@ -69,17 +77,27 @@ impl Config {
     }
 }
 
+/// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// Its folder cannot be read or written.
     #[error("cannot use {}: {cause}. Choose another folder with --dir", dir.display())]
-    Folder { dir: PathBuf, cause: io::Error },
+    Folder {
+        /// The folder.
+        dir: PathBuf,
+        /// What failed there.
+        cause: io::Error,
+    },
+    /// It failed its known-answer test.
     #[error(transparent)]
     SelfTest(#[from] SelfTestError),
+    /// It could not open its socket.
     #[error(transparent)]
     Network(#[from] assay_net::Error),
 }
 
-/// Dropping it is a crash.
+/// A running worker: a [`Runner`] and its network endpoint. Dropping it without [`close`](Self::close) looks like a
+/// crash to the grid.
 pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
@@ -91,7 +109,7 @@ impl Worker {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> Result<Self, Error> {
         let network = config.network();
         let unusable = |cause| Error::Folder { dir: config.dir.clone(), cause };
-        let key = config.key.map_or_else(|| Home::new(&config.dir).key(), Ok).map_err(unusable)?;
+        let key = config.key.map_or_else(|| WorkerFolder::new(&config.dir).key(), Ok).map_err(unusable)?;
         std::fs::create_dir_all(&config.dir).map_err(unusable)?;
         for known in config.known_answers {
             known.check(catalog.clone(), config.dir.clone()).await?;
@@ -109,10 +127,12 @@ impl Worker {
         Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, wire })
     }
 
+    /// Its public key, by which the grid knows it.
     pub fn id(&self) -> NodeId {
         self.endpoint.id()
     }
 
+    /// The runner inside it, which takes and runs the tasks.
     pub fn runner(&self) -> &Runner {
         &self.runner
     }
@@ -135,13 +155,14 @@ impl Worker {
         self.wire.down.set_bytes_per_second(settings.download.bytes_per_second());
     }
 
-    /// Serves on until the grid has what it needs from this worker, and says whether that came about.
-    pub async fn hand_over(&self, patience: Duration) -> bool {
+    /// Keeps serving its outputs until the grid no longer needs them, and returns `true`. Returns `false` after
+    /// `timeout`, or if it is offline.
+    pub async fn hand_over(&self, timeout: Duration) -> bool {
         let is_offline = || self.runner.status().offline.is_some();
         let cut_off = async {
             loop {
                 let was_offline = is_offline();
-                tokio::time::sleep(OFFLINE_PATIENCE).await;
+                tokio::time::sleep(OFFLINE_TIMEOUT).await;
                 if was_offline && is_offline() {
                     break;
                 }
@@ -150,7 +171,7 @@ impl Worker {
         tokio::select! {
             () = self.runner.leave() => true,
             () = cut_off => false,
-            () = tokio::time::sleep(patience) => false,
+            () = tokio::time::sleep(timeout) => false,
         }
     }
 

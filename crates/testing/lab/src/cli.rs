@@ -83,7 +83,7 @@ pub enum Lab {
 
 impl Command {
     /// The worker's own options, if this runs one.
-    pub fn worker(&self) -> Option<&assay_worker::cli::Run> {
+    pub fn worker(&self) -> Option<&assay_worker::cli::RunArgs> {
         if let Self::Lab(Lab::Worker(args)) = self { Some(&args.run) } else { None }
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use assay_client::cli::Usage;
+use assay_client::cli::UsageError;
 use assay_tidewater::lab::{Encoding, Reads, Shape};
 
 /// Which reads. The same three values give the same reads on every machine.
@@ -58,7 +58,7 @@ pub struct WorkShare {
 
 pub fn run(args: &Args) -> Result<()> {
     let is_distinct = args.out.iter().enumerate().all(|(at, out)| !args.out[..at].contains(out));
-    ensure!(is_distinct, Usage("--out names one file twice".into()));
+    ensure!(is_distinct, UsageError("--out names one file twice".into()));
     args.recipe.write(args.share, &args.out, args.fasta)
 }
 

@@ -17,7 +17,7 @@ use assay_net::Limiter;
 use assay_program::Catalog;
 use assay_protocol::{Assignment, AttemptKind, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
-use assay_worker::{Config, Worker, cli::Run};
+use assay_worker::{Config, Worker, cli::RunArgs};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, value_name = "STAGE")]
     exhaust_memory: Option<String>,
     #[command(flatten)]
-    pub run: Run,
+    pub run: RunArgs,
 }
 
 /// All the faults and instruments of one lab worker.

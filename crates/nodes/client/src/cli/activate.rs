@@ -3,11 +3,11 @@
 use anyhow::Context;
 use assay_api::Cluster;
 
-use super::output::Output;
+use super::output::Printer;
 use crate::Client;
 
 /// Activates the newest format that any trusted node has. The grid refuses unless all of them have it.
-pub(super) async fn run(client: &Client, output: Output) -> anyhow::Result<()> {
+pub(super) async fn run(client: &Client, output: Printer) -> anyhow::Result<()> {
     let cluster = client.cluster().await?;
     let newest =
         formats(&cluster).flatten().max().context("the grid has no leader; try again when it has")?;

@@ -8,12 +8,12 @@ use assay_commitment::Hash;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 
-use super::{activate, output::Output, show};
+use super::{activate, output::Printer, show};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
-pub enum Cluster {
-    /// Ask every coordinator and notary how it is. Exit 1 if no majority of coordinators is ready
+pub enum ClusterCommand {
+    /// Show the state of every coordinator and notary. Exit 1 if no majority of coordinators is ready
     Status,
     /// Finish an upgrade: migrate the ledger and the store to the newest format. It cannot be undone
     ///
@@ -30,7 +30,7 @@ pub enum Cluster {
     ///
     /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
     /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
-    /// jobs may be lost, and the absent coordinators must come back on empty disks. It takes the root token.
+    /// jobs may be lost, and the absent coordinators must come back on empty disks. It needs the root token.
     Recover {
         /// Accept that jobs, results and accounts may be forgotten, if the disk of a coordinator that is up was wiped or restored
         #[arg(long, required = true)]
@@ -38,8 +38,8 @@ pub enum Cluster {
     },
 }
 
-impl Cluster {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl ClusterCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
             Self::Status => cluster_status(client, output).await,
             Self::Activate => activate::run(client, output).await,
@@ -49,7 +49,7 @@ impl Cluster {
     }
 }
 
-async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
+async fn cluster_status(client: &Client, output: Printer) -> anyhow::Result<()> {
     let cluster = client.cluster().await?;
     output.print(&cluster, show::cluster(&cluster))?;
     let voters = cluster.coordinators.iter().filter(|node| node.votes != Some(false));
@@ -60,7 +60,7 @@ async fn cluster_status(client: &Client, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn list_workers(client: &Client, account: Option<String>, output: Output) -> anyhow::Result<()> {
+async fn list_workers(client: &Client, account: Option<String>, output: Printer) -> anyhow::Result<()> {
     let (mut workers, silent) = client.workers().await?;
     workers.retain(|worker| account.as_ref().is_none_or(|account| *account == worker.account));
     for coordinator in silent {
@@ -69,7 +69,7 @@ async fn list_workers(client: &Client, account: Option<String>, output: Output) 
     output.print(&workers, show::workers(&workers))
 }
 
-async fn recover(client: &Client, output: Output) -> anyhow::Result<()> {
+async fn recover(client: &Client, output: Printer) -> anyhow::Result<()> {
     let replies = client.force_recovery().await;
     let json = replies.iter().map(|(url, reply)| json!({ "url": url, "error": reply.as_ref().err() }));
     let text = replies.iter().map(|(url, reply)| match reply {
@@ -77,16 +77,16 @@ async fn recover(client: &Client, output: Output) -> anyhow::Result<()> {
         Err(why) => format!("{url}\t{why}\n"),
     });
     output.print(&json.collect::<Vec<_>>(), text.collect::<String>())?;
-    ensure!(replies.iter().any(|(_, reply)| reply.is_ok()), "no coordinator took the order");
+    ensure!(replies.iter().any(|(_, reply)| reply.is_ok()), "no coordinator accepted the request");
     eprintln!("See whether it worked with: assay cluster status");
     Ok(())
 }
 
 #[derive(clap::Subcommand)]
-pub enum Invitation {
+pub enum InvitationCommand {
     /// Print an invitation for each account. Auditors are drawn by account, so give each person just one
     Create {
-        /// Created if new
+        /// The accounts' names. An account that does not exist yet is created
         #[arg(required = true, value_name = "ACCOUNT")]
         accounts: Vec<String>,
         /// Admit no new worker after this long, as in 14d or 2h. Those who joined stay
@@ -95,15 +95,15 @@ pub enum Invitation {
     },
     /// List invitations, without their secrets
     List,
-    /// Turn away an invitation, and every worker that came with it
+    /// Refuse an invitation from now on, and every worker that joined with it
     Revoke {
         /// Its id, or the first few digits
         id: String,
     },
 }
 
-impl Invitation {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl InvitationCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
             Self::Create { accounts, expires_in } => {
                 let issued = client.invite(accounts, expires_in).await?;
@@ -126,17 +126,24 @@ impl Invitation {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Account {
+pub enum AccountCommand {
     /// List accounts, those with the most proven work first
     List,
-    /// Turn away every worker of an account, until you pardon it. Its credit and its finished work stand
-    Suspend { account: String },
-    /// Lift a suspension, whether it was yours or a conviction's. Convictions stay on record
+    /// Refuse every worker of an account, until you pardon it. It keeps its credit, and its finished work stays valid
+    Suspend {
+        /// Its name, as in `assay account list`
+        account: String,
+    },
+    /// Lift a suspension, whether an operator or a conviction caused it. Convictions stay on record
     #[command(visible_alias = "unsuspend")]
-    Pardon { account: String },
+    Pardon {
+        /// Its name, as in `assay account list`
+        account: String,
+    },
     /// Change how an account appears on the public page
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Edit {
+        /// Its name, as in `assay account list`
         account: String,
         /// Its team, or "" for none
         #[arg(long, value_name = "NAME", group = "change")]
@@ -147,8 +154,8 @@ pub enum Account {
     },
 }
 
-impl Account {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl AccountCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
             Self::List => {
                 let accounts = client.accounts().await?;
@@ -171,25 +178,25 @@ impl Account {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Conviction {
+pub enum ConvictionCommand {
     /// List every conviction, oldest first. With --json, each has its signed evidence
     List,
 }
 
-impl Conviction {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl ConvictionCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let convictions = client.convictions().await?;
         output.print(&convictions, show::convictions(&convictions))
     }
 }
 
 #[derive(clap::Subcommand)]
-pub enum Token {
+pub enum TokenCommand {
     /// Print a new token
     Create {
         /// Who or what it is for
         name: String,
-        /// Each scope allows all that those before it do
+        /// What it may do: read sees jobs and results, submit also runs jobs, and admin also manages the grid
         #[arg(long, default_value = "submit", value_parser = scope_parser())]
         scope: Scope,
     },
@@ -208,8 +215,8 @@ fn scope_parser() -> impl TypedValueParser<Value = Scope> {
         .try_map(|name| SCOPES.into_iter().find(|scope| scope.name() == name).ok_or("unknown scope"))
 }
 
-impl Token {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl TokenCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
             Self::Create { name, scope } => {
                 let issued = client.create_token(&name, scope).await?;

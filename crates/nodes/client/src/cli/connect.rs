@@ -1,28 +1,29 @@
-//! Where the grid is, and who is asking. A flag beats the environment, which beats the configuration file.
+//! The flags that say which grid to use, and with which token. A flag overrides the environment, which overrides the
+//! configuration file.
 
 use std::{fs, io, path::PathBuf};
 
 use assay_commitment::NodeId;
 use serde::Deserialize;
 
-use super::{Usage, output::Output};
+use super::{UsageError, output::Printer};
 use crate::{Client, Settings};
 
 const HEADING: &str = "Grid";
 
 /// A group of commands that talk to a grid.
 #[derive(clap::Args)]
-pub struct Remote<C: clap::Subcommand> {
+pub struct GridCommand<C: clap::Subcommand> {
     #[command(subcommand)]
     pub(super) command: C,
     #[command(flatten)]
-    pub(super) output: Output,
+    pub(super) output: Printer,
     #[command(flatten)]
-    pub(super) grid: Grid,
+    pub(super) grid: GridArgs,
 }
 
 #[derive(clap::Args)]
-pub(super) struct Grid {
+pub(super) struct GridArgs {
     /// The coordinators' URLs, comma-separated
     #[arg(long, global = true, env = "ASSAY_API", value_name = "URLS", value_delimiter = ',')]
     #[arg(help_heading = HEADING)]
@@ -35,11 +36,11 @@ pub(super) struct Grid {
     #[arg(help_heading = HEADING)]
     ca: Option<PathBuf>,
     #[command(flatten)]
-    pub pin: Pin,
+    pub pin: GridKeyArgs,
 }
 
 #[derive(clap::Args)]
-pub struct Pin {
+pub struct GridKeyArgs {
     /// Accept only receipts signed with this key, or with one that it has named as its successor
     #[arg(long, global = true, env = "ASSAY_GRID_KEY", value_name = "KEY", help_heading = HEADING)]
     grid_key: Option<NodeId>,
@@ -50,7 +51,7 @@ pub struct Pin {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct ConfigFile {
+struct ClientConfigFile {
     api: Vec<String>,
     token: Option<String>,
     /// Relative to the file itself.
@@ -58,12 +59,14 @@ struct ConfigFile {
     grid_key: Option<NodeId>,
 }
 
-impl Grid {
-    pub fn connect(&self) -> Result<Client, Usage> {
+impl GridArgs {
+    pub fn connect(&self) -> Result<Client, UsageError> {
         let file = self.pin.read_config()?;
         let missing = |what: &str, name: &str| {
             let variable = name.to_uppercase();
-            Usage(format!("{what}: set ASSAY_{variable}, pass --{name}, or put `{name}` in a --config file"))
+            UsageError(format!(
+                "{what}: set ASSAY_{variable}, pass --{name}, or put `{name}` in a --config file"
+            ))
         };
         let given: Vec<_> = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
         let api = [given, file.api].into_iter().find(|urls| !urls.is_empty());
@@ -73,26 +76,27 @@ impl Grid {
             token: token.ok_or_else(|| missing("no token is given", "token"))?,
             ca: self.ca.clone().or(file.ca),
         };
-        let client = Client::new(settings).map_err(|error| Usage(error.to_string()))?;
+        let client = Client::new(settings).map_err(|error| UsageError(error.to_string()))?;
         Ok(dirs::cache_dir().iter().fold(client, |client, cache| client.remembering_in(&cache.join("assay"))))
     }
 }
 
-impl Pin {
-    pub(super) fn grid_key(&self) -> Result<Option<NodeId>, Usage> {
+impl GridKeyArgs {
+    pub(super) fn grid_key(&self) -> Result<Option<NodeId>, UsageError> {
         Ok(self.grid_key.or(self.read_config()?.grid_key))
     }
 
-    fn read_config(&self) -> Result<ConfigFile, Usage> {
+    fn read_config(&self) -> Result<ClientConfigFile, UsageError> {
         let usual = || Some(dirs::config_dir()?.join("assay").join("client.toml"));
-        let Some(path) = self.config.clone().or_else(usual) else { return Ok(ConfigFile::default()) };
-        let unusable = |why: String| Usage(format!("the configuration file {}: {why}", path.display()));
+        let Some(path) = self.config.clone().or_else(usual) else { return Ok(ClientConfigFile::default()) };
+        let unusable = |why: String| UsageError(format!("the configuration file {}: {why}", path.display()));
         let text = match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.config.is_none() => String::new(),
             read => read.map_err(|error| unusable(error.to_string()))?,
         };
         // Only the message: the full error quotes the line, which may hold the token.
-        let file: ConfigFile = toml::from_str(&text).map_err(|error| unusable(error.message().into()))?;
-        Ok(ConfigFile { ca: file.ca.map(|ca| path.with_file_name("").join(ca)), ..file })
+        let file: ClientConfigFile =
+            toml::from_str(&text).map_err(|error| unusable(error.message().into()))?;
+        Ok(ClientConfigFile { ca: file.ca.map(|ca| path.with_file_name("").join(ca)), ..file })
     }
 }

@@ -12,9 +12,9 @@ use indicatif::{HumanBytes, MultiProgress, ProgressBar};
 use serde_json::json;
 
 use super::{
-    TimedOut, Usage,
-    connect::Grid,
-    output::{Output, bar, bytes_bar, interruptible},
+    TimedOut, UsageError,
+    connect::GridArgs,
+    output::{Printer, bar, bytes_bar, interruptible},
     show,
     submit::Submit,
 };
@@ -26,9 +26,9 @@ const JOB: &str = "A job's id, the first few digits of its id, or its name";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Upload reads, and print the job's id once the grid has acknowledged it
+    /// Upload a job's input, and print the job's id once the grid has acknowledged it
     Submit(Submit),
-    /// Show how far a job has come
+    /// Show a job's progress, and an estimate of the time left
     Status {
         #[arg(help = JOB)]
         job: String,
@@ -74,7 +74,7 @@ pub enum Command {
         /// A job's id, the first few digits of its id, or its name. Or the id of an unfinished upload
         job: String,
     },
-    /// Say why a job is not final yet, and what each conviction cost it
+    /// Say what a job is waiting for, and how much work each wrong result made it redo
     Explain {
         #[arg(help = JOB)]
         job: String,
@@ -82,7 +82,12 @@ pub enum Command {
 }
 
 impl Command {
-    pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
+    pub(super) async fn run(
+        self,
+        grid: &GridArgs,
+        output: Printer,
+        catalog: &dyn Catalog,
+    ) -> anyhow::Result<()> {
         match self {
             Self::Submit(submit) => submit.run(grid, output, catalog).await,
             Self::Status { job } => {
@@ -129,8 +134,8 @@ impl Command {
 }
 
 /// The files that the `--only` flags name.
-pub(super) fn selection(patterns: &[String]) -> Result<Selection, Usage> {
-    Selection::of(patterns).map_err(|bad| Usage(format!("--only: {bad}")))
+pub(super) fn selection(patterns: &[String]) -> Result<Selection, UsageError> {
+    Selection::of(patterns).map_err(|bad| UsageError(format!("--only: {bad}")))
 }
 
 /// A bare number is in seconds.
@@ -149,7 +154,7 @@ pub(super) async fn wait(client: &Client, job: &str) -> anyhow::Result<JobStatus
                 resolved => break resolved?,
             }
         };
-        Ok(client.wait(id, |news| bars.show(news)).await?)
+        Ok(client.wait(id, |event| bars.show(event)).await?)
     };
     interruptible(waiting, format!("The job is still running. To stop it: assay job cancel {job}")).await
 }
@@ -159,7 +164,13 @@ pub(super) fn ensure_finalized(JobStatus { id, failure, .. }: &JobStatus) -> any
     failure.as_ref().map_or(Ok(()), |why| Err(anyhow!("job {id} {}", show::failure(why))))
 }
 
-async fn fetch(grid: &Grid, job: &str, only: &Selection, out: &Path, output: Output) -> anyhow::Result<()> {
+async fn fetch(
+    grid: &GridArgs,
+    job: &str,
+    only: &Selection,
+    out: &Path,
+    output: Printer,
+) -> anyhow::Result<()> {
     let client = grid.connect()?;
     let (job, bar) = (client.resolve(job).await?, bytes_bar("fetching"));
     let fetching = client.fetch_selection(job, only, out, grid.pin.grid_key()?, &bar);
@@ -190,22 +201,23 @@ struct StageBars {
 }
 
 impl StageBars {
-    fn show(&mut self, news: Result<&JobStatus, &Error>) {
-        match news {
+    fn show(&mut self, event: Result<&JobStatus, &Error>) {
+        match event {
             Ok(status) => {
                 self.draw(status);
                 self.log(status);
                 self.warn(status.activity.warnings());
             }
             Err(_) if self.in_outage => {}
-            Err(outage) => {
-                self.screen.suspend(|| eprintln!("{outage}\nAn outage costs a job only time. Still waiting."))
-            }
+            Err(outage) => self.screen.suspend(|| {
+                eprintln!("{outage}\nThe job is safe, and will go on when the grid is back. Still waiting.")
+            }),
         }
-        self.in_outage = news.is_err();
+        self.in_outage = event.is_err();
         // The count is zero for a moment after a failover too, so only a job that never started is told.
-        let is_deserted = |job: &JobStatus| job.phase == Phase::Accepted && job.activity.workers_online == 0;
-        if news.is_ok_and(is_deserted) && !std::mem::replace(&mut self.told_of_no_workers, true) {
+        let has_no_workers =
+            |job: &JobStatus| job.phase == Phase::Accepted && job.activity.workers_online == 0;
+        if event.is_ok_and(has_no_workers) && !std::mem::replace(&mut self.told_of_no_workers, true) {
             self.screen.suspend(|| eprintln!("No worker is online. The job will start when one joins."));
         }
     }
@@ -234,10 +246,10 @@ impl StageBars {
             bar.set_message(format!("{} verified", now.proven));
         }
         if let [.., whole, details] = &self.bars[..] {
-            details.set_message(format!("{}; {}", show::fleet_at_work(status), show::checks(status)));
+            details.set_message(format!("{}; {}", show::runs_and_workers(status), show::checks(status)));
             whole.set_prefix(status.phase.name());
             whole.set_position(status.activity.work_done_percent.map_or(whole.position(), u64::from));
-            whole.set_message(show::outlook(&status.activity));
+            whole.set_message(show::progress_and_eta(&status.activity));
         }
     }
 
@@ -245,7 +257,12 @@ impl StageBars {
     fn log(&mut self, status: &JobStatus) {
         let logged = *self.logged.get_or_insert_with(Instant::now);
         if self.screen.is_hidden() && logged.elapsed() >= LOG_PERIOD {
-            eprintln!("Job {} is {}: {}.", status.id, status.phase.name(), show::outlook(&status.activity));
+            eprintln!(
+                "Job {} is {}: {}.",
+                status.id,
+                status.phase.name(),
+                show::progress_and_eta(&status.activity)
+            );
             self.logged = Some(Instant::now());
         }
     }

@@ -11,22 +11,23 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct Output {
+pub struct Printer {
     /// Print one JSON value
     #[arg(long, global = true)]
     pub(super) json: bool,
 }
 
-impl Output {
+impl Printer {
     /// Prints `value`, or else `text` with its tab-separated cells lined up.
     pub(super) fn print(self, value: &impl Serialize, text: impl AsRef<str>) -> anyhow::Result<()> {
         if self.json {
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?);
         }
-        // Some of it is a stranger's, as in a receipt that no pinned key vouches for.
-        let steers_terminals = |letter: char| letter.is_control() && !"\t\n".contains(letter);
+        // The text may come from a stranger, as in a receipt with no pinned key, and must not be able to control the
+        // terminal.
+        let is_terminal_control = |letter: char| letter.is_control() && !"\t\n".contains(letter);
         let mut aligned = TabWriter::new(io::stdout());
-        writeln!(aligned, "{}", text.as_ref().trim_end().replace(steers_terminals, " "))?;
+        writeln!(aligned, "{}", text.as_ref().trim_end().replace(is_terminal_control, " "))?;
         Ok(aligned.flush()?)
     }
 }

@@ -8,18 +8,18 @@ use assay_sandbox::{Sandbox, StageReport, UserPipeline};
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::{Usage, output::Output};
+use super::{UsageError, output::Printer};
 use crate::LocalFile;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Try a pipeline's seals on honest outputs and on many false ones. Exit 1 if one is unsound
-    Check(Check),
+    Check(CheckArgs),
 }
 
 #[derive(clap::Args)]
-pub struct Check {
-    /// The pipeline's stages
+pub struct CheckArgs {
+    /// The file that describes the pipeline's stages
     #[arg(value_name = "FILE.toml")]
     pipeline: PathBuf,
     /// A small sample of its input
@@ -28,21 +28,21 @@ pub struct Check {
     /// How many false outputs to make up for each sealed stage
     #[arg(long, value_name = "N", default_value_t = 1000)]
     mutations: u32,
-    /// Chooses the secret key and the mutations
+    /// The random seed for the seals' secret key and the false outputs
     #[arg(long, value_name = "S", default_value_t = 0)]
     seed: u64,
     #[command(flatten)]
-    output: Output,
+    output: Printer,
 }
 
 impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let Self::Check(Check { pipeline, files, mutations, seed, output }) = self;
+        let Self::Check(CheckArgs { pipeline, files, mutations, seed, output }) = self;
         let user = UserPipeline::read(&pipeline, Risk::default())?;
         let open = |path: &PathBuf| Ok(LocalFile::inspect(path)?.counted(&ProgressBar::hidden()));
         let files = files.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
         let threads = thread::available_parallelism().map_or(1, NonZero::get);
-        let stages = assay_sandbox::check(&authors_sandbox(), &user, &files, (mutations, seed), threads)?;
+        let stages = assay_sandbox::check(&verbose_sandbox(), &user, &files, (mutations, seed), threads)?;
         let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));
         output.print(&json!({ "flawed": flaw.is_some(), "stages": stages }), table(&stages))?;
         stages.iter().for_each(warn_of_short_parts);
@@ -87,7 +87,7 @@ fn table(stages: &[StageReport]) -> String {
 }
 
 /// Modules' logs go to stderr, and seals say why they refuse.
-pub(super) fn authors_sandbox() -> Sandbox {
+pub(super) fn verbose_sandbox() -> Sandbox {
     Sandbox::for_author(|line| eprintln!("{line}"))
 }
 
@@ -105,7 +105,7 @@ impl PipelineFile {
 }
 
 #[derive(clap::Args)]
-pub(super) struct Terms {
+pub(super) struct RiskArgs {
     /// For a pipeline: the chance of a wrong result that you accept
     #[arg(long, requires = "pipeline", value_name = "CHANCE", default_value_t = Risk::default().accepted)]
     risk: f64,
@@ -114,16 +114,16 @@ pub(super) struct Terms {
     hostile_share: f64,
 }
 
-impl Terms {
-    pub fn risk(&self) -> Result<Risk, Usage> {
+impl RiskArgs {
+    pub fn risk(&self) -> Result<Risk, UsageError> {
         if ![self.risk, self.hostile_share].iter().all(|&value| value > 0.0 && value < 1.0) {
-            return Err(Usage("--risk and --hostile-share must lie between 0 and 1, as in 0.02".into()));
+            return Err(UsageError("--risk and --hostile-share must lie between 0 and 1, as in 0.02".into()));
         }
         Ok(Risk { accepted: self.risk, hostile_share: self.hostile_share })
     }
 }
 
-/// What proof will cost, said before anything is uploaded. `accounts` are online now.
+/// What verifying this pipeline will cost, to be shown before anything is uploaded. `accounts` is how many are online.
 pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
     let audited =
         user.draft.stages.iter().filter(|stage| matches!(stage.proof_method, ProofMethod::FullAudit(_)));

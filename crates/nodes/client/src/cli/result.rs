@@ -15,12 +15,12 @@ use bytesize::ByteSize;
 use serde_json::json;
 
 use super::{
-    connect::Pin,
+    connect::GridKeyArgs,
     job::selection,
-    output::{Output, bytes_bar},
-    pipeline::{PipelineFile, authors_sandbox},
+    output::{Printer, bytes_bar},
+    pipeline::{PipelineFile, verbose_sandbox},
     show,
-    submit::Counting,
+    submit::KmerArgs,
 };
 use crate::{Input, Rejection, Selection, input::set_length, verify_selection};
 
@@ -28,37 +28,41 @@ use crate::{Input, Rejection, Selection, input::set_length, verify_selection};
 pub enum Command {
     /// Check every byte of a fetched result against its root, and the signature on its receipt
     Verify {
+        /// The folder that `assay job fetch` wrote
         dir: PathBuf,
-        /// Only these files need be there: the patterns that `job fetch --only` was given
+        /// Require only these files: the patterns that `job fetch --only` was given
         #[arg(long, value_name = "PATTERN")]
         only: Vec<String>,
         #[command(flatten)]
-        output: Output,
+        output: Printer,
         #[command(flatten)]
-        pin: Pin,
+        pin: GridKeyArgs,
     },
     /// Print the count of each k-mer, or 0 for one that is not solid (seen at least --min-count times)
     Query {
+        /// The folder that `assay job fetch` wrote
         dir: PathBuf,
-        /// Either strand will do. Or - for the k-mers on the standard input, one a line
+        /// K-mers from either strand, or - to read them from the standard input, one a line
         #[arg(required = true, value_name = "KMER")]
         kmers: Vec<String>,
         #[command(flatten)]
-        output: Output,
+        output: Printer,
     },
     /// Print a result as text that other tools read
     Export {
-        format: Format,
+        /// What to print
+        format: ExportFormat,
+        /// The folder that `assay job fetch` wrote
         dir: PathBuf,
-        /// The most that gfa may use, since it holds the whole graph. The other formats stream
+        /// The most memory that gfa may use, since it holds the whole graph. The other formats stream
         #[arg(long, value_name = "SIZE", default_value = "4GB")]
         memory: ByteSize,
     },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Format {
-    /// Each junction, with the counts of the k-mers on its left and right
+pub enum ExportFormat {
+    /// Each (k-1)-mer node of the de Bruijn graph, with the counts of the k-mers on its left and right
     Graph,
     /// Each solid k-mer and its count, as kmc_dump prints them
     Kmers,
@@ -76,7 +80,7 @@ impl Command {
     }
 }
 
-fn check(dir: PathBuf, only: &Selection, pin: &Pin, output: Output) -> anyhow::Result<()> {
+fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> anyhow::Result<()> {
     let pinned = pin.grid_key()?;
     let verified = verify_selection(&dir, only, pinned).inspect_err(|rejection| {
         if let Rejection::Missing(_) = rejection {
@@ -114,7 +118,7 @@ fn ensure_has_graph(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result<()> {
+fn query(dir: PathBuf, mut kmers: Vec<String>, output: Printer) -> anyhow::Result<()> {
     ensure_has_graph(&dir)?;
     if kmers == ["-"] {
         kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
@@ -130,12 +134,12 @@ fn query(dir: PathBuf, mut kmers: Vec<String>, output: Output) -> anyhow::Result
     Ok(stdout.flush()?)
 }
 
-fn export(format: Format, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
+fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
     ensure_has_graph(&dir)?;
     let what = match format {
-        Format::Graph => Export::Graph,
-        Format::Kmers => Export::Kmers,
-        Format::Gfa => Export::Gfa { memory_bytes_max: memory.0 },
+        ExportFormat::Graph => Export::Graph,
+        ExportFormat::Kmers => Export::Kmers,
+        ExportFormat::Gfa => Export::Gfa { memory_bytes_max: memory.0 },
     };
     let mut stdout = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     match assay_tidewater::export(what, &dir, &mut stdout) {
@@ -160,22 +164,22 @@ pub struct Reference {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
-    counting: Counting,
+    kmer_args: KmerArgs,
     #[command(flatten)]
     pipeline: PipelineFile,
-    /// [default: one for each core]
+    /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// The most to use for counting k-mers. Any input fits: the rest goes to disk, in DIR [default: 256MB a thread]
+    /// The most memory to use for counting k-mers. Any input fits: the rest goes to disk, in DIR [default: 256MB a thread]
     #[arg(long, value_name = "SIZE", conflicts_with = "pipeline")]
     memory: Option<ByteSize>,
     #[command(flatten)]
-    output: Output,
+    output: Printer,
 }
 
 impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let (params, user) = (self.counting.params()?, self.pipeline.read(Risk::default())?);
+        let (params, user) = (self.kmer_args.params()?, self.pipeline.read(Risk::default())?);
         let Input::Files(files) = Input::inspect(&self.files)? else {
             bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
         };
@@ -187,7 +191,7 @@ impl Reference {
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
         ensure!(machine.memory_bytes >= Machine::THREAD_BYTES_MIN, "--memory must be at least 64MB");
         let root = match user {
-            Some(user) => assay_sandbox::reference(&authors_sandbox(), &user, &files, &self.out, threads)
+            Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &self.out, threads)
                 .map(|listing| listing.hash())
                 .map_err(anyhow::Error::from),
             None => {

@@ -56,8 +56,8 @@ pub fn headline(status: &JobStatus) -> String {
             let state = format!(
                 "Job {id} is {}: {}; {}.",
                 phase.name(),
-                outlook(&status.activity),
-                fleet_at_work(status)
+                progress_and_eta(&status.activity),
+                runs_and_workers(status)
             );
             [vec![state], status.activity.warnings()].concat().join("\n")
         }
@@ -92,7 +92,7 @@ pub fn share_of_files(files: usize, signed: &SignedReceipt) -> String {
 }
 
 /// "42% done, about 3 min left".
-pub fn outlook(activity: &Activity) -> String {
+pub fn progress_and_eta(activity: &Activity) -> String {
     let left = activity
         .eta_s
         .map_or("time left unknown".into(), |eta_s| format!("about {} left", rough_time(eta_s)));
@@ -108,7 +108,7 @@ fn rough_time(seconds: u64) -> String {
     }
 }
 
-pub fn fleet_at_work(JobStatus { activity, .. }: &JobStatus) -> String {
+pub fn runs_and_workers(JobStatus { activity, .. }: &JobStatus) -> String {
     format!(
         "{} under way, {} online",
         count(activity.running, "run"),
@@ -172,7 +172,8 @@ pub fn explanation(explanation: &Explanation) -> String {
     [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
 }
 
-/// It names the program and the risk, since a pipeline of one's own can write files that look like any other's.
+/// What `result verify` prints. It names the program and the risk, since a user's pipeline can write files that look
+/// like any other program's.
 pub fn receipt(verified: &Verified) -> String {
     let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
@@ -263,7 +264,7 @@ fn store_health(
     lines
 }
 
-/// A single invitation stands alone, so that a script can capture it.
+/// A single invitation is printed without a table, so that a script can capture it.
 pub fn issued_invitations(issued: &[IssuedInvitation]) -> String {
     match issued {
         [only] => only.invitation.clone(),

@@ -7,11 +7,11 @@ use assay_commitment::Hash;
 use assay_protocol::network_of;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
-use super::{admin::find, output::Output, show};
+use super::{admin::find, output::Printer, show};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
-pub enum Project {
+pub enum ProjectCommand {
     /// Show how the project describes itself
     Show,
     /// Change what the public page and the workers' own pages say. It takes effect at once
@@ -39,8 +39,8 @@ pub struct ProjectEdit {
     sign_up: Option<bool>,
 }
 
-impl Project {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl ProjectCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let mut project = client.project().await?;
         if let Self::Set(edit) = self {
             project = edit.applied_to(project);
@@ -64,16 +64,16 @@ impl ProjectEdit {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Request {
+pub enum RequestCommand {
     /// List the pending requests for accounts, oldest first
     List,
     /// Give each applicant an account. They collect the invitation from the public page, by their own link
     ///
-    /// Auditors are drawn by account, so one person must not get many. Therefore --all and --team pass over
-    /// requests from an address that has had its share of accounts. A request that you name is always approved.
+    /// Auditors are drawn by account, so one person must not get many. Therefore --all and --team skip
+    /// requests from an address that already has --per-address accounts. A request that you name is always approved.
     Approve {
         #[command(flatten)]
-        selection: Selection,
+        selection: RequestSelection,
         /// With --all or --team: the most accounts that one address may have been given, earlier ones included
         #[arg(long, value_name = "N", default_value_t = 1)]
         per_address: u32,
@@ -82,13 +82,13 @@ pub enum Request {
         limit: Option<usize>,
     },
     /// Forget requests. The applicants' links then say that they were declined
-    Decline(Selection),
+    Decline(RequestSelection),
 }
 
 /// Which requests a command is about.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-pub struct Selection {
+pub struct RequestSelection {
     /// Their ids, or the first few digits of each
     #[arg(value_name = "ID")]
     ids: Vec<String>,
@@ -103,8 +103,8 @@ pub struct Selection {
     team: Option<String>,
 }
 
-impl Request {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl RequestCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let pending = client.account_requests().await?;
         match self {
             Self::List => output.print(&pending, show::account_requests(&pending)),
@@ -126,7 +126,7 @@ impl Request {
     }
 }
 
-impl Selection {
+impl RequestSelection {
     fn of<'a>(&self, pending: &'a [PendingRequest]) -> anyhow::Result<Vec<&'a PendingRequest>> {
         let named =
             self.ids.iter().map(|prefix| find("request", prefix, pending.iter().map(|request| request.id)));

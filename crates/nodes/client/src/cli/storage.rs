@@ -8,11 +8,11 @@ use assay_dataflow::JobId;
 use bytesize::ByteSize;
 use serde_json::json;
 
-use super::{output::Output, show};
+use super::{output::Printer, show};
 use crate::Client;
 
 /// Deletes a job, or gives up the unfinished upload that has this id.
-pub(super) async fn delete(client: &Client, job: &str, output: Output) -> anyhow::Result<()> {
+pub(super) async fn delete(client: &Client, job: &str, output: Printer) -> anyhow::Result<()> {
     let id = client.resolve(job).await?;
     if JobId::parse_whole(job).is_some() && is_upload(client, id).await? {
         client.abandon_upload(id).await?;
@@ -30,7 +30,7 @@ async fn is_upload(client: &Client, id: JobId) -> anyhow::Result<bool> {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Quota {
+pub enum QuotaCommand {
     /// List each submitter's limits, what counts against them, and their unfinished uploads
     List,
     /// Limit all tokens that have one name. A limit that is not given stays as it is
@@ -38,10 +38,10 @@ pub enum Quota {
     Set {
         /// The tokens' name, as in `assay token list`
         name: String,
-        /// For one copy of their uploads, running jobs and results, as in 2TB or unlimited
+        /// The most that they may store in uploads, running jobs and results, counting one copy, as in 2TB or unlimited
         #[arg(long, value_name = "SIZE", group = "limits", value_parser = parse_limit::<ByteSize>)]
         bytes: Option<Limit<ByteSize>>,
-        /// For running jobs and unfinished uploads together, as in 3 or unlimited
+        /// The most running jobs and unfinished uploads together, as in 3 or unlimited
         #[arg(long, value_name = "N", group = "limits", value_parser = parse_limit::<u32>)]
         jobs: Option<Limit<u32>>,
     },
@@ -55,8 +55,8 @@ fn parse_limit<T: std::str::FromStr>(text: &str) -> Result<Limit<T>, T::Err> {
     (text != "unlimited").then(|| text.parse()).transpose().map(Limit)
 }
 
-impl Quota {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl QuotaCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let all = client.quotas().await?;
         let Self::Set { name, bytes, jobs } = self else { return output.print(&all, quota_table(&all)) };
         let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
@@ -84,7 +84,7 @@ fn quota_table(all: &[QuotaUsage]) -> String {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Retention {
+pub enum RetentionCommand {
     /// Say how long results are kept
     Show,
     /// Delete every result this long after its job was finalized
@@ -100,8 +100,8 @@ pub enum Retention {
     Off,
 }
 
-impl Retention {
-    pub(super) async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+impl RetentionCommand {
+    pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
             Self::Show => {}
             Self::Set { period, delete_older } => {

@@ -14,14 +14,14 @@ use assay_tidewater::{Params, plan::Overrides};
 use clap::value_parser;
 
 use super::{
-    Usage,
-    connect::Grid,
+    UsageError,
+    connect::GridArgs,
     job,
-    output::{Output, bytes_bar, interruptible},
-    pipeline::{self, PipelineFile, Terms},
+    output::{Printer, bytes_bar, interruptible},
+    pipeline::{self, PipelineFile, RiskArgs},
     show,
 };
-use crate::{Client, Input, JobRequest, Plan, TidewaterPlan, submit::is_outage};
+use crate::{Client, Input, JobPlanner, JobRequest, TidewaterPlanner, submit::is_outage};
 
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
@@ -29,9 +29,13 @@ const WIDTHS: &str =
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
-    /// FASTA, FASTQ (plain, gzip, zstd, xz or bzip2) or BAM, or a pipeline's input: files, pipes, - for the standard input,
-    /// @LIST for the names in a file, job:ID/PATH for an earlier result, or s3://BUCKET/KEY (with * or ?, or a final / for a whole folder)
-    #[arg(required = true)]
+    /// FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Each is one of:
+    ///   PATH             a file or a pipe
+    ///   -                the standard input
+    ///   @LIST            the names in the file LIST, one a line
+    ///   job:ID/PATH      a file or folder of an earlier job's result
+    ///   s3://BUCKET/KEY  objects in a bucket; KEY may have * or ?, or end in / for a whole folder
+    #[arg(required = true, verbatim_doc_comment)]
     files: Vec<PathBuf>,
     /// What to call the job. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
@@ -40,11 +44,11 @@ pub struct Submit {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
-    counting: Counting,
+    kmer_args: KmerArgs,
     #[command(flatten)]
     pipeline: PipelineFile,
     #[command(flatten)]
-    terms: Terms,
+    risk_args: RiskArgs,
     /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
     #[arg(long, value_name = "IDEMPOTENCY-KEY")]
     key: Option<String>,
@@ -63,7 +67,7 @@ pub struct Submit {
 }
 
 #[derive(clap::Args)]
-pub(super) struct Counting {
+pub(super) struct KmerArgs {
     /// The length of a k-mer: odd, from 11 to 31
     #[arg(short, long, default_value_t = Params::default().k)]
     k: u32,
@@ -72,27 +76,32 @@ pub(super) struct Counting {
     min_count: u64,
 }
 
-impl Counting {
-    pub fn params(&self) -> Result<Params, Usage> {
-        Params::new(self.k, self.min_count).map_err(|bad| Usage(bad.to_string()))
+impl KmerArgs {
+    pub fn params(&self) -> Result<Params, UsageError> {
+        Params::new(self.k, self.min_count).map_err(|bad| UsageError(bad.to_string()))
     }
 }
 
 impl Submit {
-    pub(super) async fn run(self, grid: &Grid, output: Output, catalog: &dyn Catalog) -> anyhow::Result<()> {
-        let (counting, user) = (self.counting_plan()?, self.pipeline.read(self.terms.risk()?)?);
+    pub(super) async fn run(
+        self,
+        grid: &GridArgs,
+        output: Printer,
+        catalog: &dyn Catalog,
+    ) -> anyhow::Result<()> {
+        let (kmer_args, user) = (self.kmer_planner()?, self.pipeline.read(self.risk_args.risk()?)?);
         let results = Input::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
         let input = match &results {
             Some(folder) => fetch_results(grid, &self.files, folder.path()).await?,
             None => Input::inspect(&self.files)?,
         };
         let client = grid.connect()?;
-        let plan: Box<dyn Plan> = match user {
+        let plan: Box<dyn JobPlanner> = match user {
             Some(user) => {
                 eprintln!("{}", pipeline::price(&user, client.fleet().await?.accounts));
                 Box::new(user)
             }
-            None => Box::new(counting),
+            None => Box::new(kmer_args),
         };
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
         let resume =
@@ -111,22 +120,22 @@ impl Submit {
         output.print(&Acknowledged { id }, id.to_string())
     }
 
-    fn counting_plan(&self) -> Result<TidewaterPlan, Usage> {
+    fn kmer_planner(&self) -> Result<TidewaterPlanner, UsageError> {
         let widths =
             Overrides { mappers: self.mappers, reducers: self.reducers, graph_tasks: self.graph_tasks };
-        Ok(TidewaterPlan { params: self.counting.params()?, widths })
+        Ok(TidewaterPlanner { params: self.kmer_args.params()?, widths })
     }
 }
 
 /// The grid would refuse a bad name too, but only after the whole upload.
 fn parse_name(text: &str) -> Result<String, String> {
     let bytes_max = Submission::NAME_BYTES_MAX;
-    let is_fit = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
-    is_fit.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
+    let is_valid = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
+    is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
 }
 
 /// As text, stdout gets the id alone, as it does without `--wait`, so that a script can capture it either way.
-async fn wait_for(client: &Client, id: JobId, output: Output) -> anyhow::Result<()> {
+async fn wait_for(client: &Client, id: JobId, output: Printer) -> anyhow::Result<()> {
     eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
     if !output.json {
         output.print(&id, id.to_string())?;
@@ -140,7 +149,7 @@ async fn wait_for(client: &Client, id: JobId, output: Output) -> anyhow::Result<
     job::ensure_finalized(&status)
 }
 
-async fn fetch_results(grid: &Grid, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {
+async fn fetch_results(grid: &GridArgs, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {
     let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
     let fetching = client.inspect_with_results(names, folder, grid.pin.grid_key()?, &bar);
     let input = interruptible(fetching, "Nothing was submitted.").await;

@@ -1,7 +1,8 @@
-//! The hidden folder in which a result is gathered.
+//! The hidden folder into which a result is downloaded.
 //!
-//! Its files are moved into place at the end, the receipt last: a folder with a receipt holds all that was asked for.
-//! It is locked, since a second fetch would take what the first has gathered for a killed one's leavings.
+//! Its files are moved into place at the end, and the receipt last, so a folder that has a receipt is complete. The
+//! folder is locked: otherwise a second fetch would delete the first one's files, taking them for the remains of a
+//! killed fetch.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -14,7 +15,7 @@ use assay_dataflow::ResultFile;
 
 const STAGING: &str = ".assay-partial";
 
-/// Dropped unpublished, it leaves things as it found them.
+/// The hidden folder. If it is dropped before [`publish`](Self::publish), everything that it created is removed.
 pub(super) struct Staging {
     pub dir: PathBuf,
     out: PathBuf,
@@ -57,13 +58,13 @@ fn lock(hidden: &Path) -> io::Result<File> {
     let file = File::create(hidden.join("lock"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another fetch is writing there")),
-        // Some clusters' file systems have no locks, and results are fetched to them all the same.
+        // Some network file systems have no locks. Fetching to them is allowed anyway.
         Ok(()) | Err(TryLockError::Error(_)) => Ok(file),
     }
 }
 
 /// Whether `dir` holds nothing, apart from what a killed fetch left.
-pub(super) fn is_vacant(dir: &Path) -> io::Result<bool> {
+pub(super) fn is_empty_folder(dir: &Path) -> io::Result<bool> {
     match fs::read_dir(dir) {
         Ok(mut entries) => Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGING))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),

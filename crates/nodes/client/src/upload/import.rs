@@ -21,27 +21,27 @@ use tokio_util::{
 
 use super::{SignedAck, Uploader};
 use crate::{
-    error::{Error, Miss, send},
+    error::{Error, RequestFailure, send},
     input::warn,
-    notaries::Notary,
+    notaries::NotaryEndpoint,
 };
 
 /// The last line of an import describes every file.
-const NEWS_BYTES_MAX: usize = 64 << 20;
+const EVENT_BYTES_MAX: usize = 64 << 20;
 
-type Saved = (Vec<SignedAck>, Vec<InputSummary>);
+type ImportedParts = (Vec<SignedAck>, Vec<InputSummary>);
 
 impl Uploader {
     /// The size of objects in a bucket.
     pub async fn measure(&self, urls: &[String]) -> anyhow::Result<u64> {
         let import = Import { urls: urls.into(), part_bytes: 1, share: None };
-        let first_news = |notary| async {
-            match next_news(&mut self.start_import(notary, &import).await?).await? {
+        let first_event = |notary| async {
+            match next_event(&mut self.start_import(notary, &import).await?).await? {
                 Imported::Progress { total_bytes, .. } => Ok(total_bytes),
-                _ => Err(Miss::Silence("it did not say how large the input is".into())),
+                _ => Err(RequestFailure::NoAnswer("it did not say how large the input is".into())),
             }
         };
-        Ok(self.notaries.run(first_news).await?)
+        Ok(self.notaries.run(first_event).await?)
     }
 
     /// Imports objects that were `measured` to have this many bytes.
@@ -50,14 +50,14 @@ impl Uploader {
         urls: &[String],
         part_bytes: usize,
         measured: Option<u64>,
-    ) -> anyhow::Result<Saved> {
+    ) -> anyhow::Result<ImportedParts> {
         // A notary runs one import at a time for a submitter.
-        let turns: BTreeMap<_, _> =
+        let locks: BTreeMap<_, _> =
             self.notaries.urls().iter().map(|url| (url.clone(), Mutex::new(()))).collect();
-        let count = turns.len().max(1) as u16;
+        let count = locks.len().max(1) as u16;
         let import_share = |index| {
             let share = Some(Share { index, count });
-            self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &turns)
+            self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &locks)
         };
         let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
 
@@ -79,21 +79,26 @@ impl Uploader {
     async fn import_share(
         &self,
         import: Import,
-        turns: &BTreeMap<String, Mutex<()>>,
-    ) -> Result<Saved, Error> {
-        let follow = |notary: Notary| async {
-            let _turn = turns[notary.url()].lock().await;
+        locks: &BTreeMap<String, Mutex<()>>,
+    ) -> Result<ImportedParts, Error> {
+        let follow = |notary: NotaryEndpoint| async {
+            let _lock = locks[notary.url()].lock().await;
             let mut shown_bytes = 0;
             let outcome = self.follow(notary, &import, &mut shown_bytes).await;
             outcome.inspect_err(|_| self.progress.dec(shown_bytes))
         };
-        self.outlasting_outages(|| self.notaries.run(follow)).await
+        self.retry_through_outages(|| self.notaries.run(follow)).await
     }
 
-    async fn follow(&self, notary: Notary, import: &Import, shown_bytes: &mut u64) -> Result<Saved, Miss> {
-        let (mut news, mut acks) = (self.start_import(notary, import).await?, BTreeMap::new());
+    async fn follow(
+        &self,
+        notary: NotaryEndpoint,
+        import: &Import,
+        shown_bytes: &mut u64,
+    ) -> Result<ImportedParts, RequestFailure> {
+        let (mut event, mut acks) = (self.start_import(notary, import).await?, BTreeMap::new());
         loop {
-            match next_news(&mut news).await? {
+            match next_event(&mut event).await? {
                 Imported::Warning(warning) => warn(&self.progress, &warning),
                 Imported::Progress { read_bytes, .. } => {
                     self.progress.inc(read_bytes.saturating_sub(*shown_bytes));
@@ -106,23 +111,27 @@ impl Uploader {
                 Imported::Done(inputs) => return Ok((acks.into_values().collect(), inputs)),
                 Imported::Failed { error, retry } => {
                     let cause = if retry { Cause::Unavailable } else { Cause::Invalid };
-                    return Err(Miss::Problem(cause.because(error)));
+                    return Err(RequestFailure::Problem(cause.because(error)));
                 }
             }
         }
     }
 
-    async fn start_import(&self, notary: Notary, import: &Import) -> Result<impl Lines + use<>, Miss> {
+    async fn start_import(
+        &self,
+        notary: NotaryEndpoint,
+        import: &Import,
+    ) -> Result<impl Lines + use<>, RequestFailure> {
         let response = send(notary.request(Method::POST, &import_path(self.job)).json(import)).await?;
         let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
-        Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(NEWS_BYTES_MAX)).map(Result::ok))
+        Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(EVENT_BYTES_MAX)).map(Result::ok))
     }
 }
 
 trait Lines: Stream<Item = Option<String>> + Unpin {}
 impl<S: Stream<Item = Option<String>> + Unpin> Lines for S {}
 
-async fn next_news(lines: &mut impl Lines) -> Result<Imported, Miss> {
-    let news = lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
-    news.ok_or_else(|| Miss::Silence("the import was cut short".into()))
+async fn next_event(lines: &mut impl Lines) -> Result<Imported, RequestFailure> {
+    let event = lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
+    event.ok_or_else(|| RequestFailure::NoAnswer("the import was cut short".into()))
 }

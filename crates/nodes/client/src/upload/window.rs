@@ -8,52 +8,53 @@ use std::time::Duration;
 
 use tokio::{sync::watch, time::Instant};
 
-/// Always allowed, and what a wide window allows for each notary.
-const NARROW: Load = Load { parts: 16, bytes: 256 << 20 };
+/// The narrow window. A wide window allows this much for each notary.
+const NARROW: PartsAndBytes = PartsAndBytes { parts: 16, bytes: 256 << 20 };
 /// At 64 MiB a part this keeps 32 cores busy, which tally 20 Gbit/s.
 const NOTARIES_COUNTED_MAX: usize = 8;
-/// A notary moves a part that takes 5 s from memory to a scratch file.
+/// A part that is saved within this time is quick. It is below the 5 s after which a notary spills a part to a
+/// scratch file.
 const QUICK: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Default)]
-struct Load {
+struct PartsAndBytes {
     parts: usize,
     bytes: usize,
 }
 
 #[derive(Default)]
-struct State {
-    in_flight: Load,
+struct WindowState {
+    in_flight: PartsAndBytes,
     was_last_quick: bool,
 }
 
 #[derive(Clone)]
-pub struct Window {
-    state: watch::Sender<State>,
+pub struct UploadWindow {
+    state: watch::Sender<WindowState>,
     notaries: usize,
 }
 
 /// A part's place in the window, until this is dropped.
 pub struct InFlight {
-    state: watch::Sender<State>,
+    state: watch::Sender<WindowState>,
     bytes: usize,
     began: Instant,
 }
 
-impl Window {
+impl UploadWindow {
     pub fn new(notaries: usize) -> Self {
         Self { state: watch::Sender::default(), notaries: notaries.clamp(1, NOTARIES_COUNTED_MAX) }
     }
 
     /// Waits for room. Only one caller may wait at a time.
     pub async fn admit(self, bytes: usize) -> InFlight {
-        let has_room = |&State { in_flight, was_last_quick }: &State| {
+        let has_room = |&WindowState { in_flight, was_last_quick }: &WindowState| {
             let times = if was_last_quick { self.notaries } else { 1 };
             in_flight.parts < NARROW.parts * times && in_flight.bytes < NARROW.bytes * times
         };
         self.state.subscribe().wait_for(has_room).await.expect("we hold a sender");
-        self.state.send_modify(|State { in_flight, .. }| {
-            *in_flight = Load { parts: in_flight.parts + 1, bytes: in_flight.bytes + bytes };
+        self.state.send_modify(|WindowState { in_flight, .. }| {
+            *in_flight = PartsAndBytes { parts: in_flight.parts + 1, bytes: in_flight.bytes + bytes };
         });
         InFlight { state: self.state, bytes, began: Instant::now() }
     }
@@ -61,8 +62,8 @@ impl Window {
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        self.state.send_modify(|State { in_flight, was_last_quick }| {
-            *in_flight = Load { parts: in_flight.parts - 1, bytes: in_flight.bytes - self.bytes };
+        self.state.send_modify(|WindowState { in_flight, was_last_quick }| {
+            *in_flight = PartsAndBytes { parts: in_flight.parts - 1, bytes: in_flight.bytes - self.bytes };
             *was_last_quick = self.began.elapsed() < QUICK;
         });
     }
@@ -74,7 +75,7 @@ mod tests {
 
     use super::*;
 
-    fn fill(window: &Window, in_flight: &mut Vec<InFlight>, part_bytes: usize) -> usize {
+    fn fill(window: &UploadWindow, in_flight: &mut Vec<InFlight>, part_bytes: usize) -> usize {
         in_flight.extend(std::iter::from_fn(|| window.clone().admit(part_bytes).now_or_never()));
         in_flight.len()
     }
@@ -82,7 +83,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_window_is_wide_only_while_parts_are_saved_quickly() {
         for (part_bytes, narrow) in [(1 << 20, 16), (64 << 20, 4)] {
-            let (window, parts) = (Window::new(3), &mut Vec::new());
+            let (window, parts) = (UploadWindow::new(3), &mut Vec::new());
             assert_eq!(fill(&window, parts, part_bytes), narrow);
             parts.pop();
             assert_eq!(fill(&window, parts, part_bytes), 3 * narrow);

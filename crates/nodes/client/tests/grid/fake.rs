@@ -11,7 +11,7 @@ use assay_api::{
     Acknowledged, Admission, Cause, Fleet, NewUpload, Problem, Receipt, RemainingRisk, SignedReceipt,
     StageProof, Submission, Upload,
 };
-use assay_client::{Client, Plan, Sample, Settings};
+use assay_client::{Client, InputSample, JobPlanner, Settings};
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_dataflow::{
     Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Stage, TaskId,
@@ -45,7 +45,7 @@ pub enum Notary {
     Frozen,
     Full,
     /// Serves result files with one bit flipped.
-    Rotten,
+    Corrupt,
     /// Serves the listing, and never the files.
     Stuck,
 }
@@ -57,9 +57,9 @@ pub struct Record {
     pub puts: BTreeMap<usize, usize>,
     pub submissions: Vec<Submission>,
     pub abandoned: bool,
-    /// Passes with a lower number have expired.
+    /// Capabilities with a lower number have expired.
     pub capability: u32,
-    /// The first pass expires as soon as it is issued.
+    /// The first capability expires as soon as it is issued.
     pub short_capability: bool,
     notaries: Vec<String>,
 }
@@ -161,10 +161,10 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         }
         let record = record.lock().unwrap();
         let mut bytes: Vec<u8> = names.iter().flat_map(|name| record.store[&name.hash].clone()).collect();
-        *bytes.last_mut().unwrap() ^= u8::from(kind == Notary::Rotten);
+        *bytes.last_mut().unwrap() ^= u8::from(kind == Notary::Corrupt);
         bytes
     };
-    let gate = move |State(record): State<Shared>, request: Request, next: Next| async move {
+    let authorize = move |State(record): State<Shared>, request: Request, next: Next| async move {
         let current = format!("Bearer {}", record.lock().unwrap().capability);
         match request.headers().get("authorization") {
             _ if kind == Notary::Frozen => std::future::pending().await,
@@ -177,7 +177,7 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         .route("/v1/jobs/{id}/files/{hash}/{bytes}", get(file))
         .route("/v1/jobs/{id}/files", post(files))
         .route("/healthz", get(()))
-        .layer(from_fn_with_state(record.clone(), gate))
+        .layer(from_fn_with_state(record.clone(), authorize))
         .with_state(record)
 }
 
@@ -221,8 +221,8 @@ pub fn write_result(dir: &Path, mut receipt: SignedReceipt) {
 /// Cuts files into parts unchanged, and refuses a part that starts with `!`.
 pub struct Verbatim;
 
-impl Plan for Verbatim {
-    fn draft(&self, _: &[Sample], _: Fleet) -> Pipeline {
+impl JobPlanner for Verbatim {
+    fn draft(&self, _: &[InputSample], _: Fleet) -> Pipeline {
         let stage = Stage {
             name: "copy".into(),
             tasks: 2,
@@ -241,11 +241,11 @@ impl Plan for Verbatim {
         Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
     }
 
-    fn cutting(&self, _: &Pipeline, _: &[Sample]) -> Cutting {
+    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> Cutting {
         Cutting::new(PART_BYTES)
     }
 
-    fn finish(&self, draft: &Pipeline, _: &[Sample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
+    fn finish(&self, draft: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
         Pipeline { parts: part_sizes.len() as u32, ..draft.clone() }
     }
 

@@ -12,8 +12,9 @@ async fn fetch(grid: &Grid, out: &Path, pinned: Option<NodeId>) -> Result<(), St
 }
 
 #[tokio::test]
-async fn a_result_is_fetched_whole_past_dead_frozen_and_rotten_notaries() {
-    let (grid, dir) = (Grid::with(&[Dead, Frozen, Rotten, Rotten, Good]).await, tempfile::tempdir().unwrap());
+async fn a_result_is_fetched_whole_past_dead_frozen_and_corrupt_notaries() {
+    let (grid, dir) =
+        (Grid::with(&[Dead, Frozen, Corrupt, Corrupt, Good]).await, tempfile::tempdir().unwrap());
     let out = dir.path().join("new/result");
     fetch(&grid, &out, Some(grid_key().id())).await.unwrap();
     for (path, bytes) in result_files() {
@@ -23,8 +24,8 @@ async fn a_result_is_fetched_whole_past_dead_frozen_and_rotten_notaries() {
 }
 
 #[tokio::test]
-async fn rotten_bytes_everywhere_leave_nothing_behind() {
-    let (grid, dir) = (Grid::with(&[Rotten]).await, tempfile::tempdir().unwrap());
+async fn corrupt_bytes_everywhere_leave_nothing_behind() {
+    let (grid, dir) = (Grid::with(&[Corrupt]).await, tempfile::tempdir().unwrap());
     let error = fetch(&grid, &dir.path().join("result"), None).await.unwrap_err();
     assert!(error.ends_with("its copy of out/1.txt does not match the receipt"), "{error}");
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);

@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::PathBuf, process::Command};
 
-use crate::home::{save, unless_absent};
+use crate::folder::{save, unless_absent};
 
 const LABEL: &str = "org.assay.worker";
 
@@ -49,6 +49,6 @@ fn string(text: &str) -> String {
 }
 
 fn plist_file() -> io::Result<PathBuf> {
-    let home = dirs::home_dir().ok_or_else(|| io::Error::other("you have no home folder"))?;
+    let home = dirs::home_dir().ok_or_else(|| io::Error::other("you have no folder folder"))?;
     Ok(home.join(format!("Library/LaunchAgents/{LABEL}.plist")))
 }

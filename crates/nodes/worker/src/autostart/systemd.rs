@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::PathBuf, process::Command};
 
-use crate::home::{save, unless_absent};
+use crate::folder::{save, unless_absent};
 
 const UNIT: &str = "assay-worker.service";
 

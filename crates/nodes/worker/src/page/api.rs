@@ -14,45 +14,45 @@ use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     autostart,
+    folder::{FlagFile, WorkerFolder},
     grid_info::GridInfo,
-    home::{Home, Note},
-    report::Report,
+    report::StatusReport,
     settings::Settings,
 };
 
 #[derive(Clone)]
-struct Api {
-    home: Home,
-    reports: watch::Receiver<Report>,
+struct PageApi {
+    folder: WorkerFolder,
+    reports: watch::Receiver<StatusReport>,
     info: Arc<GridInfo>,
 }
 
-type Refusal = (StatusCode, String);
+type ErrorResponse = (StatusCode, String);
 
 #[derive(Serialize)]
-struct Status {
+struct PageStatus {
     #[serde(flatten)]
-    report: Report,
+    report: StatusReport,
     starts_at_login: bool,
     pc_cores: usize,
 }
 
 #[derive(Deserialize)]
-struct Pause {
+struct PauseRequest {
     now: bool,
 }
 
 #[derive(Deserialize)]
-struct Join {
+struct JoinRequest {
     code: String,
 }
 
 #[derive(Deserialize)]
-struct Autostart {
+struct AutostartRequest {
     enabled: bool,
 }
 
-pub fn router(home: Home, reports: watch::Receiver<Report>, info: Arc<GridInfo>) -> Router {
+pub fn router(folder: WorkerFolder, reports: watch::Receiver<StatusReport>, info: Arc<GridInfo>) -> Router {
     Router::new()
         .route("/status", get(status))
         .route("/settings", post(change_settings))
@@ -60,53 +60,62 @@ pub fn router(home: Home, reports: watch::Receiver<Report>, info: Arc<GridInfo>)
         .route("/autostart", post(set_autostart))
         .route(
             "/pause",
-            post(async |State(api): State<Api>, Json(Pause { now })| api.home.pause(now).map_err(refuse)),
+            post(async |State(api): State<PageApi>, Json(PauseRequest { now })| {
+                api.folder.pause(now).map_err(refuse)
+            }),
         )
-        .route("/resume", post(async |State(api): State<Api>| api.home.resume().map_err(refuse)))
-        .route("/stop", post(async |State(api): State<Api>| api.home.post(Note::Stop).map_err(refuse)))
+        .route("/resume", post(async |State(api): State<PageApi>| api.folder.resume().map_err(refuse)))
+        .route(
+            "/stop",
+            post(async |State(api): State<PageApi>| api.folder.set_flag(FlagFile::Stop).map_err(refuse)),
+        )
         .route("/uninstall", post(uninstall))
-        .with_state(Api { home, reports, info })
+        .with_state(PageApi { folder, reports, info })
 }
 
-async fn status(State(api): State<Api>) -> Json<Status> {
+async fn status(State(api): State<PageApi>) -> Json<PageStatus> {
     let mut report = api.reports.borrow().clone();
     // The daemon's copy lags by a tick, and the form would flick back to it after a save.
-    report.settings = api.home.saved_settings().ok().flatten().unwrap_or(report.settings);
+    report.settings = api.folder.saved_settings().ok().flatten().unwrap_or(report.settings);
     api.info.refresh_in_background(&report);
-    Json(Status {
+    Json(PageStatus {
         report: api.info.complete(report),
-        starts_at_login: autostart::is_enabled(&api.home),
+        starts_at_login: autostart::is_enabled(&api.folder),
         pc_cores: available_parallelism().map_or(1, usize::from),
     })
 }
 
 async fn change_settings(
-    State(api): State<Api>,
+    State(api): State<PageApi>,
     Json(changes): Json<serde_json::Value>,
-) -> Result<Json<Settings>, Refusal> {
+) -> Result<Json<Settings>, ErrorResponse> {
     let changes = serde_json::from_value(changes).map_err(refuse)?;
-    blocking(move || api.home.change_settings(changes)).await.map(Json)
+    blocking(move || api.folder.change_settings(changes)).await.map(Json)
 }
 
-async fn join(State(api): State<Api>, Json(Join { code }): Json<Join>) -> Result<(), Refusal> {
+async fn join(
+    State(api): State<PageApi>,
+    Json(JoinRequest { code }): Json<JoinRequest>,
+) -> Result<(), ErrorResponse> {
     // Mail programs break a long code into lines.
     let invitation: Invitation = code.replace(char::is_whitespace, "").parse().map_err(refuse)?;
-    blocking(move || api.home.save_invitation(&invitation)).await
+    blocking(move || api.folder.save_invitation(&invitation)).await
 }
 
 async fn set_autostart(
-    State(api): State<Api>,
-    Json(Autostart { enabled }): Json<Autostart>,
-) -> Result<(), Refusal> {
-    blocking(move || if enabled { autostart::enable(&api.home) } else { autostart::disable(&api.home) }).await
+    State(api): State<PageApi>,
+    Json(AutostartRequest { enabled }): Json<AutostartRequest>,
+) -> Result<(), ErrorResponse> {
+    blocking(move || if enabled { autostart::enable(&api.folder) } else { autostart::disable(&api.folder) })
+        .await
 }
 
-async fn uninstall(State(Api { home, .. }): State<Api>) -> Result<(), Refusal> {
+async fn uninstall(State(PageApi { folder, .. }): State<PageApi>) -> Result<(), ErrorResponse> {
     blocking(move || {
-        autostart::disable(&home)?;
+        autostart::disable(&folder)?;
         // On Windows the copy is running, and stays. Nothing will start it again.
-        let _ = autostart::remove_program(&home);
-        home.post(Note::Leave)
+        let _ = autostart::remove_program(&folder);
+        folder.set_flag(FlagFile::Leave)
     })
     .await
 }
@@ -114,10 +123,10 @@ async fn uninstall(State(Api { home, .. }): State<Api>) -> Result<(), Refusal> {
 /// The page shares its threads with the worker's transfers, which must not wait for the disk.
 async fn blocking<T: Send + 'static, E: Display + Send + 'static>(
     work: impl FnOnce() -> Result<T, E> + Send + 'static,
-) -> Result<T, Refusal> {
+) -> Result<T, ErrorResponse> {
     spawn_blocking(work).await.map_err(refuse)?.map_err(refuse)
 }
 
-fn refuse(why: impl Display) -> Refusal {
+fn refuse(why: impl Display) -> ErrorResponse {
     (StatusCode::UNPROCESSABLE_ENTITY, why.to_string())
 }

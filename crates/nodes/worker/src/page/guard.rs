@@ -11,6 +11,7 @@
 
 use std::fmt;
 
+use assay_api::web_page::{ConnectTo, content_security_policy};
 use assay_commitment::Hash;
 use axum::{
     extract::{Request, State},
@@ -19,11 +20,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
-    base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
-
-const RESPONSE_HEADERS: [(&str, &str); 6] = [
-    ("content-security-policy", POLICY),
+const RESPONSE_HEADERS: [(&str, &str); 5] = [
     ("cross-origin-opener-policy", "same-origin"),
     ("cross-origin-resource-policy", "same-origin"),
     ("x-content-type-options", "nosniff"),
@@ -33,9 +30,9 @@ const RESPONSE_HEADERS: [(&str, &str); 6] = [
 
 /// The secret that every request to the API must carry.
 #[derive(Clone, Copy)]
-pub struct Token(Hash);
+pub struct PageToken(Hash);
 
-impl Token {
+impl PageToken {
     pub fn random() -> Self {
         Self(Hash(rand::random()))
     }
@@ -47,7 +44,7 @@ impl Token {
     }
 }
 
-impl fmt::Display for Token {
+impl fmt::Display for PageToken {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(f)
     }
@@ -63,7 +60,8 @@ pub async fn isolate(request: Request, next: Next) -> Response {
     for (name, value) in RESPONSE_HEADERS {
         response.headers_mut().insert(HeaderName::from_static(name), HeaderValue::from_static(value));
     }
-    response
+    ([(header::CONTENT_SECURITY_POLICY, content_security_policy(ConnectTo::SameOrigin))], response)
+        .into_response()
 }
 
 /// Any port will do in `Host`, so that the page can be reached through an SSH tunnel.
@@ -76,7 +74,7 @@ fn is_from_this_page(request: &Request) -> bool {
 }
 
 /// For the API: demands the token.
-pub async fn authorize(State(token): State<Token>, request: Request, next: Next) -> Response {
+pub async fn authorize(State(token): State<PageToken>, request: Request, next: Next) -> Response {
     match text_of(&request, header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer ")) {
         Some(presented) if token.matches(presented) => next.run(request).await,
         _ => (StatusCode::UNAUTHORIZED, "Open this page with `assay worker`.").into_response(),

@@ -6,10 +6,10 @@
 //! The installed program is never replaced, since it may belong to root or, on Windows, be locked. An update goes
 //! into the worker's own folder and takes over the running process. Only when it has reached the grid does it call
 //! `confirm`, and from then on each `assay worker` command hands over to it. If it never gets that far, the old
-//! program stays in charge, and can fetch a mended release. `journal/self-update.md` has the reasoning.
+//! program stays in charge, and can fetch a fixed release. `journal/self-update.md` has the reasoning.
 
+mod downloads;
 mod release;
-mod store;
 mod updater;
 
 use std::{
@@ -21,11 +21,11 @@ use std::{
 };
 
 use assay_net::Limiter;
+use downloads::Downloads;
 use release::Publisher;
 #[cfg(feature = "fuzzing")]
 pub use release::fuzzing;
 use semver::Version;
-use store::Store;
 use tokio::{process::Command, time::timeout};
 pub use updater::Updater;
 
@@ -64,17 +64,18 @@ enum Error {
 
 /// Downloads and verifies a newer release, and returns the program for the caller to hand over to.
 async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Error> {
-    let (publisher, store, running) = (publisher(limiter)?, Store::in_folder(worker_dir), running_version());
+    let (publisher, downloads, running) =
+        (publisher(limiter)?, Downloads::in_folder(worker_dir), running_version());
     let release = publisher.latest().await?;
     let version = release.version();
     if *version <= running {
         return Err(Error::NotNewer { offered: version.clone(), known: running });
     }
-    store.begin_attempt(version, SystemTime::now())?;
-    store.check_owner(version)?;
-    let mut download = store.begin_download(&running)?;
+    downloads.begin_attempt(version, SystemTime::now())?;
+    downloads.check_owner(version)?;
+    let mut download = downloads.begin_download(&running)?;
     publisher.download(&release, &format!("assay-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
-    let program = store.keep(download, version)?;
+    let program = downloads.keep(download, version)?;
     if !reports_version(&program, version).await {
         return Err(Error::DoesNotStart(version.clone()));
     }
@@ -83,20 +84,22 @@ async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Err
 
 /// If a newer program than this one has been confirmed in the worker's folder, runs it in place of this process.
 ///
-/// It is an error if that program cannot be started. Carrying on would bring back the flaws that it mended, and the
+/// It is an error if that program cannot be started. Carrying on would bring back the flaws that it fixed, and the
 /// trust in any release key that it dropped.
 pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
-    let store = Store::in_folder(worker_dir);
-    let Some(newer) = store.current().filter(|current| *current > running_version()) else { return Ok(()) };
-    store.check_owner(&newer)?;
-    let program = store.program(&newer);
+    let downloads = Downloads::in_folder(worker_dir);
+    let Some(newer) = downloads.current().filter(|current| *current > running_version()) else {
+        return Ok(());
+    };
+    downloads.check_owner(&newer)?;
+    let program = downloads.program(&newer);
     let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
     anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())
 }
 
 /// Deletes every downloaded release.
 pub fn remove_all(worker_dir: &Path) -> io::Result<()> {
-    Store::in_folder(worker_dir).remove()
+    Downloads::in_folder(worker_dir).remove()
 }
 
 #[cfg(unix)]
@@ -115,7 +118,7 @@ fn run_instead(program: &mut std::process::Command) -> io::Error {
 
 /// Records that this program works. Call it once a coordinator has answered.
 fn confirm(worker_dir: &Path) {
-    if let Err(error) = Store::in_folder(worker_dir).confirm(&running_version()) {
+    if let Err(error) = Downloads::in_folder(worker_dir).confirm(&running_version()) {
         tracing::warn!(%error, "cannot record the update, so it will be downloaded again after a restart");
     }
 }

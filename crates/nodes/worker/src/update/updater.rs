@@ -14,16 +14,16 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Error, confirm, fetch_newer};
 use crate::settings::Settings;
 
-/// A look costs the download site two small requests: 83 a second from 25,000 waiting workers.
-const LOOK_EVERY: Duration = Duration::from_secs(10 * 60);
+/// A check costs the download site two small requests: 83 a second from 25,000 waiting workers.
+const CHECK_EVERY: Duration = Duration::from_secs(10 * 60);
 
 /// Gets a newer release while the grid says that this one is too old, if the owner allows it.
 pub struct Updater {
     worker_dir: PathBuf,
-    step: Step,
+    step: UpdateStep,
     /// However often a coordinator changes its mind, the download site is not asked before this.
-    next_look: Instant,
-    /// Why the last look brought no update.
+    next_check: Instant,
+    /// Why the last check brought no update.
     failure: Option<String>,
     has_confirmed: bool,
     /// Keeps a download to the owner's rate, and counts its bytes.
@@ -31,7 +31,7 @@ pub struct Updater {
     counted_bytes: u64,
 }
 
-enum Step {
+enum UpdateStep {
     NotNeeded,
     NotAllowed,
     Waiting,
@@ -43,8 +43,8 @@ impl Updater {
     pub fn new(worker_dir: &Path) -> Self {
         Self {
             worker_dir: worker_dir.to_owned(),
-            step: Step::NotNeeded,
-            next_look: Instant::now(),
+            step: UpdateStep::NotNeeded,
+            next_check: Instant::now(),
             failure: None,
             has_confirmed: false,
             limiter: Limiter::default(),
@@ -61,36 +61,36 @@ impl Updater {
             self.has_confirmed = true;
         }
         self.limiter.set_bytes_per_second(settings.download.bytes_per_second());
-        self.step = match std::mem::replace(&mut self.step, Step::NotNeeded) {
-            _ if !is_too_old && status.missing_programs.is_empty() => Step::NotNeeded,
-            _ if !settings.allow_updates => Step::NotAllowed,
-            Step::Fetching(mut task) => match (&mut task).now_or_never() {
-                None => Step::Fetching(task),
-                Some(Ok(Ok(program))) => Step::Ready(program),
+        self.step = match std::mem::replace(&mut self.step, UpdateStep::NotNeeded) {
+            _ if !is_too_old && status.missing_programs.is_empty() => UpdateStep::NotNeeded,
+            _ if !settings.allow_updates => UpdateStep::NotAllowed,
+            UpdateStep::Fetching(mut task) => match (&mut task).now_or_never() {
+                None => UpdateStep::Fetching(task),
+                Some(Ok(Ok(program))) => UpdateStep::Ready(program),
                 Some(Ok(Err(error))) => self.fail(error),
                 Some(Err(panic)) => self.fail(panic),
             },
-            Step::Ready(program) => Step::Ready(program),
+            UpdateStep::Ready(program) => UpdateStep::Ready(program),
             // An owner who has just allowed updates expects one now.
-            Step::NotAllowed => self.fetch(),
-            _ if Instant::now() >= self.next_look => self.fetch(),
-            _ => Step::Waiting,
+            UpdateStep::NotAllowed => self.fetch(),
+            _ if Instant::now() >= self.next_check => self.fetch(),
+            _ => UpdateStep::Waiting,
         };
     }
 
     /// Stops a download, because the worker has disconnected.
     pub fn stop(&mut self) {
-        self.step = Step::NotNeeded;
+        self.step = UpdateStep::NotNeeded;
     }
 
     /// Whether a verified release waits for [`Self::restart`].
     pub fn is_ready(&self) -> bool {
-        matches!(self.step, Step::Ready(_))
+        matches!(self.step, UpdateStep::Ready(_))
     }
 
     /// Hands the process over to the release that is ready. It returns only if there is none, or that fails.
     pub fn restart(&mut self) {
-        if let Step::Ready(program) = &self.step {
+        if let UpdateStep::Ready(program) = &self.step {
             self.step = self.fail(crate::restart::exec(program));
         }
     }
@@ -104,25 +104,27 @@ impl Updater {
     /// A sentence for the owner, unless no update is needed.
     pub fn describe(&self) -> Option<String> {
         Some(match &self.step {
-            Step::NotNeeded => return None,
-            Step::NotAllowed => "It may not update itself. Install a newer release, or allow updates with `assay worker set --allow-updates yes`".into(),
-            Step::Fetching(_) => "Getting a newer release".into(),
-            Step::Waiting => {
+            UpdateStep::NotNeeded => return None,
+            UpdateStep::NotAllowed => "It may not update itself. Install a newer release, or allow updates with `assay worker set --allow-updates yes`".into(),
+            UpdateStep::Fetching(_) => "Getting a newer release".into(),
+            UpdateStep::Waiting => {
                 let why = self.failure.as_deref().unwrap_or("the last download was interrupted");
                 format!("It has not updated itself, and will look again: {why}")
             }
-            Step::Ready(_) => "A newer release is downloaded, and its signature is good".into(),
+            UpdateStep::Ready(_) => "A newer release is downloaded, and its signature is good".into(),
         })
     }
 
-    fn fetch(&mut self) -> Step {
-        (self.next_look, self.failure) = (Instant::now() + LOOK_EVERY, None);
+    fn fetch(&mut self) -> UpdateStep {
+        (self.next_check, self.failure) = (Instant::now() + CHECK_EVERY, None);
         let (dir, limiter) = (self.worker_dir.clone(), self.limiter.clone());
-        Step::Fetching(AbortOnDropHandle::new(tokio::spawn(async move { fetch_newer(&dir, limiter).await })))
+        UpdateStep::Fetching(AbortOnDropHandle::new(tokio::spawn(
+            async move { fetch_newer(&dir, limiter).await },
+        )))
     }
 
-    fn fail(&mut self, error: impl Into<anyhow::Error>) -> Step {
+    fn fail(&mut self, error: impl Into<anyhow::Error>) -> UpdateStep {
         self.failure = Some(format!("{:#}", error.into()));
-        Step::Waiting
+        UpdateStep::Waiting
     }
 }

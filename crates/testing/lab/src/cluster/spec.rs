@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use assay_client::cli::Usage;
+use assay_client::cli::UsageError;
 use assay_coordinator::Assurance;
 use assay_sim::lines;
 use bytesize::ByteSize;
@@ -97,12 +97,12 @@ impl Spec {
         let liars = self.liars.iter().fold(0, |sum: usize, alike| sum.saturating_add(alike.count));
         ensure!(
             liars <= self.workers,
-            Usage(format!("{liars} liars do not fit among {} workers", self.workers))
+            UsageError(format!("{liars} liars do not fit among {} workers", self.workers))
         );
         let shapes_lines = self.link_spread.is_some() || self.slow_lines > 0 || self.halving.is_some();
         ensure!(
             self.link.is_some() || !shapes_lines,
-            Usage("--link-spread, --slow-lines and --halving need --link".into())
+            UsageError("--link-spread, --slow-lines and --halving need --link".into())
         );
         let mut roles = vec![None; self.workers - liars];
         roles.extend(self.liars.iter().flat_map(|alike| vec![Some(alike.liar.clone()); alike.count]));

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use assay_client::cli::Usage;
+use assay_client::cli::UsageError;
 use assay_deploy::{Grid, Node};
 use clap::Parser;
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ pub fn write(args: Args) -> Result<()> {
         nodes(Role::Relay, relay.as_slice()).pop(),
     );
     let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
-    ensure!(is_distinct, Usage("--workers names one host twice".into()));
+    ensure!(is_distinct, UsageError("--workers names one host twice".into()));
     let first_worker_port = args.port + WORKER_PORTS_OFFSET;
     let plan = HostsPlan { flags: args.flags, worker_hosts: args.workers, first_worker_port, grid };
     let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(&args.out);
@@ -90,7 +90,7 @@ pub fn write(args: Args) -> Result<()> {
 }
 
 fn parse(flags: &[String]) -> Result<Spec> {
-    let spec = Spec::try_parse_from(flags).map_err(|error| Usage(format!("after --: {error}")))?;
+    let spec = Spec::try_parse_from(flags).map_err(|error| UsageError(format!("after --: {error}")))?;
     spec.roles().map(|_| spec)
 }
 

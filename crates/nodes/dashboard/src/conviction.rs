@@ -5,10 +5,10 @@ use assay_dataflow::JobId;
 use assay_ledger::{CaughtBy, Conviction, Ledger, UnixTime};
 use serde::Serialize;
 
-/// A conviction, less its signatures.
+/// A conviction, without its signed evidence.
 #[derive(Serialize)]
-pub(crate) struct Verdict {
-    /// Its place among all the grid's convictions.
+pub(crate) struct ConvictionView {
+    /// Its index among all the grid's convictions.
     number: usize,
     account: String,
     worker: NodeId,
@@ -19,7 +19,7 @@ pub(crate) struct Verdict {
     at: UnixTime,
 }
 
-impl Verdict {
+impl ConvictionView {
     pub(crate) fn of(ledger: &Ledger, number: usize) -> Self {
         let Conviction { account, lie, caught_by, at, stage, .. } = &ledger.convictions()[number];
         let (job, task) = (lie.body.job, lie.body.task);

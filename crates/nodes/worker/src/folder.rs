@@ -1,7 +1,7 @@
-//! The worker's folder, which is also how commands reach the running daemon.
+//! The worker's folder, which holds its key and settings, and is also how commands reach the running daemon.
 //!
-//! A command leaves a [`Note`] there, or rewrites the settings, and the daemon looks several times a second. That needs
-//! no port or socket, works alike on every system, and lets a pause or a limit outlast a restart.
+//! A command creates a [`FlagFile`] there, or rewrites the settings, and the daemon polls the folder several times a
+//! second. That needs no port or socket, works alike on every system, and lets a pause or a limit survive a restart.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -18,8 +18,9 @@ use crate::settings::{Changes, InvalidSetting, Settings};
 
 const SETTINGS_HEADER: &str = "# Change these on the worker's page, or with `assay worker set`.\n";
 
+/// The path of a worker's folder, with access to each file in it.
 #[derive(Clone)]
-pub struct Home(PathBuf);
+pub struct WorkerFolder(PathBuf);
 
 /// Why the settings could not be read or changed.
 #[derive(Debug, thiserror::Error)]
@@ -34,8 +35,8 @@ pub enum SettingsError {
 
 /// The JSON files that the daemon keeps.
 #[derive(Clone, Copy)]
-pub enum Record {
-    /// The answer to the last [`Note::StatusWanted`].
+pub enum StateFile {
+    /// The answer to the last [`FlagFile::StatusWanted`].
     Status,
     /// What a coordinator last said of the account and the project.
     Credit,
@@ -44,19 +45,20 @@ pub enum Record {
     PageLink,
 }
 
+/// An empty file whose presence is a request to the daemon.
 #[derive(Clone, Copy)]
-pub enum Note {
+pub enum FlagFile {
     Paused,
     /// Beside `Paused`: give up the tasks under way, instead of finishing them.
     PauseNow,
     Stop,
     /// Stop, and delete the job data.
     Leave,
-    /// The daemon takes it down once it has written a fresh report.
+    /// Asks for a fresh [`StateFile::Status`]. The daemon deletes this flag once it has written one.
     StatusWanted,
 }
 
-impl Home {
+impl WorkerFolder {
     pub fn new(dir: &Path) -> Self {
         Self(dir.to_owned())
     }
@@ -142,64 +144,64 @@ impl Home {
         self.0.join("settings.toml")
     }
 
-    pub fn read<T: DeserializeOwned>(&self, record: Record) -> io::Result<T> {
-        Ok(serde_json::from_slice(&fs::read(self.path_of(record))?)?)
+    pub fn read<T: DeserializeOwned>(&self, file: StateFile) -> io::Result<T> {
+        Ok(serde_json::from_slice(&fs::read(self.path_of(file))?)?)
     }
 
-    pub fn write(&self, record: Record, value: &impl Serialize) -> io::Result<()> {
+    pub fn write(&self, file: StateFile, value: &impl Serialize) -> io::Result<()> {
         // The others can be asked for again.
-        let durably = matches!(record, Record::DataUsage);
-        save(&self.path_of(record), &serde_json::to_vec(value)?, durably)
+        let durably = matches!(file, StateFile::DataUsage);
+        save(&self.path_of(file), &serde_json::to_vec(value)?, durably)
     }
 
-    pub fn remove(&self, record: Record) -> io::Result<()> {
-        unless_absent(fs::remove_file(self.path_of(record)))
+    pub fn remove(&self, file: StateFile) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path_of(file)))
     }
 
-    pub fn path_of(&self, record: Record) -> PathBuf {
-        self.0.join(match record {
-            Record::Status => "status.json",
-            Record::Credit => "credit.json",
-            Record::DataUsage => "data-usage.json",
-            Record::PageLink => "page-link.json",
+    pub fn path_of(&self, file: StateFile) -> PathBuf {
+        self.0.join(match file {
+            StateFile::Status => "status.json",
+            StateFile::Credit => "credit.json",
+            StateFile::DataUsage => "data-usage.json",
+            StateFile::PageLink => "page-link.json",
         })
     }
 
     /// Stops computing until [`resume`](Self::resume). Tasks under way are finished first, unless `now`.
     pub fn pause(&self, now: bool) -> io::Result<()> {
-        self.post(Note::Paused)?;
-        if now { self.post(Note::PauseNow) } else { Ok(()) }
+        self.set_flag(FlagFile::Paused)?;
+        if now { self.set_flag(FlagFile::PauseNow) } else { Ok(()) }
     }
 
     pub fn resume(&self) -> io::Result<()> {
-        self.take_down(Note::PauseNow).and_then(|()| self.take_down(Note::Paused))
+        self.clear_flag(FlagFile::PauseNow).and_then(|()| self.clear_flag(FlagFile::Paused))
     }
 
-    pub fn has(&self, note: Note) -> bool {
-        self.note(note).exists()
+    pub fn has_flag(&self, flag: FlagFile) -> bool {
+        self.flag_path(flag).exists()
     }
 
-    pub fn post(&self, note: Note) -> io::Result<()> {
+    pub fn set_flag(&self, flag: FlagFile) -> io::Result<()> {
         self.create()?;
-        File::create(self.note(note)).map(drop)
+        File::create(self.flag_path(flag)).map(drop)
     }
 
-    pub fn take_down(&self, note: Note) -> io::Result<()> {
-        unless_absent(fs::remove_file(self.note(note)))
+    pub fn clear_flag(&self, flag: FlagFile) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.flag_path(flag)))
     }
 
-    /// Deletes all job data. The key stays, and with it the worker's standing.
-    pub fn clear(&self) -> io::Result<()> {
+    /// Deletes all job data. The key stays, so the grid still knows the worker.
+    pub fn delete_job_data(&self) -> io::Result<()> {
         ["shelf", "scratch"].iter().try_for_each(|name| unless_absent(fs::remove_dir_all(self.0.join(name))))
     }
 
-    fn note(&self, note: Note) -> PathBuf {
-        self.0.join(match note {
-            Note::Paused => "paused",
-            Note::PauseNow => "pause-now",
-            Note::Stop => "stop",
-            Note::Leave => "leave",
-            Note::StatusWanted => "status-wanted",
+    fn flag_path(&self, flag: FlagFile) -> PathBuf {
+        self.0.join(match flag {
+            FlagFile::Paused => "paused",
+            FlagFile::PauseNow => "pause-now",
+            FlagFile::Stop => "stop",
+            FlagFile::Leave => "leave",
+            FlagFile::StatusWanted => "status-wanted",
         })
     }
 }
@@ -242,14 +244,14 @@ mod tests {
     #[test]
     fn a_folder_keeps_its_key_and_admits_one_daemon() {
         let dir = tempfile::tempdir().unwrap();
-        let home = Home::new(&dir.path().join("worker"));
-        assert!(!home.is_running().unwrap());
-        let (lock, key) = (home.lock().unwrap().unwrap(), home.key().unwrap());
-        assert!(home.is_running().unwrap());
+        let folder = WorkerFolder::new(&dir.path().join("worker"));
+        assert!(!folder.is_running().unwrap());
+        let (lock, key) = (folder.lock().unwrap().unwrap(), folder.key().unwrap());
+        assert!(folder.is_running().unwrap());
         drop(lock);
-        assert!(!home.is_running().unwrap());
+        assert!(!folder.is_running().unwrap());
 
-        home.clear().unwrap();
-        assert_eq!(home.key().unwrap().id(), key.id());
+        folder.delete_job_data().unwrap();
+        assert_eq!(folder.key().unwrap().id(), key.id());
     }
 }

@@ -7,17 +7,17 @@ use std::{
 
 use assay_dataflow::JobId;
 
-use crate::report::{self, JobAtWork, Report, State};
+use crate::report::{self, ActiveJob, StatusReport, WorkerState};
 
 const TERMINAL_PERIOD: Duration = Duration::from_secs(10);
 /// Nobody watches a log file, and this adds under a megabyte a month to it.
 const LOG_FILE_PERIOD: Duration = Duration::from_secs(600);
 /// After this long without a coordinator, a new volunteer is told what may be wrong.
-const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+const JOIN_ADVICE_AFTER: Duration = Duration::from_secs(10);
 
 /// Remembers what has been said, so that little is repeated.
-pub struct Narrator {
-    state: State,
+pub struct ProgressLog {
+    state: WorkerState,
     period: Duration,
     next_progress: Instant,
     finished: u64,
@@ -27,11 +27,11 @@ pub struct Narrator {
     advise_at: Option<Instant>,
 }
 
-impl Narrator {
+impl ProgressLog {
     pub fn new() -> Self {
         let period = if io::stderr().is_terminal() { TERMINAL_PERIOD } else { LOG_FILE_PERIOD };
         Self {
-            state: State::Starting,
+            state: WorkerState::Starting,
             period,
             next_progress: Instant::now(),
             finished: 0,
@@ -41,40 +41,42 @@ impl Narrator {
         }
     }
 
-    /// Logs whatever in the report is news.
-    pub fn tell(&mut self, report: &Report) {
+    /// Logs what has changed since the last report.
+    pub fn update(&mut self, report: &StatusReport) {
         match (std::mem::replace(&mut self.state, report.state), report.state) {
             (before, now) if before == now => {}
-            (_, State::Starting) => {}
-            (State::Starting, State::Running) => self.advise_at = Some(Instant::now() + JOIN_PATIENCE),
-            (_, State::Running) => tracing::info!("Resumed"),
+            (_, WorkerState::Starting) => {}
+            (WorkerState::Starting, WorkerState::Running) => {
+                self.advise_at = Some(Instant::now() + JOIN_ADVICE_AFTER)
+            }
+            (_, WorkerState::Running) => tracing::info!("Resumed"),
             _ => tracing::info!("{}", report.summary),
         }
         if self.update != report.update {
-            self.update = report.update.clone().inspect(|news| tracing::info!("{news}"));
+            self.update = report.update.clone().inspect(|message| tracing::info!("{message}"));
         }
-        self.introduce_job(report);
-        self.tell_progress(report);
+        self.log_new_job(report);
+        self.log_progress(report);
         self.advise(report);
     }
 
-    fn introduce_job(&mut self, Report { jobs, .. }: &Report) {
-        if let [JobAtWork { id, purpose: Some(purpose), .. }] = &jobs[..]
+    fn log_new_job(&mut self, StatusReport { jobs, .. }: &StatusReport) {
+        if let [ActiveJob { id, purpose: Some(purpose), .. }] = &jobs[..]
             && self.job.replace(*id) != Some(*id)
         {
             tracing::info!("Helping with job {id}. {purpose}");
         }
     }
 
-    fn tell_progress(&mut self, Report { status, summary, .. }: &Report) {
-        let has_news = !status.attempts.is_empty() || status.finished > self.finished;
-        if has_news && Instant::now() >= self.next_progress {
+    fn log_progress(&mut self, StatusReport { status, summary, .. }: &StatusReport) {
+        let has_progress = !status.attempts.is_empty() || status.finished > self.finished;
+        if has_progress && Instant::now() >= self.next_progress {
             (self.finished, self.next_progress) = (status.finished, Instant::now() + self.period);
             tracing::info!("{summary}. So far {}", report::totals(status));
         }
     }
 
-    fn advise(&mut self, Report { status, id, .. }: &Report) {
+    fn advise(&mut self, StatusReport { status, id, .. }: &StatusReport) {
         match &status.offline {
             Some(why) if id.is_some() && status.incompatible.is_none() => {
                 if self.advise_at.take_if(|at| *at <= Instant::now()).is_some() {

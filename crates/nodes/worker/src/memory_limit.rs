@@ -1,9 +1,10 @@
-//! The most memory that the worker's process may ever hold.
+//! Enforcing the limit on the memory of the whole worker process.
 //!
-//! Tasks keep to their budgets by spilling, and this is for when one does not. A thread watches the resident size,
-//! which takes in everything: stacks, buffers, what the allocator wastes. A running thread cannot be stopped and its
-//! memory taken back, so at the ceiling the program starts afresh. To the grid that is an ordinary restart: nothing
-//! was signed, the output store is offered again, and the tasks that were under way go to other machines.
+//! Tasks keep to their budgets by spilling to disk, and this is the safeguard for one that does not. A thread
+//! watches the resident size, which includes stacks, buffers and what the allocator wastes. A running thread cannot
+//! be stopped to take its memory back, so at the limit the process restarts itself. The grid sees an ordinary
+//! restart: nothing was signed, the stored outputs are offered again, and the tasks that were under way go to other
+//! machines.
 
 use std::{
     env, io,
@@ -23,40 +24,45 @@ use crate::{restart, settings::Settings};
 
 /// Beyond the tasks' budgets: the program, and all that peers can take up.
 const PROGRAM_BYTES: u64 = 500_000_000;
-/// Faster than one core can touch new pages. The watcher sleeps for as long as that would take to fill the room left.
+/// An upper bound on how fast one core can touch new pages. The watcher sleeps for as long as the room that is left
+/// would take to fill at this rate.
 const GROWTH_BYTES_PER_SECOND: f64 = 4e9;
 const SLEEP_MIN: Duration = Duration::from_millis(2);
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
-pub struct Ceiling {
+/// The limit, shared between the daemon and the watching thread.
+pub struct MemoryLimit {
     bytes: AtomicU64,
     cores: AtomicU32,
     is_leaving: AtomicBool,
 }
 
-impl Ceiling {
+impl MemoryLimit {
     pub fn over(settings: &Settings) -> Self {
-        let ceiling = Self { bytes: 0.into(), cores: 0.into(), is_leaving: false.into() };
-        ceiling.follow(settings);
-        ceiling
+        let memory_limit = Self { bytes: 0.into(), cores: 0.into(), is_leaving: false.into() };
+        memory_limit.follow(settings);
+        memory_limit
     }
 
-    /// A higher ceiling applies at once, and a lower one as soon as the process is beneath it, so that tasks which
-    /// began under the old limit can end.
+    /// Applies new settings. A higher limit applies at once. A lower one applies as soon as the process is below it,
+    /// so that tasks which began under the old limit can finish.
     pub fn follow(&self, Settings { cores, memory, .. }: &Settings) {
         self.bytes.store(memory.0.saturating_mul((*cores).into()).saturating_add(PROGRAM_BYTES), Relaxed);
         self.cores.store(*cores, Relaxed);
     }
 
-    /// For as long as the process lives.
+    /// Starts the watching thread, which runs for as long as the process.
     pub fn enforce(self: &Arc<Self>) -> io::Result<()> {
         resident_bytes().ok_or_else(|| io::Error::other("the system does not say how much memory we use"))?;
         // Asked now, since Linux answers differently once an upgrade has replaced the file.
-        let (ceiling, program) = (self.clone(), env::current_exe()?);
-        thread::Builder::new().name("ceiling".into()).spawn(move || ceiling.watch(&program)).map(drop)
+        let (memory_limit, program) = (self.clone(), env::current_exe()?);
+        thread::Builder::new()
+            .name("memory-limit".into())
+            .spawn(move || memory_limit.watch(&program))
+            .map(drop)
     }
 
-    /// From now on, reaching the ceiling ends the worker instead of restarting it. Returns whether that was so already.
+    /// From now on, reaching the limit ends the worker instead of restarting it. Returns whether that was so already.
     pub fn begin_leaving(&self) -> bool {
         self.is_leaving.swap(true, Relaxed)
     }
@@ -95,7 +101,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn peers_alone_cannot_bring_a_worker_to_its_ceiling() {
+    fn peers_alone_cannot_bring_a_worker_to_its_memory_limit() {
         let idle_bytes = 40_000_000;
         assert!(idle_bytes + Limits::worker().peers_bytes_max() < PROGRAM_BYTES);
     }

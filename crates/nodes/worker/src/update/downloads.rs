@@ -11,7 +11,6 @@
 use std::{
     env::consts::EXE_SUFFIX,
     fs, io,
-    io::Write,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -30,7 +29,7 @@ const RETRY_MIN: Duration = Duration::from_secs(10 * 60);
 const RETRY_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The programs that a worker has downloaded.
-pub(super) struct Store(PathBuf);
+pub(super) struct Downloads(PathBuf);
 
 #[derive(Serialize, Deserialize)]
 struct Attempts {
@@ -39,7 +38,7 @@ struct Attempts {
     last: SystemTime,
 }
 
-impl Store {
+impl Downloads {
     pub fn in_folder(worker_dir: &Path) -> Self {
         Self(worker_dir.join("updates"))
     }
@@ -122,7 +121,7 @@ impl Store {
     }
 
     pub fn remove(self) -> io::Result<()> {
-        crate::home::unless_absent(fs::remove_dir_all(self.0))
+        crate::folder::unless_absent(fs::remove_dir_all(self.0))
     }
 
     /// Windows will not delete a program that is still running. It goes at the next start.
@@ -137,11 +136,7 @@ impl Store {
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
-        let mut file = NamedTempFile::new_in(&self.0)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        Ok(file.persist(self.0.join(name)).map(drop)?)
+        crate::folder::save(&self.0.join(name), bytes, true)
     }
 }
 
@@ -156,9 +151,9 @@ mod tests {
     #[test]
     fn a_release_that_always_fails_is_downloaded_14_times_in_a_month() {
         let dir = tempfile::tempdir().unwrap();
-        let (store, version) = (Store::in_folder(dir.path()), Version::new(2, 0, 0));
+        let (downloads, version) = (Downloads::in_folder(dir.path()), Version::new(2, 0, 0));
         let minutes =
             (0..30 * 24 * 60).map(|minute| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minute));
-        assert_eq!(minutes.filter(|&now| store.begin_attempt(&version, now).is_ok()).count(), 14);
+        assert_eq!(minutes.filter(|&now| downloads.begin_attempt(&version, now).is_ok()).count(), 14);
     }
 }
