@@ -7,18 +7,7 @@ use assay_commitment::{Hash, SecretKey};
 use rand::seq::SliceRandom;
 
 use super::{Cluster, LinkRates, Node, PidRegistry, Role, bytes_per_second, provisioning};
-use crate::{Assay, Liar, RunToEnd, waiting::block_on};
-
-/// A lab's workers must keep working on an unplugged laptop, and hundreds of them must not each serve a web page.
-const HEADLESS_FLAGS: [&str; 2] = ["--pause-on-battery=no", "--no-page"];
-
-/// Those of [`HEADLESS_FLAGS`] that this binary accepts. A benchmark may compare with an older build, which has
-/// neither the features nor the flags.
-pub(super) fn headless_flags(assay: &Assay) -> Result<String> {
-    let help = assay.command(["worker", "run", "--help"]).succeed()?;
-    let is_listed = |flag: &&str| flag.split('=').next().is_some_and(|name| help.contains(name));
-    Ok(HEADLESS_FLAGS.into_iter().filter(is_listed).collect::<Vec<_>>().join(" "))
-}
+use crate::{Liar, waiting::block_on};
 
 impl Cluster {
     /// Starts a worker for each entry, honest or not. It does not wait for them to join.
