@@ -20,7 +20,7 @@ jobs:
       CARGO_INCREMENTAL: 0
     steps:
       - uses: actions/checkout@v4
-      - run: ./test
+      - run: .ci/run
 
   dependencies:
     runs-on: ubuntu-latest

@@ -2,10 +2,10 @@
 
 #![cfg(target_os = "linux")]
 
-use std::{
-    io::{self, Write},
-    process::Command,
-};
+#[path = "support/skip.rs"]
+mod skip;
+
+use std::process::Command;
 
 /// Everything that a script makes, processes included, dies with these namespaces.
 const ISOLATION: [&str; 6] = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"];
@@ -14,9 +14,7 @@ const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -
 fn play(script: &str) {
     let probe = Command::new("unshare").args(ISOLATION).args(["sh", "-c", PROBE]).output();
     if !probe.is_ok_and(|probe| probe.status.success()) {
-        // Straight to the terminal, since the test harness hides what a passing test prints.
-        let why = "it needs root, network namespaces, overlayfs, iproute2 and nftables";
-        return io::stderr().write_all(format!("SKIPPED {script}: {why}\n").as_bytes()).unwrap();
+        return skip::skip("root, network namespaces, overlayfs, iproute2 and nftables");
     }
     let played = Command::new("unshare")
         .args(ISOLATION)

@@ -1,16 +1,31 @@
 //! A short run of `assay lab torture`.
 #![cfg(feature = "lab")]
 
-use std::process::{Command, Stdio};
+#[path = "support/skip.rs"]
+mod skip;
+
+use std::process::Command;
 
 use serde_json::Value;
 
+/// Runs `assay lab torture` with these flags, and returns its summary.
+fn torture(flags: &str) -> Value {
+    let mut torture = Command::new(env!("CARGO_BIN_EXE_assay"));
+    let output = torture.args(["lab", "torture", "--json"]).args(flags.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    eprint!("{said}");
+    // It goes on without the faults that this machine cannot make, and says what they need.
+    for (faults, needs) in
+        said.lines().filter_map(|line| line.strip_prefix("No ")?.split_once(": they need "))
+    {
+        skip::skip(&format!("{} for {faults}", needs.trim_end_matches('.')));
+    }
+    serde_json::from_slice(&output.stdout).expect("the run reaches a verdict")
+}
+
 #[test]
 fn the_promises_hold_under_random_faults() {
-    let mut torture = Command::new(env!("CARGO_BIN_EXE_assay"));
-    torture.args("lab torture --json --seconds 15 --workers 10 --clients 4 --bases 1000000".split(' '));
-    let output = torture.stderr(Stdio::inherit()).output().unwrap();
-    let summary: Value = serde_json::from_slice(&output.stdout).expect("the run reaches a verdict");
+    let summary = torture("--seconds 15 --workers 10 --clients 4 --bases 1000000");
 
     // How soon a refusal comes is the one promise about speed, which a busy machine cannot be held to.
     let mut violations = summary["violations"].as_array().unwrap().iter();
@@ -24,11 +39,7 @@ fn the_promises_hold_under_random_faults() {
 /// With no seconds for periods of faults, this is one change of each kind, under load and the faults that come with changes.
 #[test]
 fn the_promises_hold_while_the_grid_is_changed() {
-    let mut torture = Command::new(env!("CARGO_BIN_EXE_assay"));
-    torture
-        .args("lab torture --json --changes --seconds 0 --workers 8 --clients 2 --bases 300000".split(' '));
-    let output = torture.stderr(Stdio::inherit()).output().unwrap();
-    let summary: Value = serde_json::from_slice(&output.stdout).expect("the run reaches a verdict");
+    let summary = torture("--changes --seconds 0 --workers 8 --clients 2 --bases 300000");
 
     assert_eq!(summary["violations"], Value::Array(Vec::new()), "{summary:#}");
     for kind in

@@ -1,12 +1,6 @@
 //! Coordinators with old or hung disks may make the grid wait, but never make it forget.
 
-use std::{
-    fs,
-    io::{self, Write},
-    path::Path,
-    thread::sleep,
-    time::Duration,
-};
+use std::{fs, path::Path, thread::sleep, time::Duration};
 
 use assay_api::{NodeState, Phase};
 use assay_lab::{
@@ -16,7 +10,7 @@ use assay_lab::{
 use assay_torture::disk::LoopDisk;
 use tempfile::TempDir;
 
-use crate::{Reads, cluster, files_in};
+use crate::{Reads, cluster, files_in, skip};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Several times what coordinators need to give up a leader and elect another.
@@ -120,8 +114,7 @@ fn a_hung_disk_shows_in_the_status_and_jobs_go_on_whether_it_is_the_leaders_or_n
     for name in cluster.names(Role::Coordinator) {
         cluster.kill(&name);
         let Ok(disk) = LoopDisk::mount(&cluster.node(&name).unwrap().dir) else {
-            let why = "SKIPPED a_hung_disk_shows_in_the_status: it needs root, loop devices and mkfs.ext4\n";
-            return io::stderr().write_all(why.as_bytes()).unwrap();
+            return skip("root, loop devices and mkfs.ext4");
         };
         cluster.restart(&name).unwrap();
         cluster.await_trusted().unwrap();

@@ -21,7 +21,7 @@ use assay_lab::{
 use assay_store::Kind;
 use assay_torture::disk::LoopDisk;
 
-use crate::{Reads, cluster, fetch, files_in};
+use crate::{Reads, cluster, fetch, files_in, skip};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -186,8 +186,7 @@ fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
     let (mut cluster, reads) = (cluster("--workers 5 --link 100/1 --audit-rate 0"), Reads::new("5M", 1));
     cluster.kill("notary-0");
     let Ok(mut disk) = LoopDisk::mount(&cluster.node("notary-0").unwrap().dir) else {
-        let why = "SKIPPED a_notary_with_a_hung_disk: it needs root, loop devices and mkfs.ext4\n";
-        return io::stderr().write_all(why.as_bytes()).unwrap();
+        return skip("root, loop devices and mkfs.ext4");
     };
     cluster.restart("notary-0").unwrap();
     cluster.await_trusted().unwrap();

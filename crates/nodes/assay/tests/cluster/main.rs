@@ -28,6 +28,8 @@ mod public;
 mod scientist;
 mod screen;
 mod self_update;
+#[path = "../support/skip.rs"]
+mod skip;
 mod snakemake;
 mod storage;
 mod upgrade;
@@ -47,6 +49,7 @@ use assay_api::{JobStatus, Phase};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_lab::{Assay, Cluster, RunToEnd};
+use skip::skip;
 use tempfile::TempDir;
 
 fn assay() -> Assay {

@@ -312,7 +312,7 @@ fn a_program_that_another_user_put_in_the_folder_is_not_run() {
 
     for path in [&updates, &program] {
         if std::os::unix::fs::chown(path, Some(54321), None).is_err() {
-            return eprintln!("skipped: only root can give a file to another user");
+            return skip("root, to give a file to another user");
         }
         assert!(status().unwrap_err().to_string().contains("belongs to another user"));
         std::os::unix::fs::chown(path, Some(0), None).unwrap();
