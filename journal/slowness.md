@@ -146,7 +146,7 @@ and their own link was only 13% used. Now holders take turns, by start-time fair
 | Holders in turn | 6,855; 6,905; 6,632; 7,395; 6,677 | 1,930; 1,011; 2,426; 644; 2,487 |
 
 **That gain had a price which the simulator did not show.** In [the swarm](swarm.md), a benchmark of 25,000 real workers, the 396,000 shards are a few hundred bytes each, and with holders interleaved, seals fell to 1,260 a second, probably because each needed a new connection.
-The full swarm ran out of its 712 s. A turn is now a whole second of a holder's uplink, so tiny shards keep the order of their tasks. With 5,000 real workers and 79,200 shards, in one run each, the job took 30 s where it had taken 76.
+The full swarm ran out of its 712 s. A turn is now a whole second of a holder's uplink, so tiny shards keep the order of their tasks. With 5,000 real workers and 79,200 shards, in one run each, the job took 30 s where it had taken 76. The full swarm then [finished in about its old time](swarm.md#with-the-present-scheduler).
 The table above is from before that change.
 
 We had taken the many copies for the cause of the slow ending. They were an effect of it: a holder that was asked for 200 shards at once owed more than a minute, and so looked slow.

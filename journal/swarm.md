@@ -5,13 +5,13 @@
   new leader hands out work gradually.
 - **Result.** Jobs finalized with the right root in 166 to 216 s. The largest coordinator took 2.6 GB, and work resumed 3.2 to 3.3 s after the leader was
   killed. Pieces were about 64 bytes, so no link was tested.
-- **Status.** Those changes are current. The figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md), with which the
-  swarm has been run only with 750 workers.
+- **Status.** Those changes are current. Most figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md). With those,
+  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s.
 
 A *leg* is one of the runs that a benchmark compares. A *dial* is the opening of a connection, a *beat* is a heartbeat, and the *crew* is the shuffle group.
 
 `assay lab bench swarm` finalizes at full size with the reference root, in all three of its legs: 25,000 workers, 400,388
-tasks and 2,000 by 2,000 pieces. [The final code's runs](#on-the-final-code) are at the end. It was first run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
+tasks and 2,000 by 2,000 pieces. [Three more whole runs](#on-the-final-code) are further down. It was first run whole twice, on a quiet machine with 32 cores and a real disk. Coordinators
 had six cores between them, notaries six, and workers twenty. Only the second run has the quicker takeover described below.
 
 | | Seed 1 | Seed 2 | Aim |
@@ -149,3 +149,24 @@ One run of 0e02205 on this machine took only 119, 154 and 123 s. The two were no
 
 A run of a slightly earlier commit had to share the machine with builds and simulations, at a load over 200. Its failover took **7.5 s**, most sessions
 were lost, and the fleet took 110 s to come back through [the handshake limit](connection-limiter.md). We stopped that run. Given priority, the same build took 3.2 s, and 25 s.
+
+## With the present scheduler
+
+The new scheduler and fetcher leave the swarm about as fast as it was: 10% faster when calm, and 15% slower with liars, churn and a failover. Each figure is **one run**.
+The old code's own runs of one leg range from 166 to 231 s, so one run cannot show a difference of that size. Every leg gave the reference's root.
+
+The two builds ran alternately on a quiet machine with 32 cores: `assay lab bench swarm --seed 71 --legs calm`, then `--legs rough --t 180`, then `--legs storm`. There was
+no time for the old build's storm leg. The new build is cdf5cc1.
+
+| | Calm: 658607a | New | Rough: 658607a | New | Storm: new |
+|---|---|---|---|---|---|
+| Job, seconds | 231 | 208 | 188 | **217** | 167 |
+| CPU seconds: coordinators, notaries, workers | 940, 1,188, 3,567 | 778, 913, 2,702 | 693, 946, 2,744 | 771, 970, 2,837 | 647, 713, 2,244 |
+| Largest coordinator, MB | 1,914 | 2,038 | 2,566 | 2,574 | 1,958 |
+| Status p99, ms | 16 | 24 | 28 | 36 | 48 |
+| Outputs regenerated | 6 | 40 | 32,458 | 37,058 | 670 |
+| Messages in the coordinators' busiest second | 16,770 | **32,324** | 19,843 | 24,429 | 38,331 |
+| From killing the leader to the next assignment, seconds | | | 3.3 | 3.4 | |
+
+`storm_ratio` was 1.19. In the calm leg the last graph task was committed at 115 s, where it was 142, and sealing is still the job's last 90 s. The busiest second
+is twice as busy, probably because the same graph tasks are committed in less time. Between these two builds, one run [timed out](slowness.md#the-order-of-the-notaries-reads).
