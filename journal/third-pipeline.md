@@ -3,8 +3,8 @@
 - **Problem.** Every sealed pipeline had been written by the engine's authors. Could a stranger write one that reads FASTQ and a large side input?
 - **Decision.** An independent check wrote [a read screener](../examples/screen/README.md) from the guide and the Rust SDK, and mended what got in the way. It then attacked the bounds on a hostile seal.
 - **Result.** The counts equal Python's, with liars in both stages and no audits. The first design passed `assay pipeline check` and yet could fail on the grid, which the
-  command now warns of. A hostile seal can take 47 s on fuel that was meant for a tenth of one. Jobs now take turns on a notary, which cut one victim's wait from over 300 s to 33 s.
-- **Status.** Current. A submitter can still hold up other jobs for hours.
+  command now warns of. A hostile seal can take 47 s on fuel that was meant for a tenth of one. Having jobs take turns on a notary cut one victim's wait from over 300 s to 33 s.
+- **Status.** Current, except for those turns. They still let a submitter hold up other jobs for hours, and [sharing by time used](fair-cpu.md) has replaced them.
 
 All figures are from one run each, on a busy shared machine.
 
@@ -43,20 +43,20 @@ That is [as designed](prefetch.md), but the guide promised more, and now says bo
 **Fuel does not bound time.** A seal that follows a chain of pointers through 128 MiB, with `p = *p` unrolled 256 times, spends about one unit of fuel on each cache miss.
 It took 47.5 s to use a task's 2.7 × 10⁸ units. A counting loop took 0.05 s. At that rate a job's fixed amount for tasks is over three hours, and the most that one run can earn is four days.
 
-**A notary served its attempts oldest first,** and accepts 128 at a time. So another job waited behind all of them, at each of its steps. Now jobs take turns for a notary's cores.
+**A notary served its attempts oldest first,** and accepts 128 at a time. So another job waited behind all of them, at each of its steps. So we had jobs take turns for a notary's cores.
 The order within a job is as it was, and so is a worker's, where being overtaken could look like being late.
 
 The victim below is a k-mer job of a million bases, which takes 0.2 s alone. The attacker's input is two bytes. There is one notary of one core, except in the first row, which had three.
 
-| Attacker's tasks, and the time of each seal | Victim, before | Victim, now |
+| Attacker's tasks, and the time of each seal | Victim, before | Victim, with turns |
 |---|---|---|
 | 256, of about 47 s | over 300 s; done 4 s after the attacker was cancelled | |
 | 256, of about 47 s | | **over 300 s** |
 | 256, of about 3 s | over 300 s | 33 s |
 | 2,000, of about 1 s | | 16 s |
 
-So the victim still waits for about ten of the attacker's seals. **Not done:** preempting a seal, or charging a submitter for the notaries' time. A limit in seconds was rejected, since
-a verdict would then depend on the machine and its load. Parts are tallied during the upload from another queue, in which jobs do not yet take turns; that was not attacked.
+So the victim still waited for about ten of the attacker's seals. That took [preempting them](fair-cpu.md). A limit in seconds was rejected, since
+a verdict would then depend on the machine and its load. Parts are tallied during the upload from another queue, in which jobs did not take turns; that was not attacked.
 
 **No honest worker was convicted.** Eighteen jobs had seals that refused, or spoiled a tally, at the toss of a secret coin, under `"next"` and `"tally"`, with half of all tasks audited.
 Fourteen were finalized, and four failed as unsound.

@@ -67,7 +67,7 @@ That job now gets 2³⁷ units in all, where it got 2 × 10¹³, and starting a 
 kilobyte a piece. Input parts keep their fixed 0.1 s, since nobody knows during an upload how many will follow.
 
 A notary now hands each seal a flag, which is set when the attempt or the upload's request is dropped. Kernels were already stopped that way, but no test showed it on real processes.
-`other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it` does for both. It takes about 170 s, of which its first half takes under 20: on two workers of one core each, the job beside an endless *kernel* finishes, but only after about 150 s. We have not traced why. **Not done:** a seal is not preempted, so one job can hold all of a notary's cores for as long as its bytes pay for, and [that can be hours](third-pipeline.md#attacking-the-bounds-on-a-seal).
+`other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it` does for both. It takes about 170 s, of which its first half takes under 20: on two workers of one core each, the job beside an endless *kernel* finishes, but only after about 150 s. We have not traced why. A seal was not preempted then, so one job could hold all of a notary's cores [for hours](third-pipeline.md#attacking-the-bounds-on-a-seal). [Now it is](fair-cpu.md).
 
 ## Helping the author
 

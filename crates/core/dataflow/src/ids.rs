@@ -4,8 +4,10 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// Drawn at random when an upload opens, apart from its [last byte](Self::tally_generation). People see it as 16
-/// hexadecimal digits.
+/// The name of a job, and of the upload that becomes it. People see it as 16 hexadecimal digits.
+///
+/// A coordinator draws it at random when the upload opens, apart from its last two bytes. Those tell notaries
+/// [whose job it is](Self::submitter_tag) and [which secret checks it](Self::tally_generation).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
@@ -16,9 +18,15 @@ pub struct TaskId {
 }
 
 impl JobId {
-    /// A new id, for a job that is to be checked with the grid's tally secret of this number.
-    pub fn new(random: u64, tally_generation: u8) -> Self {
-        Self(random << u8::BITS | u64::from(tally_generation))
+    /// A new id, from the low 48 bits of `random`.
+    pub fn new(random: u64, submitter_tag: u8, tally_generation: u8) -> Self {
+        Self(random << u16::BITS | u64::from(u16::from_be_bytes([submitter_tag, tally_generation])))
+    }
+
+    /// A byte that is the same for all of one submitter's jobs, by which notaries share their cores. Two submitters
+    /// have the same with a chance of 1 in 256, and then split one share. In ids from release 0.2.0 it is random.
+    pub fn submitter_tag(self) -> u8 {
+        (self.0 >> u8::BITS) as u8
     }
 
     /// The number of the job's tally secret. Being part of the id, it never changes, and no two notaries can disagree on

@@ -3,20 +3,20 @@
 //! A [`Program`] cuts its input into parts, and runs any task of its pipeline as a deterministic function from
 //! pieces to pieces. If its stages conserve something, it also offers a [`Seal`]. The engine knows no more.
 
-mod cancellation;
 mod cut;
 mod input;
 mod parallel;
+mod preemption;
 mod program;
 mod scratch;
 mod seal;
 mod tally;
 pub mod text;
 
-pub use cancellation::Cancellation;
 pub use cut::{Cutting, Emit, Growth, PartPlace, Parts, Share, collect_parts, cut_in_parallel, in_order};
 pub use input::{CutError, InputFile, InputSummary};
 pub use parallel::in_parallel;
+pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, Program, Room, Sink};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 
-use crate::{Cancellation, CutError, Cutting, Emit, InputFile, InputSummary, Scratch, Seal};
+use crate::{CutError, Cutting, Emit, InputFile, InputSummary, Preemptor, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -42,9 +42,9 @@ pub trait Program: Send + Sync {
         None
     }
 
-    /// The same program, but with a seal that gives up with [`Fault::Local`] soon after `cancellation` is set. It is
-    /// `None` for a built-in program, whose seal takes little longer than reading its bytes does.
-    fn with_cancellation(&self, _cancellation: Cancellation) -> Option<Arc<dyn Program>> {
+    /// The same program, but with kernels and seals that `preemptor` can pause and stop. It is `None` for a built-in
+    /// program, whose work takes little longer than reading its bytes does.
+    fn preemptible(&self, _preemptor: Arc<dyn Preemptor>) -> Option<Arc<dyn Program>> {
         None
     }
 }

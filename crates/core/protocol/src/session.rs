@@ -51,6 +51,11 @@ pub struct Inventory {
     pub holding: Vec<Holding>,
 }
 
+impl Inventory {
+    /// The most attempts that it may list. A coordinator takes half a second to check so many.
+    pub const RUNNING_MAX: usize = 8192;
+}
+
 /// An output that a runner has on its disk, and will serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {

@@ -51,7 +51,7 @@ impl Notary {
     ) -> Result<Signed<StorageAck>, Error> {
         if draft.program.attachments.contains(&piece.name()) {
             let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
-            self.compute(move || Ok(catalog.vet(&draft, &[module])?)).await?;
+            self.compute(job, move || Ok(catalog.vet(&draft, &[module])?)).await?;
         }
         self.store.save(job, Kind::Input, piece).await?;
         self.metrics.input_bytes.inc_by(piece.name().bytes);

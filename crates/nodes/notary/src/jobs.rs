@@ -80,7 +80,7 @@ impl Notary {
             };
             let garbled =
                 || Error::Local("the result's listing is in a form that this build cannot read".into());
-            self.compute(move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
+            self.compute(job, move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
         };
         self.caches.listings.get(job, (), load).await
     }
@@ -112,7 +112,7 @@ impl Notary {
             let opening = stream::iter(names).map(|name| self.open_input(job, name));
             let attachments: Vec<_> = opening.buffered(ATTACHMENTS_AT_ONCE).try_collect().await?;
             let (catalog, pipeline) = (self.catalog.clone(), pipeline.clone());
-            self.compute(move || Ok(catalog.load(&pipeline, &attachments)?)).await
+            self.compute(job, move || Ok(catalog.load(&pipeline, &attachments)?)).await
         };
         self.caches.programs.get(job, Hash::of_value("assay pipeline", pipeline), load).await
     }

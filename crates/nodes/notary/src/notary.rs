@@ -4,6 +4,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    time::Instant,
 };
 
 use assay_commitment::SecretKey;
@@ -11,6 +12,7 @@ use assay_dataflow::JobId;
 use assay_net::Asker;
 use assay_program::Catalog;
 use assay_protocol::StorageAck;
+use assay_runner::FairCpu;
 use assay_store::Store;
 use tokio::sync::{Semaphore, broadcast};
 
@@ -44,7 +46,9 @@ pub(crate) struct Notary {
     pub verifications: Semaphore,
     pub fetches: Semaphore,
     tally_secrets: Vec<TallySecret>,
-    cores: Arc<Semaphore>,
+    /// The cores for all that is not an attempt, which is mostly tallying uploads. Attempts share cores by the same rule,
+    /// in a queue of their own, so that an upload never waits for a built-in kernel, which cannot be paused.
+    pub cpu: FairCpu,
 }
 
 impl Notary {
@@ -64,7 +68,7 @@ impl Notary {
             verifications: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
             fetches: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
             tally_secrets: config.tally_secrets(),
-            cores: Arc::new(Semaphore::new(config.cores() as usize)),
+            cpu: FairCpu::new(config.cores()),
         }
     }
 
@@ -78,13 +82,13 @@ impl Notary {
         Ok(TallyKeys::new(secret, job, round))
     }
 
-    /// Runs `work` on a thread of its own once a core is free. The core stays taken even if the caller leaves.
+    /// Runs `work`, which contains no user's code, on a blocking thread once `job` is due a core.
     pub async fn compute<T: Send + 'static>(
         &self,
+        job: JobId,
         work: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let core = self.cores.clone().acquire_owned().await;
-        blocking(move || (work(), core).0).await
+        self.cpu.run(job, Instant::now(), work).await?
     }
 }
 

@@ -4,11 +4,11 @@
 //! its producers' outputs imply, and that is saved only once their own seals hold. So every expected tally goes
 //! back, seal by seal, to the input, and none rests on a worker's word.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
-use assay_program::{Cancellation, Program, Seal, Tally};
+use assay_program::{Program, Seal, Tally};
 use assay_protocol::FailureKind;
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -35,14 +35,6 @@ fn width(pipeline: &Pipeline) -> u32 {
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
     program.seal().ok_or(Error::Invalid("the pipeline asks for a seal, but its program has none".into()))
-}
-
-/// `program`, with a seal that stops once the guard is dropped. A seal runs on a thread of its own, so without this it would
-/// keep its core after its job was cancelled or its uploader had left.
-pub(crate) fn cancellable(program: Arc<dyn Program>) -> (Arc<dyn Program>, impl Send) {
-    let cancellation = Cancellation::default();
-    let guard = cancellation.on_drop();
-    (program.with_cancellation(cancellation).unwrap_or(program), guard)
 }
 
 fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
@@ -131,10 +123,10 @@ impl Notary {
         keys: &TallyKeys,
         part: Piece,
     ) -> Result<Vec<Tally>, Error> {
-        let ((program, _guard), key) =
-            (cancellable(self.program(keys.job, pipeline).await?), keys.tally_key());
+        let (program, key) = (self.program(keys.job, pipeline).await?, keys.tally_key());
         let subject = subject_of(pipeline, part.name());
-        let tallies = self.compute(move || Ok(seal_of(&*program)?.tally_part(&key, &part)?)).await?;
+        let tally = move |program: &dyn Program| Ok::<_, Error>(seal_of(program)?.tally_part(&key, &part)?);
+        let tallies = self.cpu.run_program(keys.job, Instant::now(), program, tally).await??;
         self.metrics.parts_tallied.inc();
         self.save_tallies(keys, subject, &tallies, width(pipeline) as usize).await?;
         Ok(tallies)

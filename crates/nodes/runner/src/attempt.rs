@@ -187,7 +187,6 @@ impl Attempt {
         let stopped = CancellationToken::new();
         let _stop_when_dropped = stopped.clone().drop_guard();
         let run = Run {
-            program: self.program().await?,
             node: self.node.clone(),
             job_outputs: self.job_outputs.clone(),
             assignment: self.assignment.clone(),
@@ -196,27 +195,33 @@ impl Attempt {
         };
         match run.remembered() {
             Some(output) => Ok(KernelOutcome::Output(output)),
-            None => self.compute(move |room| run.execute(room)).await?,
+            None => self.compute(move |program, room| run.execute(program, room)).await?,
         }
     }
 
-    /// Waits its turn for a core, and works on a thread that may block. A panic is an error.
+    /// Waits for a core, and runs `work` with the job's program on a thread that may block. A panic is an error.
+    ///
+    /// On a notary, a user's code in that program is paused while other jobs are due the core, and is stopped if the
+    /// future is dropped.
     pub async fn compute<R: Send + 'static>(
         &self,
-        work: impl FnOnce(&Room) -> R + Send + 'static,
+        work: impl FnOnce(&dyn Program, &Room) -> R + Send + 'static,
     ) -> io::Result<R> {
-        // A worker keeps to one order for all jobs, since being overtaken could make it look late.
-        let job = self.node.notary_service().map(|_| self.assignment.job);
-        let core = self.node.cores.enter_for(job, self.urgency).await;
-        let node = self.node.clone();
+        let (program, node) = (self.program().await?, self.node.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
             node.output_store.lease_disk(bytes)
         });
-        let room = Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
+        let room = || Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
+        if let Some(cpu) = &self.node.fair_cpu {
+            let (job, room) = (self.assignment.job, room());
+            return cpu.run_program(job, self.urgency.0, program, move |program| work(program, &room)).await;
+        }
+        let core = self.node.cores.enter(self.urgency).await;
+        let room = room();
         // The thread holds the core, since it works on even if the attempt is ended.
         let thread = tokio::task::spawn_blocking(move || {
             let _core = core;
-            work(&room)
+            work(&*program, &room)
         });
         Ok(thread.await?)
     }

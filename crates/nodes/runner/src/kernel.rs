@@ -24,7 +24,6 @@ pub struct Run {
     pub node: Arc<Node>,
     pub job_outputs: Arc<JobOutputs>,
     pub assignment: Arc<Assignment>,
-    pub program: Arc<dyn Program>,
     pub inputs: Arc<[Piece]>,
     pub stopped: CancellationToken,
 }
@@ -43,12 +42,12 @@ impl Run {
         Hash::of_value("assay run", &(self.assignment.pipeline.program.digest(), names))
     }
 
-    pub fn execute(self, room: &Room) -> io::Result<KernelOutcome> {
+    pub fn execute(self, program: &dyn Program, room: &Room) -> io::Result<KernelOutcome> {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
             OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
-        let ran = self.program.run(task, &self.inputs, &mut writer, room);
+        let ran = program.run(task, &self.inputs, &mut writer, room);
         // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
         match writer.fault().map_or(ran, Err) {
             // By now the output store may hold a newer output of the task, which this one must not displace.

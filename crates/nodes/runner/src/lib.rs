@@ -9,6 +9,7 @@
 
 mod attempt;
 mod attempt_table;
+mod fair_cpu;
 #[cfg(feature = "lab")]
 mod fault_hooks;
 mod fetch;
@@ -35,6 +36,7 @@ mod tests;
 pub use async_trait::async_trait;
 pub use attempt::{Attempt, FetchedOutput, TaskInputs};
 pub use attempt_table::RunningAttempt;
+pub use fair_cpu::FairCpu;
 #[cfg(feature = "lab")]
 pub use fault_hooks::{FaultHooks, ServingBehaviour, TransferDirection};
 pub use kernel::KernelOutcome;

@@ -11,7 +11,7 @@ use assay_protocol::{Build, Report, Roster};
 use tokio::sync::watch;
 
 use crate::{
-    HeldOutput, Limits, NotaryService, RunnerRole,
+    FairCpu, HeldOutput, Limits, NotaryService, RunnerRole,
     attempt_table::AttemptTable,
     links::{Link, Peers},
     output_store::OutputStore,
@@ -33,7 +33,10 @@ pub(crate) struct Node {
     pub output_store: OutputStore,
     pub peers: Peers,
     pub programs: Programs,
+    /// A worker's cores. It keeps to one order for all jobs, since being overtaken could make it look late.
     pub cores: PrioritySemaphore,
+    /// A notary's cores, in place of `cores`.
+    pub fair_cpu: Option<FairCpu>,
     /// The origin of the times that plans and reports go by.
     pub started: Instant,
     #[cfg(feature = "lab")]

@@ -12,9 +12,9 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    JoinError, Limits, RunnerSetup, RunningAttempt, attempt_table::AttemptTable, links::Peers, node::Node,
-    output_store::OutputStore, peer, programs::Programs, progress, roster::SavedRoster,
-    semaphore::PrioritySemaphore, session, session_state::SessionState,
+    FairCpu, JoinError, Limits, RunnerRole, RunnerSetup, RunningAttempt, attempt_table::AttemptTable,
+    links::Peers, node::Node, output_store::OutputStore, peer, programs::Programs, progress,
+    roster::SavedRoster, semaphore::PrioritySemaphore, session, session_state::SessionState,
 };
 
 /// Dropping it is a crash: attempts stop, peers are told nothing, and the output store stays on disk.
@@ -65,6 +65,7 @@ impl Runner {
             key: setup.key,
             roster: RwLock::new(Arc::new(roster)),
             saved_roster,
+            fair_cpu: matches!(setup.role, RunnerRole::Notary { .. }).then(|| FairCpu::new(limits.cores)),
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
             session_state: watch::Sender::new(SessionState::default()),

@@ -2,17 +2,14 @@
 //!
 //! A runner has more attempts than cores. Sharing evenly would make all of them late, and every
 //! reducer waits for the mappers, so the most urgent attempt takes all that it can use.
-//!
-//! On a notary that order holds within each job, and jobs take turns. A notary accepts a hundred or more attempts at once,
-//! and a user's seal can be slow, so a job that had to wait behind all of another's could wait for hours.
+//! A notary uses [`FairCpu`](crate::FairCpu) instead, which keeps that order only within each job.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use assay_dataflow::JobId;
 use assay_protocol::AttemptKind;
 use tokio::sync::oneshot;
 
@@ -22,7 +19,7 @@ const HANDICAP: Duration = Duration::from_secs(10);
 
 /// Less is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Urgency(Instant);
+pub struct Urgency(pub Instant);
 
 impl Urgency {
     pub fn of(kind: AttemptKind, assigned: Instant) -> Self {
@@ -42,35 +39,7 @@ struct Queue {
     /// More than `permits` for a while, after those are reduced.
     taken: usize,
     arrivals: u64,
-    /// The first is served next. None is empty.
-    waiting: VecDeque<Group>,
-}
-
-/// Waiters that pass in order of urgency.
-struct Group {
-    job: Option<JobId>,
-    waiters: BTreeMap<(Urgency, u64), oneshot::Sender<Permit>>,
-}
-
-impl Queue {
-    fn push(&mut self, job: Option<JobId>, urgency: Urgency, waiter: oneshot::Sender<Permit>) {
-        let at = self.waiting.iter().position(|group| group.job == job).unwrap_or_else(|| {
-            self.waiting.push_back(Group { job, waiters: BTreeMap::new() });
-            self.waiting.len() - 1
-        });
-        self.arrivals += 1;
-        self.waiting[at].waiters.insert((urgency, self.arrivals), waiter);
-    }
-
-    /// Takes the most urgent waiter of the first group, and sends the rest of that group to the back.
-    fn pop(&mut self) -> Option<oneshot::Sender<Permit>> {
-        let mut group = self.waiting.pop_front()?;
-        let (_, waiter) = group.waiters.pop_first()?;
-        if !group.waiters.is_empty() {
-            self.waiting.push_back(group);
-        }
-        Some(waiter)
-    }
+    waiting: BTreeMap<(Urgency, u64), oneshot::Sender<Permit>>,
 }
 
 pub struct Permit(Option<PrioritySemaphore>);
@@ -81,26 +50,21 @@ impl PrioritySemaphore {
             permits: permits.max(1),
             taken: 0,
             arrivals: 0,
-            waiting: VecDeque::new(),
+            waiting: BTreeMap::new(),
         })))
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
     pub fn enter(&self, urgency: Urgency) -> impl Future<Output = Permit> + Unpin + use<> {
-        self.enter_for(None, urgency)
-    }
-
-    /// Like [`enter`](Self::enter), but waiters that name different jobs take turns, however urgent they are.
-    pub fn enter_for(
-        &self,
-        job: Option<JobId>,
-        urgency: Urgency,
-    ) -> impl Future<Output = Permit> + Unpin + use<> {
         let (grant, granted) = oneshot::channel();
         let mut queue = self.0.lock().unwrap();
         match self.take_free(&mut queue) {
             Some(permit) => drop(grant.send(permit)),
-            None => queue.push(job, urgency, grant),
+            None => {
+                queue.arrivals += 1;
+                let place = (urgency, queue.arrivals);
+                queue.waiting.insert(place, grant);
+            }
         }
         futures::FutureExt::map(granted, |permit| permit.expect("a gate with waiters has permits out"))
     }
@@ -127,7 +91,7 @@ impl PrioritySemaphore {
     fn admit_waiters(&self) {
         let mut queue = self.0.lock().unwrap();
         while queue.taken < queue.permits
-            && let Some(waiter) = queue.pop()
+            && let Some((_, waiter)) = queue.waiting.pop_first()
         {
             queue.taken += 1;
             // Not under the lock, since a waiter that gives up at this moment drops its permit inside `send`.
@@ -173,22 +137,6 @@ mod tests {
         assert!(semaphore.enter(Urgency(start)).now_or_never().is_none());
         drop(running);
         assert!(semaphore.enter(Urgency(start)).now_or_never().is_some());
-    }
-
-    #[test]
-    fn jobs_take_turns_however_many_older_attempts_one_of_them_has() {
-        let (semaphore, start) = (PrioritySemaphore::new(1), Instant::now());
-        let enter =
-            |job, second| semaphore.enter_for(Some(JobId(job)), Urgency(start + Duration::from_secs(second)));
-        let mut running = enter(1, 0).now_or_never().unwrap();
-        let [large_3, large_2, large_1] = [3, 2, 1].map(|second| enter(1, second));
-        let [small_1, small_2] = [60, 61].map(|second| enter(2, second));
-
-        for mut next in [large_1, small_1, large_2, small_2, large_3] {
-            assert!((&mut next).now_or_never().is_none());
-            drop(running);
-            running = next.now_or_never().unwrap();
-        }
     }
 
     #[test]

@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use assay_program::{Cancellation, Fault};
+use assay_program::Fault;
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
 
 use crate::{
     accounts::Accounts,
-    fault::{ended, rejected},
+    fault::rejected,
+    interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     log::Log,
     memory::MemoryLimit,
     streams::{Inputs, Outputs},
@@ -66,8 +67,9 @@ pub struct Host {
     pub sides: Inputs,
     pub log: Log,
     pub role: Role,
-    /// Set once nobody wants the outcome.
-    pub stopped: Cancellation,
+    pub interrupts: Interrupts,
+    /// A host call that leaves less fuel than this checks for interrupts.
+    pub next_check_at_fuel: u64,
 }
 
 /// What a run may affect. A seal sees secrets, so it has no outputs. A kernel runs on volunteers' PCs, so it has no
@@ -219,11 +221,13 @@ fn add_products(
 
 /// Charges for a call, and opens the module's memory.
 fn enter<'a>(caller: &'a mut Caller<Host>, extra_fuel: u64) -> Result<(&'a mut [u8], &'a mut Host)> {
-    // Setting the fuel puts off the next pause, so a module that keeps calling would never come to one.
-    if caller.data().stopped.is_cancelled() {
-        return Err(ended().into());
+    let fuel = caller.get_fuel()?.checked_sub(CALL_FUEL + extra_fuel).ok_or(Trap::OutOfFuel)?;
+    caller.set_fuel(fuel)?;
+    // Setting the fuel restarts wasmtime's count to its next yield, so a module that keeps calling would never reach one.
+    if fuel < caller.data().next_check_at_fuel {
+        caller.data_mut().next_check_at_fuel = fuel.saturating_sub(FUEL_BETWEEN_CHECKS);
+        caller.data().interrupts.check()?;
     }
-    caller.set_fuel(caller.get_fuel()?.checked_sub(CALL_FUEL + extra_fuel).ok_or(Trap::OutOfFuel)?)?;
     let memory = caller.data().memory.expect("it is set before any of the module's code runs");
     Ok(memory.data_and_store_mut(caller))
 }

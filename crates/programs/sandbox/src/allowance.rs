@@ -6,7 +6,8 @@
 //! pieces share it. The shares follow from the pipeline alone, so every notary, and `assay pipeline check`, gives the same.
 //!
 //! The times below are for ordinary code. Fuel counts instructions, and a seal that misses the cache with each one takes
-//! hundreds of times as long (`journal/third-pipeline.md`).
+//! hundreds of times as long. That delays its own job, and other jobs still get their share of the notaries' cores
+//! (`journal/fair-cpu.md`).
 
 use assay_dataflow::{Pipeline, TaskId};
 

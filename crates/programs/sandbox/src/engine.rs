@@ -1,11 +1,11 @@
 //! Compiling modules, once each.
 //!
-//! A module can take some 20 s and 280 MB. Its own tasks wait for that, on the cores and in the memory that they were
-//! given to run in. No other task does.
+//! A module can take some 20 s and 280 MB. Its own tasks wait for that, and no other task does. Compiling cannot be
+//! paused, so on a notary those tasks give up their cores meanwhile, and the operating system shares out the time.
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use assay_commitment::{Hash, Piece};
@@ -40,10 +40,20 @@ struct Cache {
     modules: VecDeque<(Hash, Arc<Slot>)>,
 }
 
-/// Locked while its module compiles, so that tasks which start together share one compilation.
-type Slot = Mutex<Option<Arc<Compiled>>>;
+/// One module's place in the cache.
+#[derive(Default)]
+struct Slot {
+    /// Held while the module compiles, so that tasks which start together share one compilation.
+    compiling: Mutex<()>,
+    compiled: OnceLock<Arc<Compiled>>,
+}
 
 impl Compiler {
+    /// The module, if it is ready. This never waits for a compilation.
+    pub fn cached(&self, module: &Piece) -> Option<Arc<Compiled>> {
+        lock(&self.0).slot(module.name().hash).compiled.get().cloned()
+    }
+
     pub fn compile(&self, module: &Piece) -> Result<Arc<Compiled>, Fault> {
         self.once(module.name().hash, |engine| compile(engine, module))
     }
@@ -55,11 +65,12 @@ impl Compiler {
     ) -> Result<Arc<Compiled>, Fault> {
         let engine = lock(&self.0).engine()?;
         let slot = lock(&self.0).slot(hash);
-        let mut slot = lock(&slot);
-        match &*slot {
-            Some(compiled) => Ok(compiled.clone()),
-            None => Ok(slot.insert(Arc::new(compile(&engine)?)).clone()),
+        let _compiling = lock(&slot.compiling);
+        if let Some(compiled) = slot.compiled.get() {
+            return Ok(compiled.clone());
         }
+        let compiled = Arc::new(compile(&engine)?);
+        Ok(slot.compiled.get_or_init(|| compiled).clone())
     }
 }
 

@@ -12,20 +12,18 @@ use std::{
     time::Duration,
 };
 
-use assay_program::{Cancellation, Fault, Sink};
+use assay_program::{Fault, Sink};
 use wasmtime::{Error, Instance, Store, Trap};
 
 use crate::{
     abi::{self, Host, Role},
     engine::Compiled,
     fault::{ended, local, rejected},
+    interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     rewrite,
     streams::{Batch, Inputs},
 };
 
-/// A module pauses after this much fuel, a few milliseconds' worth, so that it can be stopped. Every loop checks its
-/// fuel anyway. A second check, as wasmtime's epochs need, cost a ninth of the time.
-const FUEL_BETWEEN_PAUSES: u64 = 1 << 24;
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
 const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
@@ -50,28 +48,28 @@ pub struct Returned {
 impl Guest<'_> {
     /// Runs a kernel, whose `host` sends what it writes to `batches`.
     pub fn run_kernel(&self, host: Host, batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
-        let stopped = host.stopped.clone();
+        let interrupts = host.interrupts.clone();
         thread::scope(|scope| {
             let running =
                 thread::Builder::new().name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
-            let delivered = deliver(batches, sink).inspect_err(|_| stopped.cancel());
+            let delivered = deliver(batches, sink).inspect_err(|_| interrupts.stop());
             delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)).map(drop))
         })
     }
 
     /// Runs the function on this thread, but on a stack of its own.
     pub fn call(&self, host: Host) -> Result<Returned, Fault> {
-        let stopped = host.stopped.clone();
+        let interrupts = host.interrupts.clone();
         let mut store = Store::new(self.module.code.module().engine(), host);
         store.limiter(|host| &mut host.memory_limit);
         // Setting up memory is free: whether it is copied or mapped depends on the operating system.
         store.set_fuel(u64::MAX).map_err(local)?;
         let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
-        store.fuel_async_yield_interval(Some(FUEL_BETWEEN_PAUSES)).map_err(local)?;
+        store.fuel_async_yield_interval(Some(FUEL_BETWEEN_CHECKS)).map_err(local)?;
         store.set_fuel(self.fuel).map_err(local)?;
         let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
-        if let Err(error) = drive(function.call_async(&mut store, self.arguments), &stopped)? {
+        if let Err(error) = drive(function.call_async(&mut store, self.arguments), &interrupts)? {
             return Err(match planted_trap(&instance, &mut store).unwrap_or_else(|| self.blame(error)) {
                 Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
                 local => local,
@@ -117,15 +115,15 @@ fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
     Err(ended())
 }
 
-/// Resumes a module each time that it pauses, unless it has been `stopped`.
-fn drive<T>(running: impl Future<Output = T>, stopped: &Cancellation) -> Result<T, Fault> {
+/// Runs a module to its end, checking for interrupts each time that it yields.
+fn drive<T>(running: impl Future<Output = T>, interrupts: &Interrupts) -> Result<T, Fault> {
     let mut running = pin!(running);
-    while !stopped.is_cancelled() {
+    loop {
+        interrupts.check()?;
         if let Poll::Ready(outcome) = running.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return Ok(outcome);
         }
     }
-    Err(ended())
 }
 
 /// The reason for a trap, if it is one of those that [`rewrite`] put in.

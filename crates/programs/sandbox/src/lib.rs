@@ -23,6 +23,7 @@ mod engine;
 mod fault;
 mod file;
 mod guest;
+mod interrupt;
 mod log;
 mod memory;
 mod params;

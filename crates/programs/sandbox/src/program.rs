@@ -8,8 +8,8 @@ use std::{
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 use assay_program::{
-    Cancellation, Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal,
-    Sink, in_order,
+    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Preemptor, Program, Room, Seal, Sink,
+    in_order,
 };
 
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     engine::{Compiled, Compiler},
     fault::rejected,
     guest::Guest,
+    interrupt::Interrupts,
     log::{Log, Show},
     memory::MemoryLimit,
     params::{Entry, Kernel, NAME, Params, VERSION},
@@ -64,7 +65,7 @@ impl Catalog for Sandbox {
             params: Arc::new(params),
             pipeline: Arc::new(pipeline.clone()),
             attachments: attachments.into(),
-            seal_cancellation: Cancellation::default(),
+            preemptor: None,
         }))
     }
 
@@ -89,8 +90,8 @@ pub struct Modules {
     params: Arc<Params>,
     pub pipeline: Arc<Pipeline>,
     attachments: Arc<[Piece]>,
-    /// Stops a seal. A kernel is stopped through its sink.
-    pub seal_cancellation: Cancellation,
+    /// Only notaries pause a module. A worker stops a kernel through its sink.
+    preemptor: Option<Arc<dyn Preemptor>>,
 }
 
 fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
@@ -117,7 +118,14 @@ impl Modules {
     }
 
     pub fn compile(&self, entry: &Entry) -> Result<Arc<Compiled>, Fault> {
-        let module = self.sandbox.compiler.compile(&self.attachments[entry.module])?;
+        let (compiler, wasm) = (&self.sandbox.compiler, &self.attachments[entry.module]);
+        let module = match compiler.cached(wasm) {
+            Some(module) => module,
+            None => {
+                self.preemptor.iter().for_each(|preemptor| preemptor.release_core());
+                compiler.compile(wasm)?
+            }
+        };
         module.exports.check(entry).map_err(rejected)?;
         Ok(module)
     }
@@ -140,7 +148,8 @@ impl Modules {
             sides: Inputs::new("side input", self.sides(task.stage)),
             log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
             role,
-            stopped: Cancellation::default(),
+            interrupts: Interrupts::new(self.preemptor.clone()),
+            next_check_at_fuel: u64::MAX,
         }
     }
 
@@ -179,7 +188,7 @@ impl Program for Modules {
         self.pipeline.has_user_seals().then_some(self)
     }
 
-    fn with_cancellation(&self, seal_cancellation: Cancellation) -> Option<Arc<dyn Program>> {
-        Some(Arc::new(Self { seal_cancellation, ..self.clone() }))
+    fn preemptible(&self, preemptor: Arc<dyn Preemptor>) -> Option<Arc<dyn Program>> {
+        Some(Arc::new(Self { preemptor: Some(preemptor), ..self.clone() }))
     }
 }

@@ -4,8 +4,8 @@
 //!
 //! - **Only a yes or a no comes out.** Its tallies go to the notary. Its log, its reason for refusing and the manner of
 //!   any failure are dropped here, since each could spell out the random words that it has seen.
-//! - **Its work is bounded by the bytes that it is shown,** and by one [`Allowance`] for its whole job. It stops when
-//!   nobody waits for its finding.
+//! - **Its work is bounded by the bytes that it is shown,** and by one [`Allowance`] for its whole job. Work is not time,
+//!   so a notary also pauses it in favour of other jobs, and stops it when nobody waits for its finding.
 //! - **It must read all that it vouches for.** A forgotten file, or bytes after the last record, is the commonest way
 //!   to admit two outputs, so an unread byte is a refusal.
 
@@ -180,7 +180,6 @@ impl Runs<'_> {
             local => local,
         };
         let mut host = modules.host(&entry, task, pieces, role, usize::MAX);
-        host.stopped = modules.seal_cancellation.clone();
         if function == SealFunction::Implies {
             // A part's tally is saved during the upload, and must not depend on what may change before submission.
             host.output_count = 0;

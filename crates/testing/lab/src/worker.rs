@@ -173,7 +173,7 @@ impl FaultHooks for Hooks {
         }
         let Assignment { task, pipeline, .. } = attempt.assignment();
         if task.index == 0 && self.exhaust_memory.as_ref() == Some(&pipeline.stage(task.stage).name) {
-            attempt.compute(|_| exhaust_memory()).await.ok()?;
+            attempt.compute(|_, _| exhaust_memory()).await.ok()?;
         }
         self.behaviour.as_ref()?.perform(attempt).await
     }

@@ -5,6 +5,8 @@
 //! only as a worker's earlier ones are sent, so each worker ends up with a share of the shuffle in proportion to its
 //! uplink, even though nothing was known of it when the job began.
 
+use std::collections::BTreeSet;
+
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
@@ -40,6 +42,8 @@ struct PlacementSearch<'a> {
     kind: AttemptKind,
     pool: SlotPool,
     is_routine: bool,
+    /// Whether the task may go to a notary that has no slot for it.
+    ignores_slots: bool,
     cost: AttemptCost,
 }
 
@@ -56,6 +60,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         kind,
         pool,
         is_routine,
+        ignores_slots: pool == SlotPool::Notary && is_crowded_out(state, job),
         cost: estimate::cost(state, job, task, kind),
     };
     if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
@@ -71,9 +76,32 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     }
 }
 
+/// Whether other jobs have filled the notaries' slots, and left this one less than its share. Submitters have equal shares,
+/// which their jobs split evenly.
+///
+/// Such a job does not wait for a slot, since a user's seal can keep one for hours. A notary shares its cores fairly among
+/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times the usual number, and one for each job.
+fn is_crowded_out(state: &State, job: &Job) -> bool {
+    let notaries = state.fleet.ranked(job.id, SlotPool::Notary);
+    if notaries.clone().any(|notary| notary.has_slot(SlotPool::Notary, 1)) {
+        return false;
+    }
+    let slots: u32 = notaries.map(|notary| notary.slots(SlotPool::Notary)).sum();
+    let tags = || state.jobs.keys().map(|id| id.submitter_tag());
+    let submitters = tags().collect::<BTreeSet<_>>().len();
+    let own_jobs = tags().filter(|&tag| tag == job.id.submitter_tag()).count();
+    state.jobs[&job.id].running[SlotPool::Notary as usize] < slots.div_ceil((submitters * own_jobs) as u32)
+}
+
 impl<'a> PlacementSearch<'a> {
     fn overcommit(&self) -> u32 {
-        if self.is_routine { 1 } else { OVERCOMMIT_FOR_REPAIR }
+        if self.ignores_slots {
+            u32::MAX
+        } else if self.is_routine {
+            1
+        } else {
+            OVERCOMMIT_FOR_REPAIR
+        }
     }
 
     /// Whether this runner could do any good at the task.

@@ -9,7 +9,7 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, AttemptKind, Build, Peer};
+use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
 
 use super::{attempt::AttemptCost, meter::RateMeter};
 use crate::params::{
@@ -168,16 +168,16 @@ impl RunnerState {
         self.load[pool as usize]
     }
 
-    /// Whether it has fewer than `overcommit` times its usual number of attempts.
+    /// Whether it has fewer than `overcommit` times its usual number of attempts, and could list another in an inventory.
     pub fn has_slot(&self, pool: SlotPool, overcommit: u32) -> bool {
-        self.load(pool) < self.slots(pool) * overcommit
+        self.load(pool) < self.slots(pool).saturating_mul(overcommit).min(Inventory::RUNNING_MAX as u32)
     }
 
     pub fn credible_cores(&self) -> u32 {
         self.cores.clamp(1, CORES_MAX)
     }
 
-    pub(super) fn slots(&self, pool: SlotPool) -> u32 {
+    pub fn slots(&self, pool: SlotPool) -> u32 {
         match pool {
             SlotPool::Narrow => self.credible_cores() * ATTEMPTS_PER_CORE,
             SlotPool::Wide => self.credible_cores() * REDUCERS_PER_CORE,

@@ -3,7 +3,7 @@
 use std::{process::Command, time::Duration};
 
 use assay_lab::{
-    Role,
+    Metrics, Role,
     waiting::{block_on, until},
 };
 
@@ -256,6 +256,65 @@ fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stop
         cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
         assert!((0..5).any(|_| !is_spinning(&cluster, role)), "a {role:?} still works on a cancelled job");
     }
+}
+
+/// Follows pointers at random through 128 MiB for ever. Each step takes one unit of fuel, and misses the cache.
+const CHASE_POINTERS: &str = r#"
+    static void *nodes[1 << 21][16];
+    for (uint32_t at = 0; at < 1 << 21; at++) nodes[at][0] = nodes[(at * 1664525 + 1013904223) % (1 << 21)];
+    #define TIMES_16(step) step step step step step step step step step step step step step step step step
+    for (void *node = nodes;;) { TIMES_16(TIMES_16(node = *(void *volatile *)node;)) }
+"#;
+
+/// A pipeline of one stage, whose tasks each write 2 MiB. A seal that is shown so much has the fuel to chase pointers for minutes.
+fn cache_missing_seal(seal: &str, tasks: u32) -> Words {
+    let kernel = "static char zeros[1 << 21]; assay_write(0, zeros, sizeof zeros);";
+    let functions = format!(
+        "static void chase(void) {{ {CHASE_POINTERS} }} KERNEL(hog) {{ {kernel} }}
+        CHECK(hog) {{ chase(); }} IMPLIES(hog) {{ chase(); }} TALLY(hog) {{}} KERNEL(copy) {{"
+    );
+    let hostile = Words::with(&[("KERNEL(copy) {", &functions)]);
+    let stage = format!(
+        "name = 'hog', module = 'parts.wasm', tasks = {tasks}, memory_mib = 200, files = ['{{}}'], seal = '{seal}'"
+    );
+    fs::write(hostile.path("sealed.toml"), format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"))
+        .unwrap();
+    hostile
+}
+
+/// The hostile job takes the notary's only core, and all of its 128 slots for attempts.
+#[test]
+fn other_jobs_finish_before_the_first_of_a_hostile_jobs_slow_seals_does() {
+    let cluster = cluster("--notaries 1 --notary-cores 1 --workers 2 --audit-rate 0");
+    let (reads, words) = (Reads::new("1M", 1), Words::new());
+    let hostile = cluster.submit(cache_missing_seal("check", 130).args()).unwrap();
+    cluster.wait_until(hostile, |status| status.progress.committed == 130).unwrap();
+
+    reads.expect_result(&cluster, reads.submit(&cluster, ""));
+    words.expect_result(&cluster);
+
+    // A seal that had run out of fuel would have been counted as broken, and then have failed its job.
+    let metrics = Metrics::scrape(&cluster.roster().notaries[0].url).unwrap();
+    assert_eq!(metrics.get("assay_notary_seals_broken_total").unwrap(), 0.0);
+    assert!(!cluster.status(hostile).unwrap().phase.is_final());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_finish_before_a_hostile_seal_has_tallied_one_uploaded_part() {
+    let cluster = cluster("--notaries 1 --notary-cores 1 --workers 2 --audit-rate 0");
+    let (reads, words, hostile) = (Reads::new("1M", 1), Words::new(), cache_missing_seal("tally", 1));
+    fs::write(hostile.path("text"), "a line\n".repeat(500_000)).unwrap();
+    let mut upload = cluster.command(["job", "submit"]).args(hostile.args()).spawn().unwrap();
+    until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, Role::Notary).then_some(())))
+        .unwrap();
+
+    reads.expect_result(&cluster, reads.submit(&cluster, ""));
+    words.expect_result(&cluster);
+
+    assert_eq!(upload.try_wait().unwrap(), None, "the part was refused, so its seal had ended");
+    upload.kill().unwrap();
+    upload.wait().unwrap();
 }
 
 #[test]

@@ -12,8 +12,6 @@ use assay_protocol::{
 
 /// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.
 const CORES_MAX: u32 = 1024;
-/// A worker with `CORES_MAX` cores, fetching well ahead. Checking them takes half a second.
-const RUNNING_MAX: usize = 8192;
 /// Reasons go into logs and, from notaries, into the ledger.
 const REASON_BYTES_MAX: usize = 1024;
 
@@ -36,7 +34,7 @@ pub(crate) async fn validate_inventory(
     inventory: &mut Inventory,
 ) -> Result<(), ProtocolViolation> {
     same_node(inventory.peer.id, runner)?;
-    at_most(RUNNING_MAX, inventory.running.len(), "fetch capabilities")?;
+    at_most(Inventory::RUNNING_MAX, inventory.running.len(), "fetch capabilities")?;
     inventory.peer.addresses.truncate(ADDRESSES_MAX);
     inventory.peer.addresses.shrink_to_fit();
     inventory.cores = inventory.cores.min(CORES_MAX);

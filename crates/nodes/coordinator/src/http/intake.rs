@@ -40,7 +40,8 @@ pub async fn open(
     shared.config.apply_assurance(&mut draft);
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
     let generation = tally_generation(&shared.config.roster, &submitter.ledger);
-    let (fresh, draft) = (JobId::new(rand::random(), generation), Arc::new(draft));
+    let submitter_tag = Hash::of_value("assay submitter tag", &submitter.name).0[0];
+    let (fresh, draft) = (JobId::new(rand::random(), submitter_tag, generation), Arc::new(draft));
     let upload = assay_ledger::Upload {
         job: fresh,
         owner: submitter.name.clone(),

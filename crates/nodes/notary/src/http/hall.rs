@@ -2,6 +2,9 @@
 //!
 //! An upload that is not whole by then goes on into a scratch file, and asks for memory again once all of it is there.
 //! So any number of slow clients, honest or not, delay another's upload by two such moments at most.
+//!
+//! A part then waits to be tallied, and a user's seal may take hours over that. So such parts get only half of the memory,
+//! and any more of them wait in scratch files.
 
 use std::{
     io,
@@ -10,6 +13,7 @@ use std::{
 };
 
 use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
+use assay_commitment::{Extent, Piece};
 use axum::body::BodyDataStream;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -25,7 +29,7 @@ use super::{
     buffers::{Buffer, Buffers},
     invalid,
 };
-use crate::error::Error;
+use crate::{error::Error, notary::blocking};
 
 /// Four of the largest parts.
 const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
@@ -39,6 +43,8 @@ const STAY_MAX: Duration = Duration::from_secs(12 * 3600);
 
 pub struct Hall {
     kib: Semaphore,
+    /// How much of `kib` may still go to parts that wait for a user's seal.
+    user_seal_kib: Semaphore,
     scratch: PathBuf,
     buffers: Buffers,
 }
@@ -48,7 +54,8 @@ pub type Room<'a> = SemaphorePermit<'a>;
 
 impl Hall {
     pub fn new(scratch: PathBuf) -> Self {
-        Self { kib: Semaphore::new(HELD_KIB_MAX), scratch, buffers: Buffers::default() }
+        let (kib, user_seal_kib) = (Semaphore::new(HELD_KIB_MAX), Semaphore::new(HELD_KIB_MAX / 2));
+        Self { kib, user_seal_kib, scratch, buffers: Buffers::default() }
     }
 
     /// Reads a body that may have up to `bytes`.
@@ -72,6 +79,23 @@ impl Hall {
         timeout(STAY_MAX, upload.spool(&file)).await.map_err(too_slow)??;
         let room = self.room_for(bytes).await;
         Ok((fs::read(&file).await.map_err(local)?.into(), room))
+    }
+
+    /// Prepares a part for a wait of any length. Returns it with the permits to hold meanwhile, or else as a scratch file.
+    pub async fn hold_for_user_seal<'a>(
+        &'a self,
+        part: Piece,
+        room: Room<'a>,
+    ) -> Result<(Piece, Option<[Room<'a>; 2]>), Problem> {
+        if let Ok(share) = self.user_seal_kib.try_acquire_many(room.num_permits() as u32) {
+            return Ok((part, Some([room, share])));
+        }
+        let mut file = NamedTempFile::new_in(&self.scratch).map_err(local)?;
+        let spill = move || {
+            io::copy(&mut part.reader(), &mut file)?;
+            Ok(Piece::verify_file(part.name(), Extent::start_of(file.into_temp_path()))?)
+        };
+        Ok((blocking(spill).await?, None))
     }
 
     async fn room_for(&self, bytes: u64) -> Room<'_> {
@@ -168,6 +192,21 @@ mod tests {
         let hall = Hall::new(scratch.path().into());
         assert_eq!(send(&hall, b"a slow part", 11, 1, 2).await.unwrap(), "a slow part");
         assert_eq!(send(&hall, b"a slow part", 10, 1, 2).await, Err(Cause::Invalid));
+    }
+
+    #[tokio::test]
+    async fn parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads() {
+        let scratch = TempDir::new().unwrap();
+        let (hall, mut waiting) = (Hall::new(scratch.path().into()), Vec::new());
+        for _ in 0..10 {
+            let room = hall.room_for(PART_BYTES_MAX).await;
+            waiting.push(hall.hold_for_user_seal(Piece::from_bytes(&b"part"[..]), room).await.unwrap());
+            assert!(hall.kib.available_permits() >= HELD_KIB_MAX / 2);
+        }
+        assert!(waiting.iter().all(|(part, _)| part.to_bytes().unwrap() == "part"));
+        assert_eq!(scratch.path().read_dir().unwrap().count(), 8);
+        drop(waiting);
+        assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -37,7 +37,9 @@ pub async fn part(
     name: Named,
     body: Body,
 ) -> SignedAck {
-    let Arrival { job, draft, piece, _room } = receive(&api, capability, name.0, body).await?;
+    let Arrival { job, draft, piece, room } = receive(&api, capability, name.0, body).await?;
+    let (piece, _rooms) =
+        if draft.has_user_seals() { api.hall.hold_for_user_seal(piece, room).await? } else { (piece, None) };
     Ok(Json(api.notary.take_part(job, &draft, piece).await?))
 }
 
@@ -47,7 +49,7 @@ pub async fn attachment(
     name: Named,
     body: Body,
 ) -> SignedAck {
-    let Arrival { job, draft, piece, _room } = receive(&api, capability, name.0, body).await?;
+    let Arrival { job, draft, piece, room: _room } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_attachment(job, &draft, piece).await?))
 }
 
@@ -55,7 +57,7 @@ struct Arrival<'a> {
     job: JobId,
     draft: Arc<Pipeline>,
     piece: Piece,
-    _room: Room<'a>,
+    room: Room<'a>,
 }
 
 async fn receive(
@@ -74,14 +76,14 @@ async fn receive(
     }
     let (upload, received) =
         tokio::join!(api.notary.open_upload(job), api.hall.receive(&mut body, name.bytes));
-    let (upload, (bytes, _room)) = match (upload?, received) {
+    let (upload, (bytes, room)) = match (upload?, received) {
         (_, Err(full)) if full.cause == Cause::Full => return Err(after_discarding(body, full).await),
         (upload, received) => (upload, received?),
     };
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
     let piece = blocking(verify).await?;
     api.notary.charge(&upload, name).await?;
-    Ok(Arrival { job, draft: upload.draft, piece, _room })
+    Ok(Arrival { job, draft: upload.draft, piece, room })
 }
 
 /// Answering in mid-body resets the connection, and the client would never learn why it was refused.

@@ -15,7 +15,7 @@ use crate::{
     error::Error,
     job::Job,
     notary::Notary,
-    tallies::{cancellable, first_sealed, seal_of},
+    tallies::{first_sealed, seal_of},
     tally_keys::TallyKeys,
 };
 
@@ -102,11 +102,11 @@ async fn tally_each(
     reducers: Vec<u32>,
     pieces: Arc<[Piece]>,
 ) -> Result<Vec<Option<Tally>>, Error> {
-    let ((program, _guard), key) = (cancellable(attempt.program().await?), keys.tally_key());
+    let key = keys.tally_key();
     let stage =
         first_sealed(&attempt.assignment().pipeline).ok_or(Error::Invalid("nothing is sealed".into()))?;
-    let tallying = attempt.compute(move |_| {
-        let seal = seal_of(&*program)?;
+    let tallying = attempt.compute(move |program, _| {
+        let seal = seal_of(program)?;
         let tally = |(reducer, piece)| match seal.tally_input(&key, TaskId::new(stage, reducer), piece) {
             Ok(tally) => Ok(Some(tally)),
             Err(Fault::Rejected(_)) => Ok(None),

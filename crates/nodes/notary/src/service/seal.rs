@@ -13,12 +13,7 @@ use assay_runner::{Attempt, FetchedOutput};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{
-    error::Error,
-    notary::Notary,
-    tallies::{cancellable, seal_of},
-    tally_keys::TallyKeys,
-};
+use crate::{error::Error, notary::Notary, tallies::seal_of, tally_keys::TallyKeys};
 
 const SAVES_AT_ONCE: usize = 16;
 
@@ -104,9 +99,9 @@ async fn examine(
     if pieces.len() != pipeline.pieces(task) as usize {
         return Ok(None);
     }
-    let ((program, _guard), key) = (cancellable(attempt.program().await?), keys.tally_key());
-    let examining = attempt.compute(move |room| {
-        let seal = seal_of(&*program)?;
+    let key = keys.tally_key();
+    let examining = attempt.compute(move |program, room| {
+        let seal = seal_of(program)?;
         let examine = || match &basis {
             Basis::Inputs(inputs) => seal.check(&key, task, inputs, &pieces).map(Some),
             Basis::Tally(expected) => {

@@ -85,7 +85,7 @@ impl Grid {
     pub async fn plan(notaries: usize) -> Self {
         #[allow(deprecated, reason = "the provider that the binary uses")]
         rustls::crypto::ring::default_provider().install_default().ok();
-        let (key, dir, job) = (new_key(), TempDir::new().unwrap(), JobId::new(rand::random(), 0));
+        let (key, dir, job) = (new_key(), TempDir::new().unwrap(), JobId::new(rand::random(), 0, 0));
         let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &new_key()).await.unwrap();
         let member = |peer| Member { name: String::new(), peer, url: String::new() };
         let seats: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();

@@ -1,9 +1,12 @@
 //! Seals that try to leak what they see, to wear a notary out, or to vouch for what they have not read.
 
-use std::io::Cursor;
+use std::{
+    io::{self, Cursor},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use assay_dataflow::ProofMethod;
-use assay_program::{Cancellation, InputFile, Tally, TallyKey};
+use assay_program::{InputFile, Preemptor, Tally, TallyKey};
 use assay_sandbox::check;
 
 use super::*;
@@ -127,20 +130,55 @@ fn widening_a_job_buys_its_seal_no_more_fuel() {
     }
 }
 
-/// Left alone, it would spin for over a minute.
+/// Counts what a program tells it, and stops the program at its thousandth yield point.
+#[derive(Default)]
+struct CountingPreemptor {
+    yield_points: AtomicU64,
+    releases: AtomicU64,
+}
+
+impl Preemptor for CountingPreemptor {
+    fn yield_point(&self) -> io::Result<()> {
+        if self.yield_points.fetch_add(1, Relaxed) < 1000 { Ok(()) } else { Err(io::Error::other("stop")) }
+    }
+
+    fn release_core(&self) {
+        self.releases.fetch_add(1, Relaxed);
+    }
+}
+
+/// Each run has fuel for a few thousand yield points, so one that passed too few would run out, and be rejected.
 #[test]
-fn a_seal_stops_when_it_is_cancelled_and_that_is_no_finding() {
-    let (program, cancellation) =
-        (load(&sealed_shuffle(1, "(loop $ever (br $ever))")), Cancellation::default());
-    let program = program.with_cancellation(cancellation.clone()).unwrap();
-    let part = Piece::from_bytes(vec![0; 128 << 20]);
-    std::thread::scope(|scope| {
-        let running =
-            scope.spawn(|| program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &part).map(drop));
-        std::thread::sleep(std::time::Duration::from_millis(200));
-        cancellation.cancel();
-        assert!(matches!(running.join().unwrap(), Err(Fault::Local(_))));
-    });
+fn a_seal_or_kernel_yields_often_whatever_it_calls_and_being_stopped_is_no_finding() {
+    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
+    for work in [
+        "",
+        "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 0)))",
+        "(memory.fill (i32.const 0) (i32.const 0) (i32.const 60000))",
+    ] {
+        let endless = format!("(loop $ever {work} (br $ever))");
+        let (user, pieces) =
+            (sealed("fuel = 800_000_000", &endless, &endless), [Piece::from_bytes(vec![0; 500_000])]);
+        let preemptible = || load(&user).preemptible(Arc::new(CountingPreemptor::default())).unwrap();
+        let sealed = preemptible()
+            .seal()
+            .unwrap()
+            .tally_output(&TallyKey::new([0; 16]), TASK, &pieces, &room)
+            .map(drop);
+        assert!(matches!(sealed, Err(Fault::Local(_))), "{work}: {sealed:?}");
+        let ran = preemptible().run(TASK, &pieces, &mut vec![Vec::new()], &room);
+        assert!(matches!(ran, Err(Fault::Local(_))), "{work}: {ran:?}");
+    }
+}
+
+#[test]
+fn a_module_gives_up_its_core_while_it_is_compiled_and_only_then() {
+    let preemptor = Arc::new(CountingPreemptor::default());
+    let program = load(&sealed("", "", "")).preemptible(preemptor.clone()).unwrap();
+    for _ in 0..3 {
+        program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &Piece::from_bytes(Vec::new())).unwrap();
+        assert_eq!(preemptor.releases.load(Relaxed), 1);
+    }
 }
 
 #[test]

@@ -239,7 +239,9 @@ impl LiarBehaviour {
     async fn invent(&self, attempt: &Attempt, truth: &Arc<HeldOutput>) -> io::Result<Option<Forgery>> {
         let Assignment { task, pipeline, .. } = attempt.assignment().clone();
         let (kind, seed, truth) = (self.liar.kind, self.seed ^ u64::from(task.index), truth.clone());
-        attempt.compute(move |_| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed))).await?
+        attempt
+            .compute(move |_, _| Ok(Forgery::invent(kind, &pipeline, task, &truth.pieces()?, seed)))
+            .await?
     }
 
     async fn tell(

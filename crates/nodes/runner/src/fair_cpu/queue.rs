@@ -1,0 +1,290 @@
+//! The policy behind [`FairCpu`](super::FairCpu): which computation gets the next core. It is told the time, and blocks
+//! nothing.
+//!
+//! **Time used** is a job's *load*: how many cores it has held, averaged over the recent past as a Unix load average is.
+//! Old use fades, so a long job is not starved by a new one for more than about [`HALF_LIFE`].
+//!
+//! **Memory** needs a rule of its own, because a paused computation keeps all that it has. One that can be paused takes
+//! a *slot* from its start to its end, and the number of slots is fixed. A job gets another only while it and its
+//! submitter hold fewer than are free, which is the dynamic threshold with which switches share their buffers (Choudhury
+//! and Hahne, 1998). So one job can use every core, and yet one submitter can never take more than half of the slots.
+//!
+//! Nothing can deadlock: a computation that holds a core or a slot never waits for a slot.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use assay_dataflow::JobId;
+
+/// How long it takes for the use of a core to count half as much.
+const HALF_LIFE: Duration = Duration::from_secs(10);
+/// An idle job is forgotten once its load is below this many cores.
+const NEGLIGIBLE_LOAD: f64 = 1e-3;
+/// A job counts its own slots twice, once as its submitter's. So it takes three for each core to let it use them all.
+const SLOTS_PER_CORE: u32 = 3;
+/// So that several submitters fit on a notary with one core.
+const EXTRA_SLOTS: u32 = 4;
+
+/// Names a computation. Later ones have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ComputationId(u64);
+
+/// The computations that are running, paused or waiting to start, and what each job has used.
+pub struct RunQueue {
+    cores: u32,
+    now: Instant,
+    last_id: u64,
+    computations: BTreeMap<ComputationId, Entry>,
+    jobs: BTreeMap<JobId, JobUsage>,
+}
+
+struct Entry {
+    job: JobId,
+    priority: Instant,
+    can_pause: bool,
+    has_started: bool,
+    has_core: bool,
+}
+
+#[derive(Default)]
+struct JobUsage {
+    /// The cores that it has held lately, on average.
+    load: f64,
+    cores: u32,
+    slots: u32,
+    /// Its computations that need only a core, the most urgent first.
+    ready: BTreeSet<(Instant, ComputationId)>,
+    /// Those that need a slot as well.
+    needing_slot: BTreeSet<(Instant, ComputationId)>,
+}
+
+impl RunQueue {
+    pub fn new(cores: u32, now: Instant) -> Self {
+        Self { cores, now, last_id: 0, computations: BTreeMap::new(), jobs: BTreeMap::new() }
+    }
+
+    pub fn new_id(&mut self) -> ComputationId {
+        self.last_id += 1;
+        ComputationId(self.last_id)
+    }
+
+    /// Charges each job for the cores that it has held since the last call.
+    pub fn advance(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.now, now));
+        let kept = (-elapsed.div_duration_f64(HALF_LIFE)).exp2();
+        self.jobs.retain(|_, job| {
+            job.load = job.load * kept + f64::from(job.cores) * (1.0 - kept);
+            let is_idle = job.cores + job.slots == 0 && job.ready.is_empty() && job.needing_slot.is_empty();
+            !is_idle || job.load >= NEGLIGIBLE_LOAD
+        });
+    }
+
+    /// Adds a computation that waits to start.
+    pub fn insert(&mut self, id: ComputationId, job: JobId, priority: Instant, can_pause: bool) {
+        let usage = self.jobs.entry(job).or_default();
+        if can_pause { &mut usage.needing_slot } else { &mut usage.ready }.insert((priority, id));
+        self.computations.insert(id, Entry { job, priority, can_pause, has_started: false, has_core: false });
+    }
+
+    /// Takes a computation's core away, if it has one. It keeps its slot.
+    pub fn release_core(&mut self, id: ComputationId) {
+        if let Some((entry, job)) = self.get(id) {
+            job.cores -= u32::from(std::mem::take(&mut entry.has_core));
+        }
+    }
+
+    /// Pauses a computation that has started, until it is dispatched again.
+    pub fn requeue(&mut self, id: ComputationId) {
+        self.release_core(id);
+        if let Some((entry, job)) = self.get(id) {
+            job.ready.insert((entry.priority, id));
+        }
+    }
+
+    /// Forgets a computation, whatever its state.
+    pub fn remove(&mut self, id: ComputationId) {
+        self.release_core(id);
+        if let Some((entry, job)) = self.get(id) {
+            job.slots -= u32::from(entry.can_pause && entry.has_started);
+            job.ready.remove(&(entry.priority, id));
+            job.needing_slot.remove(&(entry.priority, id));
+        }
+        self.computations.remove(&id);
+    }
+
+    /// Gives a free core to the computation that is due one, if there is such a core and such a computation.
+    pub fn dispatch(&mut self) -> Option<ComputationId> {
+        let id = self.next()?;
+        let (entry, job) = self.get(id)?;
+        job.ready.remove(&(entry.priority, id));
+        job.slots += u32::from(job.needing_slot.remove(&(entry.priority, id)));
+        job.cores += 1;
+        (entry.has_started, entry.has_core) = (true, true);
+        Some(id)
+    }
+
+    fn next(&self) -> Option<ComputationId> {
+        if self.jobs.values().map(|job| job.cores).sum::<u32>() == self.cores {
+            return None;
+        }
+        let mut free_slots = SLOTS_PER_CORE * self.cores + EXTRA_SLOTS;
+        let mut submitters: BTreeMap<u8, (f64, u32)> = BTreeMap::new();
+        for (id, job) in &self.jobs {
+            let (load, slots) = submitters.entry(id.submitter_tag()).or_default();
+            *load += job.load;
+            *slots += job.slots;
+            free_slots -= job.slots;
+        }
+        let candidates = self.jobs.iter().filter_map(|(id, job)| {
+            let (submitter_load, submitter_slots) = submitters[&id.submitter_tag()];
+            let may_take_slot = job.slots < self.cores && job.slots + submitter_slots < free_slots;
+            // What is paused goes before what has not started, so that no more memory is held than need be.
+            let first = job.ready.first().or(job.needing_slot.first().filter(|_| may_take_slot))?;
+            Some(((submitter_load, job.load), *first))
+        });
+        let least_used = candidates.min_by(|one, other| one.partial_cmp(other).expect("loads are numbers"));
+        least_used.map(|(_, (_, id))| id)
+    }
+
+    fn get(&mut self, id: ComputationId) -> Option<(&mut Entry, &mut JobUsage)> {
+        let entry = self.computations.get_mut(&id)?;
+        let job = self.jobs.get_mut(&entry.job).expect("a job is kept while it has a computation");
+        Some((entry, job))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::TIME_SLICE, *};
+
+    /// A queue in virtual time, whose computations never end.
+    struct Machine {
+        queue: RunQueue,
+        running: Vec<ComputationId>,
+    }
+
+    fn job(submitter: u8, number: u64) -> JobId {
+        JobId::new(number, submitter, 0)
+    }
+
+    impl Machine {
+        fn new(cores: u32) -> Self {
+            Self { queue: RunQueue::new(cores, Instant::now()), running: Vec::new() }
+        }
+
+        fn add(&mut self, job: JobId, can_pause: bool) -> ComputationId {
+            let id = self.queue.new_id();
+            self.queue.insert(id, job, self.queue.now, can_pause);
+            self.running.extend(std::iter::from_fn(|| self.queue.dispatch()));
+            id
+        }
+
+        fn add_seals(&mut self, job: JobId, count: usize) {
+            (0..count).for_each(|_| _ = self.add(job, true));
+        }
+
+        /// Runs for some time, and returns how many cores each job had on average.
+        fn run(&mut self, time: Duration) -> BTreeMap<JobId, f64> {
+            let (slices, mut cores) = (time.div_duration_f64(TIME_SLICE), BTreeMap::new());
+            for _ in 0..slices as u32 {
+                self.queue.advance(self.queue.now + TIME_SLICE);
+                for id in std::mem::take(&mut self.running) {
+                    let Entry { job, can_pause, .. } = self.queue.computations[&id];
+                    *cores.entry(job).or_default() += 1.0 / slices;
+                    if can_pause {
+                        self.queue.requeue(id)
+                    } else {
+                        self.running.push(id)
+                    }
+                    self.running.extend(std::iter::from_fn(|| self.queue.dispatch()));
+                }
+            }
+            cores
+        }
+
+        fn slots(&self) -> u32 {
+            self.queue.jobs.values().map(|job| job.slots).sum()
+        }
+    }
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn a_job_that_is_alone_uses_every_core_and_starts_no_more_than_it_can_run() {
+        for cores in [1, 2, 7, 64] {
+            let mut machine = Machine::new(cores);
+            machine.add_seals(job(1, 1), 200);
+            assert_eq!(machine.run(MINUTE)[&job(1, 1)].round(), f64::from(cores));
+            assert_eq!(machine.slots(), cores);
+        }
+    }
+
+    #[test]
+    fn a_newcomer_waits_one_time_slice_however_much_another_job_has_queued() {
+        for (submitter, can_pause) in [(1, true), (1, false), (2, true), (2, false)] {
+            let mut machine = Machine::new(4);
+            machine.add_seals(job(1, 1), 128);
+            machine.run(MINUTE);
+            let newcomer = machine.add(job(submitter, 2), can_pause);
+            machine.run(TIME_SLICE);
+            assert!(machine.running.contains(&newcomer));
+        }
+    }
+
+    #[test]
+    fn submitters_get_equal_time_however_many_jobs_they_have_and_so_do_the_jobs_of_each() {
+        let mut machine = Machine::new(1);
+        (1..=3).for_each(|number| machine.add_seals(job(1, number), 10));
+        machine.add_seals(job(2, 1), 10);
+        let cores = machine.run(10 * MINUTE);
+        assert!((cores[&job(2, 1)] - 0.5).abs() < 0.01, "{cores:?}");
+        assert!((1..=3).all(|number| (cores[&job(1, number)] - 0.5 / 3.0).abs() < 0.01), "{cores:?}");
+    }
+
+    #[test]
+    fn an_old_job_is_not_starved_until_a_new_one_has_used_as_much() {
+        let mut machine = Machine::new(1);
+        machine.add_seals(job(1, 1), 1);
+        machine.run(60 * MINUTE);
+        machine.add_seals(job(2, 1), 1);
+        assert!(machine.run(MINUTE)[&job(1, 1)] > 0.4);
+    }
+
+    #[test]
+    fn one_submitter_cannot_take_the_slots_that_another_needs() {
+        for cores in [1, 2, 32] {
+            let mut machine = Machine::new(cores);
+            (1..=100).for_each(|number| machine.add_seals(job(1, number), 50));
+            machine.run(MINUTE);
+            assert!(machine.slots() <= (SLOTS_PER_CORE * cores + EXTRA_SLOTS).div_ceil(2));
+            machine.add_seals(job(2, 1), 50);
+            assert!(machine.run(MINUTE)[&job(2, 1)] > 0.45 * f64::from(cores));
+        }
+    }
+
+    #[test]
+    fn many_submitters_hold_bounded_memory_and_cannot_keep_out_a_built_in_program() {
+        let mut machine = Machine::new(2);
+        (1..=100).for_each(|submitter| machine.add_seals(job(submitter, 1), 50));
+        machine.run(MINUTE);
+        assert_eq!(machine.slots(), 2 * SLOTS_PER_CORE + EXTRA_SLOTS);
+        let built_in = machine.add(job(200, 1), false);
+        machine.run(TIME_SLICE);
+        assert!(machine.running.contains(&built_in));
+    }
+
+    #[test]
+    fn a_computation_that_is_removed_in_any_state_leaves_nothing_behind() {
+        let mut machine = Machine::new(1);
+        let ids = [(1, true), (1, true), (2, true), (3, true), (3, false)]
+            .map(|(submitter, can_pause)| machine.add(job(submitter, 1), can_pause));
+        machine.run(2 * TIME_SLICE);
+        machine.queue.release_core(ids[0]);
+        ids.into_iter().for_each(|id| machine.queue.remove(id));
+        assert_eq!(machine.queue.dispatch(), None);
+        machine.queue.advance(machine.queue.now + 10 * MINUTE);
+        assert!(machine.queue.jobs.is_empty() && machine.queue.computations.is_empty());
+    }
+}
