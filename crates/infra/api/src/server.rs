@@ -5,9 +5,9 @@
 //!
 //! - Once it has 512 connections it is *busy*, and closes those that are idle.
 //! - At 768 it is full, and the [`ConnectionLimiter`] evicts a connection or refuses the new one.
-//! - TLS handshakes beyond the [`RateLimiter`]'s rate must wait.
+//! - TLS handshakes beyond the [`RequestLimiter`]'s rate must wait.
 
-mod rate_limiter;
+mod request_limiter;
 
 use std::{
     io,
@@ -41,7 +41,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-pub use self::rate_limiter::RateLimiter;
+pub use self::request_limiter::RequestLimiter;
 
 /// A server with this many connections is busy, and with half as many again it is full. That is below the usual limit
 /// of 1,024 open files, so clients cannot keep a node from opening its own files.
@@ -87,7 +87,7 @@ pub struct Server {
 #[derive(Clone)]
 struct Acceptor {
     tls: Option<TlsAcceptor>,
-    handshakes: Arc<RateLimiter>,
+    handshakes: Arc<RequestLimiter>,
     /// Another protocol on the same port, and the byte that its connections begin with.
     other_protocol: Option<(u8, ProtocolHandler)>,
 }

@@ -3,10 +3,16 @@
 //!
 //! - [`ConnectionLimiter`] bounds a server's connections, and shares them fairly among source addresses.
 //! - [`failover`] tries one server after another, and bounds how many requests a slow server causes.
+//! - [`TokenBucket`] is the arithmetic of every limit on a rate.
+//! - [`RateLimiter`] holds a link to a number of bytes a second, and shares it among streams.
 
 #![warn(missing_docs)]
 
 mod connections;
 pub mod failover;
+mod rate;
+mod token_bucket;
 
 pub use connections::{ConnectionLimiter, Origin};
+pub use rate::{LinkDirection, RateLimiter, WireCounter};
+pub use token_bucket::TokenBucket;

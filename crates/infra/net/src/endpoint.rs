@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Error, Listener, RelayAddress, Wire, congestion,
+    Connection, Error, Listener, RelayAddress, TrafficMeter, congestion,
     connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     error::with_causes,
     handshakes::HandshakeLimiter,
@@ -64,7 +64,7 @@ pub struct Config {
     pub relay_only: bool,
     /// A worker's invitation secret, which gets it through the relay before it has enrolled.
     pub invitation: Option<Hash>,
-    /// What the limiters of [`Endpoint::wire`] keep to, in bytes a second.
+    /// What the limiters of [`Endpoint::meter_traffic`] keep to, in bytes a second.
     pub upload: Option<u64>,
     pub download: Option<u64>,
     /// How many callers' handshakes may be under way at once. Further dials are put off.
@@ -141,9 +141,9 @@ impl Endpoint {
     }
 
     /// Begins to count the endpoint's traffic, against the rates that it was configured with.
-    pub fn wire(&self) -> Wire {
+    pub fn meter_traffic(&self) -> TrafficMeter {
         let (up, down) = self.0.rates;
-        Wire::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), up, down)
+        TrafficMeter::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), up, down)
     }
 
     /// How others may reach this node, as far as it knows now.

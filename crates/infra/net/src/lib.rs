@@ -2,7 +2,7 @@
 //!
 //! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
 //! only to the addresses and the relay that it is given: no public relay, directory or router is ever
-//! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [rate limits](Wire). Trusted nodes
+//! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [a count of all traffic](TrafficMeter). Trusted nodes
 //! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
 
 mod ask;
@@ -14,15 +14,14 @@ mod frame;
 #[cfg(feature = "testing")]
 mod half_open_flood;
 mod handshakes;
-mod limiter;
 mod listen;
 mod relay;
 mod request;
 mod stale_path;
+mod traffic;
 mod tunnel;
 mod two_way;
 mod unasked;
-mod wire;
 
 pub use ask::Asker;
 pub use connection::Connection;
@@ -34,11 +33,10 @@ pub use frame::{
 #[cfg(feature = "testing")]
 pub use half_open_flood::half_open_flood;
 pub use iroh::endpoint::{RecvStream, SendStream};
-pub use limiter::{Direction, Limiter, Meter};
 pub use listen::Listener;
 pub use relay::{RelayAddress, relay_url};
 pub use request::{ConnectionPool, serve_requests};
+pub use traffic::TrafficMeter;
 pub use tunnel::{TUNNEL_MAGIC_BYTE, Tunnel, Tunnels};
 pub use two_way::TwoWay;
 pub use unasked::Awaited;
-pub use wire::Wire;

@@ -26,7 +26,8 @@ use std::{
 use assay_api::OnlineWorker;
 use assay_commitment::NodeId;
 use assay_ledger::{Members, Refusal};
-use assay_net::{Endpoint, Limiter};
+use assay_limits::RateLimiter;
+use assay_net::Endpoint;
 use assay_protocol::alpn;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -59,7 +60,7 @@ pub(crate) struct Gateway {
     rate_limiters: MessageRateLimiters,
     overload: OverloadBackoff,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
-    inventory_pace: Limiter,
+    inventory_pace: RateLimiter,
     long_frames: Semaphore,
 }
 
@@ -80,7 +81,7 @@ impl Gateway {
             rate_limiters: MessageRateLimiters::default(),
             overload: OverloadBackoff::default(),
             uplink: watch::Sender::new(None),
-            inventory_pace: Limiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
+            inventory_pace: RateLimiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
             long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
         })
     }

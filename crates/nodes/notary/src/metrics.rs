@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use assay_api::notary::{Health, Traffic};
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use assay_store::Store;
 use prometheus_client::{
     encoding::text::encode,
@@ -17,8 +17,8 @@ use prometheus_client::{
 #[derive(Default)]
 pub(crate) struct Metrics {
     /// These two pace the traffic with workers, as well as counting it.
-    pub to_workers: Limiter,
-    pub from_workers: Limiter,
+    pub to_workers: RateLimiter,
+    pub from_workers: RateLimiter,
     pub input_bytes: Counter,
     pub result_bytes: Counter,
     pub download_bytes: Counter,
@@ -31,7 +31,7 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub fn new(link_mbit: Option<f64>) -> Self {
-        let link = || Limiter::new(link_mbit.map(|mbit| (mbit * 1e6 / 8.0) as u64));
+        let link = || RateLimiter::new(link_mbit.map(|mbit| (mbit * 1e6 / 8.0) as u64));
         Self { to_workers: link(), from_workers: link(), ..Self::default() }
     }
 

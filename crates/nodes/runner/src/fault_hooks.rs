@@ -4,7 +4,7 @@ use std::io;
 
 use assay_commitment::{NodeId, Piece};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use assay_protocol::{Assignment, FetchCapability, Report};
 use async_trait::async_trait;
 
@@ -41,7 +41,7 @@ pub trait FaultHooks: Send + Sync {
     }
 
     /// Is shown a worker's rate limiters as it starts.
-    fn started(&self, _up: &Limiter, _down: &Limiter) {}
+    fn started(&self, _up: &RateLimiter, _down: &RateLimiter) {}
 
     /// Rewrites or drops what an attempt reports.
     fn report(&self, report: Report) -> Option<Report> {

@@ -3,7 +3,8 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, SecretKey};
-use assay_net::{Endpoint, Limiter};
+use assay_limits::RateLimiter;
+use assay_net::Endpoint;
 use assay_program::Catalog;
 use assay_protocol::{Invitation, Member, Peer, Roster};
 
@@ -19,8 +20,8 @@ pub struct RunnerSetup {
     pub role: RunnerRole,
     pub limits: Limits,
     /// All of a worker's bytes to and from peers pass these. A notary's do unless the peer is a notary too.
-    pub up: Limiter,
-    pub down: Limiter,
+    pub up: RateLimiter,
+    pub down: RateLimiter,
     #[cfg(feature = "lab")]
     pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
 }
@@ -47,8 +48,8 @@ impl RunnerSetup {
             catalog,
             role,
             limits,
-            up: Limiter::default(),
-            down: Limiter::default(),
+            up: RateLimiter::default(),
+            down: RateLimiter::default(),
             #[cfg(feature = "lab")]
             fault_hooks: None,
         }

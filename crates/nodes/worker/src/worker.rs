@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_net::{Asker, Endpoint, Wire};
+use assay_net::{Asker, Endpoint, TrafficMeter};
 use assay_program::Catalog;
 use assay_protocol::Invitation;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup, RunnerStatus};
@@ -101,7 +101,7 @@ pub enum Error {
 pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
-    wire: Wire,
+    traffic: TrafficMeter,
 }
 
 impl Worker {
@@ -119,12 +119,12 @@ impl Worker {
         let role = RunnerRole::Worker(config.invitation);
         let mut setup = RunnerSetup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
         setup.limits = config.limits;
-        let wire = endpoint.wire();
-        (setup.up, setup.down) = (wire.up.clone(), wire.down.clone());
+        let traffic = endpoint.meter_traffic();
+        (setup.up, setup.down) = (traffic.up.clone(), traffic.down.clone());
         #[cfg(feature = "lab")]
         (setup.fault_hooks =
-            config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&wire.up, &wire.down)));
-        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, wire })
+            config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&traffic.up, &traffic.down)));
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, traffic })
     }
 
     /// Its public key, by which the grid knows it.
@@ -139,7 +139,7 @@ impl Worker {
 
     /// The runner's status, but with all of the traffic, as the limits count it.
     pub fn status(&self) -> RunnerStatus {
-        let (sent_bytes, received_bytes) = (self.wire.sent_bytes(), self.wire.received_bytes());
+        let (sent_bytes, received_bytes) = (self.traffic.sent_bytes(), self.traffic.received_bytes());
         RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
@@ -151,8 +151,8 @@ impl Worker {
     /// Takes on new limits without leaving the grid.
     pub(crate) fn follow(&self, settings: &Settings) {
         self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0);
-        self.wire.up.set_bytes_per_second(settings.upload.bytes_per_second());
-        self.wire.down.set_bytes_per_second(settings.download.bytes_per_second());
+        self.traffic.up.set_bytes_per_second(settings.upload.bytes_per_second());
+        self.traffic.down.set_bytes_per_second(settings.download.bytes_per_second());
     }
 
     /// Keeps serving its outputs until the grid no longer needs them, and returns `true`. Returns `false` after
@@ -179,7 +179,7 @@ impl Worker {
     pub async fn close(self) -> Closed {
         let kernels = Box::pin(self.runner.stop());
         self.endpoint.close().await;
-        Closed { traffic_bytes: self.wire.sent_bytes() + self.wire.received_bytes(), kernels }
+        Closed { traffic_bytes: self.traffic.sent_bytes() + self.traffic.received_bytes(), kernels }
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use assay_program::Catalog;
 use assay_protocol::{Assignment, AttemptKind, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
@@ -188,7 +188,7 @@ impl FaultHooks for Hooks {
         self.behaviour.as_ref()?.bytes_per_second(job, task)
     }
 
-    fn started(&self, up: &Limiter, down: &Limiter) {
+    fn started(&self, up: &RateLimiter, down: &RateLimiter) {
         let Some(file) = self.congestion_file.clone() else { return };
         let limiters = [up.clone(), down.clone()];
         tokio::spawn(async move {

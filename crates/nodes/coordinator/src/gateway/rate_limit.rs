@@ -11,6 +11,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
+use assay_limits::TokenBucket;
 use tokio::time::Instant;
 
 /// A message costs at most 0.1 ms, so 500 flooding workers cost the grid at most 2.5 cores. An honest runner's progress
@@ -39,41 +40,32 @@ impl MessageRateLimiters {
 
     pub fn forget_refilled(&self) {
         let is_kept = |kept: &Arc<Mutex<MessageRateLimiter>>| {
-            Arc::strong_count(kept) > 1 || kept.lock().unwrap().balance() < BURST_MAX
+            Arc::strong_count(kept) > 1 || !kept.lock().unwrap().0.is_full()
         };
         self.0.lock().unwrap().retain(|_, rate_limiter| is_kept(rate_limiter));
     }
 }
 
 /// One runner's token bucket. A token is one short message, and the balance may be negative.
-pub(super) struct MessageRateLimiter {
-    messages: f64,
-    as_of: Instant,
-}
+pub(super) struct MessageRateLimiter(TokenBucket);
 
 impl MessageRateLimiter {
     fn new() -> Self {
-        Self { messages: BURST_MAX, as_of: Instant::now() }
+        Self(TokenBucket::new(MESSAGES_PER_SECOND, BURST_MAX))
     }
 
     pub fn reward_assignment(&mut self) {
-        self.messages = (self.messages + MESSAGES_PER_ASSIGNMENT).min(10.0 * BURST_MAX);
+        self.0.grant(MESSAGES_PER_ASSIGNMENT, 10.0 * BURST_MAX);
     }
 
     /// Pays for a frame.
     pub fn spend(&mut self, bytes: usize) {
-        self.messages = self.balance() - 1.0 - bytes as f64 / BYTES_PER_MESSAGE;
-        self.as_of = Instant::now();
+        self.0.spend(1.0 + bytes as f64 / BYTES_PER_MESSAGE);
     }
 
     /// How long to wait before reading the next frame.
     pub fn delay(&self) -> Duration {
-        Duration::from_secs_f64((-self.balance()).max(0.0) / MESSAGES_PER_SECOND)
-    }
-
-    fn balance(&self) -> f64 {
-        let earned = self.as_of.elapsed().as_secs_f64() * MESSAGES_PER_SECOND;
-        (self.messages + earned).min(self.messages.max(BURST_MAX))
+        self.0.debt_ends().map_or(Duration::ZERO, |ends| ends - Instant::now())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use assay_api::{Cause, server::RateLimiter};
+use assay_api::{Cause, server::RequestLimiter};
 use axum::{
     Json,
     extract::{ConnectInfo, Request, State},
@@ -17,8 +17,8 @@ use crate::shared::Shared;
 /// Health checks and metrics are counted apart, so that a flood on the page does not blind the operator.
 #[derive(Default)]
 pub(crate) struct RateLimits {
-    monitoring: RateLimiter,
-    other: RateLimiter,
+    monitoring: RequestLimiter,
+    other: RequestLimiter,
 }
 
 pub async fn limit(

@@ -143,7 +143,7 @@ impl<'a> Download<'a> {
         let downlink = &node.peers.metered.down;
         let held_until = loop {
             let (now, load) = (self.now(), downlink.load());
-            let held_until = Some(downlink.next_request_at()).filter(|&at| at > now);
+            let held_until = downlink.requests_held_until();
             let action = match held_until {
                 None if self.unpaid.is_none() => self.plan.poll(now, load),
                 _ => self.plan.poll_without_requests(now, load),
@@ -158,8 +158,8 @@ impl<'a> Download<'a> {
                 }
             }
         };
-        let wake = self.plan.next_wake().into_iter().chain(held_until).min();
-        let wake = wake.map(|wake| tokio::time::Instant::from_std(node.started + wake));
+        let plan_wake = self.plan.next_wake().map(|wake| tokio::time::Instant::from_std(node.started + wake));
+        let wake = plan_wake.into_iter().chain(held_until).min();
         if let Some(wake) = wake.filter(|&wake| wake != self.timer.deadline()) {
             self.timer.as_mut().reset(wake);
         }
@@ -244,7 +244,7 @@ impl<'a> Download<'a> {
         if holder != client.node.key.id() {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
             let link = client.node.link_with(holder);
-            link.down.charge_request(self.now(), bytes);
+            link.down.charge_request(bytes);
             self.unpaid = link.up.is_deep_in_debt().then_some(holder);
         }
         let (id, events) = (self.next_request_id, self.event_sender.clone());

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use assay_net::Limiter;
-use tokio::sync::Mutex;
+use assay_limits::{RateLimiter, TokenBucket};
+use tokio::{sync::Mutex, time::Instant};
 
 /// A request is charged for at most this much of its reply, which is QUIC's window under the lowest limit.
 const UNPACED_BYTES_MAX: u64 = 32 << 10;
@@ -17,39 +17,37 @@ const UNPACED_BYTES_MAX: u64 = 32 << 10;
 const BURST: Duration = Duration::from_millis(200);
 /// Once the wire is further ahead, requests slow down by this factor. They never stop, or a stranger's flood could
 /// stop them.
-const SLOWDOWN_IN_DEBT: u32 = 3;
+const SLOWDOWN_IN_DEFICIT: f64 = 3.0;
 
-/// The default has no limit.
-#[derive(Default)]
+/// The receiving side of a runner's link.
 pub struct Downlink {
     /// All but pieces use it directly.
-    pub limiter: Limiter,
+    pub limiter: RateLimiter,
     /// Pieces queue here first, and together take the turn of one stream, so that peers' requests overtake them.
     pieces: Mutex<()>,
     transfers: AtomicUsize,
-    /// When the limit will have passed all that requests were charged for.
-    requested_until: std::sync::Mutex<Duration>,
+    /// Paces requests. Each spends the time that the link needs for the first window of its reply.
+    requests: std::sync::Mutex<TokenBucket>,
 }
 
-impl From<Limiter> for Downlink {
-    fn from(limiter: Limiter) -> Self {
-        Self { limiter, ..Self::default() }
+impl From<RateLimiter> for Downlink {
+    fn from(limiter: RateLimiter) -> Self {
+        let requests = TokenBucket::of_time(BURST).into();
+        Self { limiter, pieces: Mutex::default(), transfers: 0.into(), requests }
     }
 }
 
 impl Downlink {
-    /// The earliest time for another request.
-    pub fn next_request_at(&self) -> Duration {
-        self.requested_until.lock().unwrap().saturating_sub(BURST)
+    /// When another request may be sent, or `None` if one may be sent now.
+    pub fn requests_held_until(&self) -> Option<Instant> {
+        self.requests.lock().unwrap().debt_ends()
     }
 
     /// Counts a request for this many bytes.
-    pub fn charge_request(&self, now: Duration, bytes: u64) {
+    pub fn charge_request(&self, bytes: u64) {
         let Some(rate) = self.limiter.bytes_per_second() else { return };
-        let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate as f64);
-        let slowdown = if time_for(self.limiter.debt_bytes()) > BURST { SLOWDOWN_IN_DEBT } else { 1 };
-        let mut until = self.requested_until.lock().unwrap();
-        *until = now.max(*until) + time_for(bytes.min(UNPACED_BYTES_MAX)) * slowdown;
+        let slowdown = if self.limiter.deficit() > BURST { SLOWDOWN_IN_DEFICIT } else { 1.0 };
+        self.requests.lock().unwrap().spend(bytes.min(UNPACED_BYTES_MAX) as f64 / rate as f64 * slowdown);
     }
 
     /// Counts a transfer as delivering, for as long as the result lives.
@@ -85,22 +83,27 @@ impl Drop for Share<'_> {
 
 #[cfg(test)]
 mod tests {
-    use assay_net::{Direction, Meter};
+    use assay_limits::{LinkDirection, WireCounter};
 
     use super::*;
 
     /// How many requests of this size go out in ten seconds, at 100 kB/s.
-    fn requests_sent(bytes: u64, debt_bytes: u64) -> usize {
-        let meter = Meter { direction: Direction::Down, read: Box::new(move || debt_bytes) };
-        let link = Downlink::from(Limiter::metered(Some(100_000), meter));
-        let send = |_| link.charge_request(link.next_request_at(), bytes);
-        (0..10_000).take_while(|_| link.next_request_at() < Duration::from_secs(10)).map(send).count()
+    async fn requests_sent(bytes: u64, deficit_bytes: u64) -> usize {
+        let counter = WireCounter { direction: LinkDirection::Down, read: Box::new(move || deficit_bytes) };
+        let link = Downlink::from(RateLimiter::metered(Some(100_000), counter));
+        let (end, mut sent) = (Instant::now() + Duration::from_millis(9999), 0);
+        while sent < 10_000 && link.requests_held_until().is_none_or(|until| until < end) {
+            tokio::time::sleep_until(link.requests_held_until().unwrap_or_else(Instant::now)).await;
+            link.charge_request(bytes);
+            sent += 1;
+        }
+        sent
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn requests_ask_for_no_more_unpaced_bytes_than_the_limit_and_a_flood_only_slows_them() {
-        assert_eq!(requests_sent(10_000, 0), 102);
-        assert_eq!(requests_sent(1 << 30, 0), 32);
-        assert_eq!(requests_sent(10_000, 1 << 30), 34);
+        assert_eq!(requests_sent(10_000, 0).await, 102);
+        assert_eq!(requests_sent(1 << 30, 0).await, 32);
+        assert_eq!(requests_sent(10_000, 1 << 30).await, 34);
     }
 }

@@ -10,7 +10,8 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_net::{ConnectionPool, Limiter};
+use assay_limits::RateLimiter;
+use assay_net::ConnectionPool;
 
 pub use self::{
     downlink::{Downlink, Share},
@@ -27,18 +28,17 @@ pub struct Peers {
     doubted: Mutex<HashMap<NodeId, Instant>>,
 }
 
-#[derive(Default)]
 pub struct Link {
     pub up: Uplink,
     pub down: Downlink,
 }
 
 impl Peers {
-    pub fn new(pool: ConnectionPool, up: Limiter, down: Limiter) -> Self {
+    pub fn new(pool: ConnectionPool, up: RateLimiter, down: RateLimiter) -> Self {
         Self {
             pool,
             metered: Link { up: up.into(), down: down.into() },
-            unmetered: Link::default(),
+            unmetered: Link { up: RateLimiter::default().into(), down: RateLimiter::default().into() },
             doubted: Mutex::default(),
         }
     }

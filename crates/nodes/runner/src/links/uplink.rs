@@ -7,12 +7,12 @@
 //! The runner's own requests and table uploads go to the limiter directly. They take turns with the dispatcher, and so
 //! overtake all pieces. Without a limit there is no moment at which to choose, and all is sent as QUIC allows.
 
-use std::{collections::HashMap, io, sync::Mutex};
+use std::{collections::HashMap, io, sync::Mutex, time::Duration};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_fetch::{Class, History, Priority, Queue, params::BATCH_BYTES};
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::{Notify, oneshot},
@@ -25,7 +25,7 @@ pub const COPIED_BYTES_MAX: usize = 1452;
 #[derive(Default)]
 pub struct Uplink {
     /// All but pieces use it directly.
-    pub limiter: Limiter,
+    pub limiter: RateLimiter,
     waiting: Mutex<Waiting>,
     history: Mutex<History>,
     has_waiters: Notify,
@@ -39,8 +39,8 @@ struct Waiting {
     next_id: u64,
 }
 
-impl From<Limiter> for Uplink {
-    fn from(limiter: Limiter) -> Self {
+impl From<RateLimiter> for Uplink {
+    fn from(limiter: RateLimiter) -> Self {
         Self { limiter, ..Self::default() }
     }
 }
@@ -84,7 +84,7 @@ impl Uplink {
 
     /// Whether over a second's worth of bytes has left unpaid. Even a short request then takes a long turn, to repay some.
     pub fn is_deep_in_debt(&self) -> bool {
-        self.limiter.bytes_per_second().is_some_and(|rate| self.limiter.debt_bytes() > rate)
+        self.limiter.deficit() > Duration::from_secs(1)
     }
 
     fn is_limited(&self) -> bool {
@@ -189,7 +189,7 @@ mod tests {
     const RATE: usize = 250_000;
 
     fn uplink() -> Uplink {
-        Limiter::new(Some(RATE as u64)).into()
+        RateLimiter::new(Some(RATE as u64)).into()
     }
 
     async fn dispatching<T>(link: &Uplink, work: impl Future<Output = T>) -> T {

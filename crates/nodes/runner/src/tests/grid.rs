@@ -12,7 +12,8 @@ use std::{
 
 use assay_commitment::{Hash, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
-use assay_net::{Config, Connection, Endpoint, Limiter, Listener, read_frame, write_frame};
+use assay_limits::RateLimiter;
+use assay_net::{Config, Connection, Endpoint, Listener, read_frame, write_frame};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, FetchCapability, Inventory, Member, Missing, Peer, Report,
     Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, alpn,
@@ -142,7 +143,7 @@ impl Grid {
     ) -> Node {
         let toy = Toy::default();
         let setup = RunnerSetup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
-        let runner = Runner::start(RunnerSetup { limits, up: Limiter::new(self.upload.take()), ..setup })
+        let runner = Runner::start(RunnerSetup { limits, up: RateLimiter::new(self.upload.take()), ..setup })
             .await
             .unwrap();
         let (coordinator, session, inventory) = self.admit().await;

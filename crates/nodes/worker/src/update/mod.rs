@@ -20,7 +20,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use downloads::Downloads;
 use release::Publisher;
 #[cfg(feature = "fuzzing")]
@@ -63,7 +63,7 @@ enum Error {
 }
 
 /// Downloads and verifies a newer release, and returns the program for the caller to hand over to.
-async fn fetch_newer(worker_dir: &Path, limiter: Limiter) -> Result<PathBuf, Error> {
+async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<PathBuf, Error> {
     let (publisher, downloads, running) =
         (publisher(limiter)?, Downloads::in_folder(worker_dir), running_version());
     let release = publisher.latest().await?;
@@ -132,7 +132,7 @@ async fn reports_version(program: &Path, version: &Version) -> bool {
 }
 
 /// `scripts/release` sets both variables while it compiles.
-fn publisher(limiter: Limiter) -> Result<Publisher, Error> {
+fn publisher(limiter: RateLimiter) -> Result<Publisher, Error> {
     let url = built_in("ASSAY_LAB_RELEASE_URL", option_env!("ASSAY_RELEASE_URL"));
     let keys = built_in("ASSAY_LAB_RELEASE_KEYS", option_env!("ASSAY_RELEASE_KEYS"));
     let (url, keys) = url.zip(keys).ok_or(Error::NotARelease)?;

@@ -5,7 +5,7 @@
 
 use std::{io::Write, time::Duration};
 
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use bytes::Bytes;
 use data_encoding::HEXLOWER;
 use minisign_verify::{PublicKey, Signature};
@@ -32,7 +32,7 @@ pub(super) struct Publisher {
     url: String,
     keys: Vec<PublicKey>,
     client: Client,
-    limiter: Limiter,
+    limiter: RateLimiter,
 }
 
 /// A release whose signature has been verified. Only [`Publisher::latest`] makes one.
@@ -43,7 +43,7 @@ pub(super) struct SignedRelease {
 
 impl Publisher {
     /// `keys` are minisign public keys in Base64, with spaces between them. All downloads pass through `limiter`.
-    pub fn new(url: &str, keys: &str, limiter: Limiter) -> Result<Self, Error> {
+    pub fn new(url: &str, keys: &str, limiter: RateLimiter) -> Result<Self, Error> {
         let keys = keys.split_whitespace().filter_map(|key| PublicKey::from_base64(key).ok()).collect();
         let builder = || Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
         // The first fails on a machine that has no certificate authorities, where plain HTTP still works.
@@ -149,7 +149,7 @@ struct BoundedBody {
     response: Response,
     url: String,
     bytes_left: u64,
-    limiter: Limiter,
+    limiter: RateLimiter,
 }
 
 impl BoundedBody {

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use assay_net::Limiter;
+use assay_limits::RateLimiter;
 use assay_protocol::Incompatible;
 use assay_runner::RunnerStatus;
 use futures::FutureExt;
@@ -27,7 +27,7 @@ pub struct Updater {
     failure: Option<String>,
     has_confirmed: bool,
     /// Keeps a download to the owner's rate, and counts its bytes.
-    limiter: Limiter,
+    limiter: RateLimiter,
     counted_bytes: u64,
 }
 
@@ -47,7 +47,7 @@ impl Updater {
             next_check: Instant::now(),
             failure: None,
             has_confirmed: false,
-            limiter: Limiter::default(),
+            limiter: RateLimiter::default(),
             counted_bytes: 0,
         }
     }

@@ -6,59 +6,66 @@
 
 use std::{collections::HashMap, net::IpAddr, sync::Mutex, time::Duration};
 
+use assay_limits::TokenBucket;
 use assay_protocol::network_of;
 use tokio::time::{Instant, sleep};
 
-const WINDOW: Duration = Duration::from_secs(1);
+/// How long a request that is over the limit is held. It is also how long an empty bucket takes to fill.
+const DELAY: Duration = Duration::from_secs(1);
 /// The public page takes 7 requests to load, and the dashboard about twice that.
 const PER_ADDRESS_MAX: u32 = 100;
 /// Enough for 25,000 open pages, which each ask every 30 s. It also bounds the table of addresses.
 const TOTAL_MAX: u32 = 2000;
 
-/// A fixed-window rate limiter: 100 a second for each address, and 2,000 in all.
+/// Admits 100 requests a second from each address, and 2,000 in all.
 #[derive(Default)]
-pub struct RateLimiter(Mutex<Window>);
+pub struct RequestLimiter(Mutex<Buckets>);
 
-impl RateLimiter {
+impl RequestLimiter {
     /// Returns true at once if `address` is within the limits. Otherwise it returns false, after a second.
     pub async fn admit_or_delay(&self, address: IpAddr) -> bool {
         let is_admitted = self.0.lock().unwrap().admit(address);
         if !is_admitted {
-            sleep(WINDOW).await;
+            sleep(DELAY).await;
         }
         is_admitted
     }
 }
 
-/// Counts those that were admitted in one fixed window of time.
-struct Window {
-    began: Instant,
-    by_address: HashMap<IpAddr, u32>,
-    total: u32,
+struct Buckets {
+    total: TokenBucket,
+    /// Only addresses that were admitted in the last two seconds or so, since full buckets are forgotten.
+    by_address: HashMap<IpAddr, TokenBucket>,
+    swept: Instant,
 }
 
-impl Default for Window {
+impl Default for Buckets {
     fn default() -> Self {
-        Self { began: Instant::now(), by_address: HashMap::new(), total: 0 }
+        Self { total: per_second(TOTAL_MAX), by_address: HashMap::new(), swept: Instant::now() }
     }
 }
 
-impl Window {
+impl Buckets {
     fn admit(&mut self, address: IpAddr) -> bool {
-        if self.began.elapsed() >= WINDOW {
-            *self = Self::default();
+        if self.swept.elapsed() >= DELAY {
+            self.by_address.retain(|_, bucket| !bucket.is_full());
+            self.swept = Instant::now();
         }
-        if self.total >= TOTAL_MAX {
+        if self.total.balance() < 1.0 {
             return false;
         }
-        let count = self.by_address.entry(network_of(address)).or_default();
-        if *count >= PER_ADDRESS_MAX {
+        let own = self.by_address.entry(network_of(address)).or_insert_with(|| per_second(PER_ADDRESS_MAX));
+        if own.balance() < 1.0 {
             return false;
         }
-        *count += 1;
-        self.total += 1;
+        own.spend(1.0);
+        self.total.spend(1.0);
         true
     }
+}
+
+fn per_second(requests: u32) -> TokenBucket {
+    TokenBucket::new(requests.into(), requests.into())
 }
 
 #[cfg(test)]
@@ -69,24 +76,26 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_address_uses_up_only_its_own_rate_and_many_cannot_pass_the_total() {
-        let mut window = Window::default();
+        let mut buckets = Buckets::default();
         let mut flood = |addresses: std::ops::Range<u32>| {
             let requests = addresses.flat_map(|address| [Ipv4Addr::from_bits(address); 3000]);
-            requests.filter(|&address| window.admit(address.into())).count() as u32
+            requests.filter(|&address| buckets.admit(address.into())).count() as u32
         };
         assert_eq!([flood(0..1), flood(0..1), flood(1..2)], [PER_ADDRESS_MAX, 0, PER_ADDRESS_MAX]);
         assert_eq!(flood(2..100), TOTAL_MAX - 2 * PER_ADDRESS_MAX);
-        tokio::time::advance(WINDOW).await;
+        tokio::time::advance(DELAY).await;
         assert_eq!(flood(0..1), PER_ADDRESS_MAX);
+        assert_eq!(buckets.by_address.len(), 1, "idle addresses are forgotten");
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_those_over_the_limit_are_delayed() {
-        let (limiter, address, began) = (RateLimiter::default(), Ipv4Addr::LOCALHOST.into(), Instant::now());
+        let (limiter, address, began) =
+            (RequestLimiter::default(), Ipv4Addr::LOCALHOST.into(), Instant::now());
         for _ in 0..PER_ADDRESS_MAX {
             assert!(limiter.admit_or_delay(address).await);
         }
         assert_eq!(began.elapsed(), Duration::ZERO);
-        assert_eq!((limiter.admit_or_delay(address).await, began.elapsed()), (false, WINDOW));
+        assert_eq!((limiter.admit_or_delay(address).await, began.elapsed()), (false, DELAY));
     }
 }

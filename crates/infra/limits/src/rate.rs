@@ -1,0 +1,295 @@
+//! A limit on the bytes a second that many streams may send, or read, together.
+//!
+//! Over any period, no more passes than the rate allows for that period plus [`BURST`]. Waiting streams pass one
+//! small *quantum* each, round-robin, so a short transfer is never stuck behind a long one.
+//!
+//! A volunteer's limit must also hold for the bytes that no stream asks for: headers, acknowledgements, handshakes and
+//! the session with a coordinator. Making those wait would break connections. So a limiter can be given a
+//! [`WireCounter`]. Whatever that has counted beyond the bytes paid for is the *deficit*, and each quantum pays off
+//! some of it. The streams then slow down to make room for the overhead.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    sync::Mutex,
+    time::sleep_until,
+};
+
+use crate::TokenBucket;
+
+/// How much idle time is saved up. It makes up for timers that fire late, and for nothing more.
+const BURST: Duration = Duration::from_millis(25);
+/// On a fast link a quantum lasts 5 ms, which is 62 kB at 100 Mbit/s.
+const QUANTA_PER_SECOND_MAX: u64 = 200;
+/// Each quantum wakes both ends and draws an acknowledgement, so on a slower link it has 16 packets...
+const QUANTUM_PACKETS: u64 = 16;
+/// ...unless that is over 40 ms of the link. A quantum leaves as one burst, which the volunteer's own traffic waits behind.
+const QUANTA_PER_SECOND_MIN: u64 = 25;
+const QUANTUM_PACKETS_MIN: u64 = 4;
+/// The stream bytes that fit in one packet on any path.
+const PACKET_PAYLOAD_BYTES: u64 = 1150;
+const QUANTUM_BYTES_MAX: u64 = 256 << 10;
+/// Each quantum pays off at most this many quanta of deficit, so that streams keep moving under any burst of dials.
+const DEFICIT_QUANTA_PER_QUANTUM: u64 = 2;
+/// Twice what 2,000 dials cost at 2 Mbit/s. More is written off, or a stranger's flood could slow us for days.
+const DEFICIT_MAX: Duration = Duration::from_secs(120);
+
+/// One direction of a link, limited to a number of bytes a second. Clones share the limit and the count.
+///
+/// The default has no limit, and only counts.
+#[derive(Clone)]
+pub struct RateLimiter(Arc<Shared>);
+
+struct Shared {
+    /// Zero while there is no limit.
+    bytes_per_second: AtomicU64,
+    /// The link's time. The lock is first come, first served, which makes the round-robin.
+    bucket: Mutex<TokenBucket>,
+    wire: Option<WireCounter>,
+    /// How much of the wire's count has been paid for. It changes only under the bucket's lock.
+    paid_bytes: AtomicU64,
+    passed_bytes: AtomicU64,
+}
+
+/// A running count of all the bytes that have really crossed a link in one direction.
+pub struct WireCounter {
+    /// Which direction it counts.
+    pub direction: LinkDirection,
+    /// Reads the count, which never falls.
+    pub read: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+/// A direction of a node's link to the internet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LinkDirection {
+    /// Sending. A quantum is paid for before it reaches the wire.
+    Up,
+    /// Receiving. A quantum has crossed the wire before it is read and paid for.
+    Down,
+}
+
+impl Default for RateLimiter {
+    fn default() -> Self {
+        Self::new(None)
+    }
+}
+
+impl RateLimiter {
+    /// Limits only the bytes that are passed to it. With `None` it only counts them.
+    pub fn new(bytes_per_second: Option<u64>) -> Self {
+        Self::with(bytes_per_second, None)
+    }
+
+    /// Limits all that `wire` counts, by slowing the bytes that are passed to it. Call [`settle`](Self::settle) about
+    /// once a second.
+    pub fn metered(bytes_per_second: Option<u64>, wire: WireCounter) -> Self {
+        Self::with(bytes_per_second, Some(wire))
+    }
+
+    fn with(bytes_per_second: Option<u64>, wire: Option<WireCounter>) -> Self {
+        Self(Arc::new(Shared {
+            bytes_per_second: encode(bytes_per_second).into(),
+            bucket: Mutex::new(TokenBucket::of_time(BURST)),
+            wire,
+            paid_bytes: 0.into(),
+            passed_bytes: 0.into(),
+        }))
+    }
+
+    /// The limit, if there is one.
+    pub fn bytes_per_second(&self) -> Option<u64> {
+        Some(self.0.bytes_per_second.load(Relaxed)).filter(|&rate| rate > 0)
+    }
+
+    /// Changes the limit from the next quantum on. With `None` it only counts.
+    pub fn set_bytes_per_second(&self, rate: Option<u64>) {
+        // What crossed the wire while there was no limit is not a deficit.
+        if let (None, Some(wire), Ok(_lock)) =
+            (self.bytes_per_second(), &self.0.wire, self.0.bucket.try_lock())
+        {
+            self.0.paid_bytes.store((wire.read)(), Relaxed);
+        }
+        self.0.bytes_per_second.store(encode(rate), Relaxed);
+    }
+
+    /// How many bytes have been passed through [`take`](Self::take) so far. It leaves out the overhead on the wire.
+    pub fn bytes(&self) -> u64 {
+        self.0.passed_bytes.load(Relaxed)
+    }
+
+    /// How long the link needs to pay for the bytes that have crossed the wire unpaid. It is zero without a limit.
+    pub fn deficit(&self) -> Duration {
+        let seconds = self.bytes_per_second().map(|rate| self.deficit_bytes() as f64 / rate as f64);
+        Duration::try_from_secs_f64(seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX)
+    }
+
+    fn deficit_bytes(&self) -> u64 {
+        self.0.wire.as_ref().map_or(0, |wire| (wire.read)().saturating_sub(self.0.paid_bytes.load(Relaxed)))
+    }
+
+    /// The most bytes that one stream passes before the next waiting stream goes.
+    pub fn quantum(&self) -> usize {
+        let rate = self.bytes_per_second().unwrap_or(u64::MAX);
+        let packets =
+            (rate / QUANTA_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES).clamp(QUANTUM_PACKETS_MIN, QUANTUM_PACKETS);
+        (rate / QUANTA_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX) as usize
+    }
+
+    /// Waits until this many bytes may pass. If cancelled, it has used only the quanta that it finished.
+    pub async fn take(&self, mut bytes: usize) {
+        while bytes > 0 {
+            let quantum = bytes.min(self.quantum());
+            if let Some(rate) = self.bytes_per_second() {
+                self.pay(quantum as u64, rate).await;
+            }
+            self.0.passed_bytes.fetch_add(quantum as u64, Relaxed);
+            bytes -= quantum;
+        }
+    }
+
+    /// Writes `bytes` a quantum at a time, within the limit.
+    pub async fn write_all(&self, to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        for chunk in bytes.chunks(self.quantum()) {
+            self.take(chunk.len()).await;
+            to.write_all(chunk).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets idle time pay off the deficit, and forgets payments for bytes that were never sent.
+    pub async fn settle(&self) {
+        let (Some(rate), Some(wire)) = (self.bytes_per_second(), &self.0.wire) else { return };
+        let mut bucket = self.0.bucket.lock().await;
+        let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, (wire.read)());
+        let least = counted_bytes.saturating_sub(rate.saturating_mul(DEFICIT_MAX.as_secs()));
+        let paid_bytes = self.0.paid_bytes.load(Relaxed).saturating_add(idle_bytes);
+        self.0.paid_bytes.store(paid_bytes.clamp(least, counted_bytes), Relaxed);
+    }
+
+    async fn pay(&self, bytes: u64, rate: u64) {
+        let mut bucket = self.0.bucket.lock().await;
+        let price = self.price(bytes);
+        // Spend from a copy, so that a caller who gives up during the wait has spent nothing.
+        let mut after = *bucket;
+        after.spend(price as f64 / rate as f64);
+        if let Some(paid_at) = after.debt_ends() {
+            sleep_until(paid_at).await;
+        }
+        *bucket = after;
+        self.0.paid_bytes.fetch_add(price, Relaxed);
+    }
+
+    /// What a quantum of this many bytes costs, with its share of the deficit.
+    fn price(&self, bytes: u64) -> u64 {
+        let owed = match self.0.wire.as_ref().map(|wire| wire.direction) {
+            None => bytes,
+            Some(LinkDirection::Up) => self.deficit_bytes() + bytes,
+            Some(LinkDirection::Down) => self.deficit_bytes(),
+        };
+        owed.min(bytes + DEFICIT_QUANTA_PER_QUANTUM * self.quantum() as u64)
+    }
+}
+
+/// A limit as it is stored: zero for none, and otherwise at least one.
+fn encode(bytes_per_second: Option<u64>) -> u64 {
+    bytes_per_second.map_or(0, |rate| rate.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn many_streams_together_get_the_rate_and_idling_saves_nothing_up() {
+        for rate in [250_000, 12_500_000, 1_250_000_000] {
+            let limiter = RateLimiter::new(Some(rate));
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            let start = Instant::now();
+            futures::future::join_all((0..10).map(|_| limiter.take(rate as usize))).await;
+            assert!((9.97..10.01).contains(&start.elapsed().as_secs_f64()), "{rate}: {:?}", start.elapsed());
+            assert_eq!(limiter.bytes(), 10 * rate);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_transfer_does_not_wait_for_a_long_one() {
+        let limiter = RateLimiter::new(Some(250_000));
+        tokio::select! {
+            biased;
+            () = limiter.take(30_000) => panic!("the long transfer went first"),
+            () = limiter.take(10_000) => {}
+        }
+    }
+
+    fn metered(direction: LinkDirection) -> (RateLimiter, Arc<AtomicU64>) {
+        let wire = Arc::new(AtomicU64::new(0));
+        let count = wire.clone();
+        let counter = WireCounter { direction, read: Box::new(move || count.load(Relaxed)) };
+        (RateLimiter::metered(Some(250_000), counter), wire)
+    }
+
+    async fn send(up: &RateLimiter, wire: &AtomicU64, quanta: u32, overhead_bytes: u64) {
+        for _ in 0..quanta {
+            up.take(4000).await;
+            wire.fetch_add(4000 + overhead_bytes, Relaxed);
+        }
+    }
+
+    async fn seconds(work: impl Future<Output = ()>) -> f64 {
+        let start = Instant::now();
+        work.await;
+        (start.elapsed().as_secs_f64() * 10.0).round() / 10.0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn streams_make_way_for_the_bytes_that_never_ask() {
+        let (up, wire) = metered(LinkDirection::Up);
+        assert_eq!(seconds(send(&up, &wire, 500, 1000)).await, 10.0);
+
+        // However early the bytes arrive, they are paid for once.
+        let (down, wire) = metered(LinkDirection::Down);
+        wire.store(2_500_000, Relaxed);
+        assert_eq!(seconds(down.take(2_000_000)).await, 10.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_slows_streams_to_a_third_and_not_for_ever() {
+        let (up, wire) = metered(LinkDirection::Up);
+        wire.store(1 << 40, Relaxed);
+        // Whole quanta, since a short one pays off as much deficit as a full one. Without a deficit these take a second.
+        let quanta = 250_000 / up.quantum() * up.quantum();
+        assert_eq!(seconds(up.take(quanta)).await, 3.0);
+        up.settle().await;
+        tokio::time::sleep(DEFICIT_MAX).await;
+        up.settle().await;
+        assert_eq!(seconds(up.take(250_000)).await, 1.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_were_paid_for_and_never_sent_buy_no_others() {
+        let (up, wire) = metered(LinkDirection::Up);
+        up.take(250_000).await;
+        up.settle().await;
+        wire.store(250_000, Relaxed);
+        assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 3.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_limit_can_be_lifted_and_set_again_and_the_time_between_leaves_no_deficit() {
+        let (up, wire) = metered(LinkDirection::Up);
+        up.set_bytes_per_second(None);
+        assert_eq!(seconds(send(&up, &wire, 5000, 0)).await, 0.0);
+        up.set_bytes_per_second(Some(125_000));
+        assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 4.0);
+    }
+}
