@@ -1,12 +1,13 @@
-//! The policies for moving pieces between runners: whom a reader asks, and whom a holder serves first.
+//! The policies for moving pieces between runners: which holder a reader asks, and which reader a holder serves first.
 //!
-//! A shuffle keeps every uplink full for many minutes, so waiting is the normal state of a reader, and no rate is too
-//! slow. A reader therefore never judges a holder. It asks, waits, also asks another listed holder when that should be
-//! much quicker ([`Plan`]), and reports what it still lacks ([`ReportTimer`]). A holder sends whole pieces one after
-//! another, to the oldest attempt first ([`Queue`]). Only the scheduler decides to redo work.
+//! A shuffle keeps every uplink full for many minutes. Waiting is therefore a reader's normal state, and a slow holder
+//! is not a faulty one. A reader never gives up on a holder for being slow. It asks, waits, and *hedges* by also asking
+//! another holder when that should be much quicker ([`FetchPlan`]). It reports what it still lacks ([`ReportTimer`]),
+//! and only the scheduler decides to redo work. A holder sends whole pieces one after another, to the oldest attempt
+//! first ([`FairQueue`]).
 //!
-//! The crate has no I/O, clock or ambient randomness, so the real runner and the simulator run the same code. A time
-//! is a [`Duration`](std::time::Duration) since any origin that the caller keeps fixed.
+//! The crate has no I/O, clock or ambient randomness, so the real runner and the simulator run the same code. A time is
+//! a [`Duration`](std::time::Duration) since any origin that the caller keeps fixed.
 
 #![warn(missing_docs)]
 
@@ -18,13 +19,13 @@ mod report;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 pub use self::{
-    plan::{Action, Downlink, Holder, Plan},
-    queue::{Class, History, Priority, Queue},
+    plan::{DownlinkLoad, FetchAction, FetchPlan, ListedHolder},
+    queue::{FairQueue, ReaderClass, SendHistory, ServingPriority},
     report::ReportTimer,
 };
 
 /// A pseudo-random number that depends only on the key.
-fn scramble(key: impl Hash) -> u64 {
+fn pseudo_random(key: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     key.hash(&mut hasher);
     hasher.finish()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A request stops growing at this size, so that a failure or a race wastes little.
+/// No more pieces are added to a request once it has this many bytes, so that a failure or a hedge wastes little.
 pub const BATCH_BYTES: u64 = 2 << 20;
 /// The most pieces in one request.
 pub const BATCH_PIECES_MAX: usize = 1024;
@@ -16,14 +16,14 @@ pub const OPEN_REQUESTS_MAX: usize = 256;
 
 /// How long a request may bring nothing before another holder is asked too. It covers a dial and a request across an
 /// ocean. It is also the shortest period over which a transfer's rate is measured.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A holder acknowledges a request that it has not begun to serve in this time. Most in a small job never need it.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(250);
 /// A request fails if its holder has not even acknowledged it in this time. After that it has no deadline.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A transfer is raced when a fresh one is expected to finish this many times sooner.
-pub const RACE_SPEEDUP: f64 = 2.0;
+/// A transfer is hedged when a fresh one is expected to finish this many times sooner.
+pub const HEDGE_SPEEDUP: f64 = 2.0;
 /// What a fresh transfer is expected to get from its holder, in bytes a second: a home uplink of 2 Mbit/s.
 pub const ORDINARY_UPLINK: u64 = 250_000;
 /// What a reader that has no download limit takes its own downlink to be, in bytes a second: 20 Mbit/s.
@@ -62,14 +62,14 @@ const _: () = {
     // A piece can wait at both of its notaries while a dead one has yet to time out.
     assert!(NOTARY_QUEUES_MAX < NOTARY_REQUESTS_MAX);
     // A live holder is heard from before its reader turns to another.
-    assert!(ACKNOWLEDGEMENT_DELAY.as_millis() * 2 <= PATIENCE.as_millis());
+    assert!(ACKNOWLEDGEMENT_DELAY.as_millis() * 2 <= HEDGE_DELAY.as_millis());
     // A dead holder's pieces are asked of another long before its request fails.
-    assert!(PATIENCE.as_millis() * 4 < ACKNOWLEDGEMENT_TIMEOUT.as_millis());
-    // A dead holder takes an active slot for one patience in each cycle of timeout and back-off. Even as many dead
+    assert!(HEDGE_DELAY.as_millis() * 4 < ACKNOWLEDGEMENT_TIMEOUT.as_millis());
+    // A dead holder takes an active slot for one hedge delay in each cycle of timeout and back-off. Even as many dead
     // holders as there may be open requests must leave slots over.
     let cycle = ACKNOWLEDGEMENT_TIMEOUT.as_millis() + BACKOFF_MAX.as_millis() / 2;
-    assert!(OPEN_REQUESTS_MAX as u128 * PATIENCE.as_millis() < ACTIVE_REQUESTS_MAX as u128 * cycle);
+    assert!(OPEN_REQUESTS_MAX as u128 * HEDGE_DELAY.as_millis() < ACTIVE_REQUESTS_MAX as u128 * cycle);
     assert!(BACKOFF_MIN.as_millis() < BACKOFF_MAX.as_millis());
-    // Otherwise transfers between ordinary lines would race each other.
-    assert!(RACE_SPEEDUP > 1.0 && ORDINARY_UPLINK <= ORDINARY_DOWNLINK);
+    // Otherwise transfers between ordinary lines would be hedged all the time.
+    assert!(HEDGE_SPEEDUP > 1.0 && ORDINARY_UPLINK <= ORDINARY_DOWNLINK);
 };

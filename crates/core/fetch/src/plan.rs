@@ -2,7 +2,7 @@
 //!
 //! Each missing piece is asked of its best listed holder, in one request with that holder's other pieces. There is one
 //! rule for slowness: **when every request for a piece is slow, another listed holder is asked too.** A request is slow
-//! if it has brought nothing for a [`PATIENCE`](crate::params::PATIENCE), or if a fresh one should finish much sooner
+//! if it has brought nothing for a [`HEDGE_DELAY`](crate::params::HEDGE_DELAY), or if a fresh one should finish much sooner
 //! than it will ([`request`]).
 //!
 //! When a holder begins to deliver, the requests for the same pieces that are still waiting elsewhere are cancelled,
@@ -20,32 +20,33 @@ use std::{
 
 use smallvec::SmallVec;
 
-pub use self::request::Downlink;
-use self::request::Request;
+pub use self::request::DownlinkLoad;
+use self::request::OpenRequest;
 use crate::{
     params::{
         ACTIVE_REQUESTS_MAX, BACKOFF_MAX, BACKOFF_MIN, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX,
         NOTARY_REQUESTS_MAX, OPEN_REQUESTS_MAX,
     },
-    scramble,
+    pseudo_random,
 };
 
 /// A runner that is said to hold a piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Holder<H> {
+pub struct ListedHolder<H> {
     /// Which runner.
     pub id: H,
     /// Less is preferred. Among equals the choice is pseudo-random, and differs from reader to reader.
     pub rank: u8,
     /// A notary that has queued a request is trusted to serve it.
     pub is_notary: bool,
-    /// It would first have to fetch the piece itself, which is dearer than waiting in a true holder's queue.
+    /// It has no copy of its own, and would first have to fetch one. That costs more than waiting in the queue of a
+    /// holder that has one.
     pub is_proxy: bool,
 }
 
-/// What a [`Plan`] wants done. There is at most one open request with each holder, so the holder names it.
+/// What a [`FetchPlan`] wants done. There is at most one open request with each holder, so the holder names it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action<H> {
+pub enum FetchAction<H> {
     /// Send a request.
     Request {
         /// Whom to ask.
@@ -64,36 +65,38 @@ pub enum Action<H> {
 /// Tell it what is needed and what happens to its requests. After any event, and at [`next_wake`](Self::next_wake),
 /// call [`poll`](Self::poll) until it returns `None`. An event costs O(log n) for each piece that it concerns.
 #[derive(Debug)]
-pub struct Plan<H> {
+pub struct FetchPlan<H> {
     seed: u64,
-    pieces: Vec<Piece<H>>,
+    pieces: Vec<PieceState<H>>,
+    /// How many pieces are not here yet.
     missing: usize,
     /// The pieces to put in each holder's next request.
     backlog: BTreeSet<(H, u32)>,
     /// The holders that have a backlog. Notaries queue apart, since they have a limit of their own.
-    ready_workers: Ready<H>,
-    ready_notaries: Ready<H>,
+    ready_workers: ReadyHolders<H>,
+    ready_notaries: ReadyHolders<H>,
     /// Every notary that has been listed.
     notaries: BTreeSet<H>,
-    requests: BTreeMap<H, Request>,
+    requests: BTreeMap<H, OpenRequest>,
     active_requests: usize,
     notary_requests: usize,
     /// Holders whose latest request failed. Only a delivery clears this, and not being listed anew.
-    failures: BTreeMap<H, Failure>,
+    failures: BTreeMap<H, HolderFailures>,
     /// The reviews of requests, and the ends of back-offs.
     timers: BTreeSet<(Duration, H)>,
-    closed: VecDeque<Action<H>>,
+    /// Actions that end requests, until the caller polls for them.
+    closed: VecDeque<FetchAction<H>>,
 }
 
 /// Holders in the order in which to ask them. An entry may be out of date, and is checked when its turn comes.
 #[derive(Debug)]
-struct Ready<H> {
+struct ReadyHolders<H> {
     /// Hedges and retries, which go first.
     again: BTreeSet<(u32, H)>,
     first_time: BTreeSet<(u32, H)>,
 }
 
-impl<H: Ord> Ready<H> {
+impl<H: Ord> ReadyHolders<H> {
     fn new() -> Self {
         Self { again: BTreeSet::new(), first_time: BTreeSet::new() }
     }
@@ -104,53 +107,57 @@ impl<H: Ord> Ready<H> {
     }
 }
 
+/// What is known of one piece that the attempt reads.
 #[derive(Debug)]
-struct Piece<H> {
+struct PieceState<H> {
     bytes: u64,
     is_here: bool,
     listings: SmallVec<[Listing<H>; 2]>,
 }
 
+/// One holder of one piece. The first four fields are those of [`ListedHolder`].
 #[derive(Clone, Copy, Debug)]
 struct Listing<H> {
     holder: H,
     rank: u8,
     is_notary: bool,
     is_proxy: bool,
-    role: Role,
+    usage: HolderUse,
 }
 
 /// What a listed holder is being used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Role {
-    Spare,
+enum HolderUse {
+    /// It has not been chosen for this piece.
+    Unused,
     /// The piece is in its backlog. A piece has at most one such holder.
     Chosen,
     /// The piece is in its open request.
     Asked,
 }
 
+/// A holder's run of failed requests.
 #[derive(Debug, Default)]
-struct Failure {
+struct HolderFailures {
     count: u32,
     /// It is not asked until then.
     backoff_until: Option<Duration>,
 }
 
-impl<H: Copy + Ord + Hash> Plan<H> {
+impl<H: Copy + Ord + Hash> FetchPlan<H> {
     /// A fetch of this many pieces, of which nothing is known yet.
     ///
     /// The seed orders the holders. Give all of a runner's attempts the same one, so that they share connections, and
     /// each runner its own, so that readers do not all start at one holder.
     pub fn new(pieces: u32, seed: u64) -> Self {
-        let unknown = |_| Piece { bytes: 0, is_here: false, listings: SmallVec::new() };
+        let unknown = |_| PieceState { bytes: 0, is_here: false, listings: SmallVec::new() };
         Self {
             seed,
             pieces: (0..pieces).map(unknown).collect(),
             missing: pieces as usize,
             backlog: BTreeSet::new(),
-            ready_workers: Ready::new(),
-            ready_notaries: Ready::new(),
+            ready_workers: ReadyHolders::new(),
+            ready_notaries: ReadyHolders::new(),
             notaries: BTreeSet::new(),
             requests: BTreeMap::new(),
             active_requests: 0,
@@ -168,28 +175,29 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         now: Duration,
         piece: u32,
         bytes: u64,
-        holders: impl IntoIterator<Item = Holder<H>>,
+        holders: impl IntoIterator<Item = ListedHolder<H>>,
     ) {
         if self.is_here(piece) {
             return;
         }
         self.unchoose(piece);
         let mut listings = SmallVec::<[Listing<H>; 2]>::new();
-        for Holder { id, rank, is_notary, is_proxy } in holders {
+        for ListedHolder { id, rank, is_notary, is_proxy } in holders {
             if listings.iter().all(|listing| listing.holder != id) {
-                let role = self.role(piece, id).unwrap_or(Role::Spare);
-                listings.push(Listing { holder: id, rank, is_notary, is_proxy, role });
+                let usage = self.usage(piece, id).unwrap_or(HolderUse::Unused);
+                listings.push(Listing { holder: id, rank, is_notary, is_proxy, usage });
                 self.notaries.extend(is_notary.then_some(id));
             }
         }
         for holder in self.asked(piece) {
             if listings.iter().all(|listing| listing.holder != holder) {
-                // To be asked and then unlisted is one more way to hang up.
+                // Colluders could get themselves unlisted in turn, to keep the reader from an honest holder. So this
+                // counts as a failure.
                 self.failures.entry(holder).or_default().count += 1;
                 self.withdraw(now, piece, holder);
             }
         }
-        self.pieces[piece as usize] = Piece { bytes, is_here: false, listings };
+        self.pieces[piece as usize] = PieceState { bytes, is_here: false, listings };
         self.assign(now, piece);
         self.asked(piece).into_iter().for_each(|holder| self.ensure_review(now, holder));
     }
@@ -212,7 +220,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
 
     /// The holder has acknowledged the request, and will serve it in its turn.
     pub fn queued(&mut self, now: Duration, holder: H) {
-        self.update(holder, Request::acknowledge);
+        self.update(holder, OpenRequest::acknowledge);
         self.schedule_review(now, holder);
     }
 
@@ -232,7 +240,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
     /// A whole piece has come from the holder, and is right. Returns whether it was wanted of that holder.
     pub fn arrived(&mut self, now: Duration, holder: H, piece: u32) -> bool {
         self.receiving(now, holder, piece, self.pieces[piece as usize].bytes);
-        let was_wanted = self.role(piece, holder) == Some(Role::Asked);
+        let was_wanted = self.usage(piece, holder) == Some(HolderUse::Asked);
         if was_wanted {
             self.failures.remove(&holder);
             self.have(now, piece);
@@ -245,21 +253,21 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         let Some(pieces) = self.close(holder) else { return };
         let failure = self.failures.entry(holder).or_default();
         let pause = BACKOFF_MIN.saturating_mul(2u32.saturating_pow(failure.count)).min(BACKOFF_MAX);
-        let jitter = scramble((self.seed, holder, now)) as f64 / u64::MAX as f64;
+        let jitter = pseudo_random((self.seed, holder, now)) as f64 / u64::MAX as f64;
         let until = now + pause.mul_f64(1.0 - jitter / 2.0);
-        *failure = Failure { count: failure.count.saturating_add(1), backoff_until: Some(until) };
+        *failure = HolderFailures { count: failure.count.saturating_add(1), backoff_until: Some(until) };
         self.timers.insert((until, holder));
         let backlog: Vec<_> = self.backlog_of(holder).collect();
         pieces.into_iter().chain(backlog).for_each(|piece| self.assign(now, piece));
     }
 
     /// The next thing to do.
-    pub fn poll(&mut self, now: Duration, downlink: Downlink) -> Option<Action<H>> {
+    pub fn poll(&mut self, now: Duration, downlink: DownlinkLoad) -> Option<FetchAction<H>> {
         self.poll_without_requests(now, downlink).or_else(|| self.next_request(now))
     }
 
     /// Like [`poll`](Self::poll), for a reader that may send no request just now.
-    pub fn poll_without_requests(&mut self, now: Duration, downlink: Downlink) -> Option<Action<H>> {
+    pub fn poll_without_requests(&mut self, now: Duration, downlink: DownlinkLoad) -> Option<FetchAction<H>> {
         while let Some(&(due, holder)) = self.timers.first()
             && due <= now
         {
@@ -307,43 +315,46 @@ impl<H: Copy + Ord + Hash> Plan<H> {
 }
 
 /// Choosing holders.
-impl<H: Copy + Ord + Hash> Plan<H> {
-    /// The one rule. Unless some request for the piece is doing well, puts it in the best spare holder's backlog.
+impl<H: Copy + Ord + Hash> FetchPlan<H> {
+    /// Applies the hedging rule of the module's documentation: unless some request for the piece is doing well, puts
+    /// the piece in the backlog of its best unused holder.
     fn assign(&mut self, now: Duration, piece: u32) {
         self.unchoose(piece);
         let listings = &self.pieces[piece as usize].listings;
-        let asked = || listings.iter().filter(|listing| listing.role == Role::Asked);
+        let asked = || listings.iter().filter(|listing| listing.usage == HolderUse::Asked);
         if !asked().all(|listing| self.is_slow(listing.holder)) {
             return;
         }
-        // Notaries are trusted to serve in turn, and when one is busy so are the rest. Another is asked only in case
-        // this one has died, or has the longer queue.
+        // Notaries are trusted to serve their queues in order, and when one is busy so are the rest. So a second notary
+        // is asked only in case the first has died, or has the longer queue.
         let at_notaries = || asked().filter(|it| it.is_notary).map(|it| &self.requests[&it.holder]);
-        let notaries_suffice = at_notaries().any(Request::is_moving)
+        let notaries_suffice = at_notaries().any(OpenRequest::is_moving)
             || at_notaries().filter(|request| request.is_acknowledged()).count() >= NOTARY_QUEUES_MAX;
-        let is_usable = |it: &&Listing<H>| it.role == Role::Spare && !(it.is_notary && notaries_suffice);
-        let Some(best) = listings.iter().filter(is_usable).min_by_key(|listing| self.demerit(listing)) else {
+        let is_usable =
+            |it: &&Listing<H>| it.usage == HolderUse::Unused && !(it.is_notary && notaries_suffice);
+        let Some(best) = listings.iter().filter(is_usable).min_by_key(|listing| self.score(listing)) else {
             return;
         };
         let (holder, is_hedge) = (best.holder, asked().next().is_some());
-        self.set_role(piece, holder, Role::Chosen);
+        self.set_usage(piece, holder, HolderUse::Chosen);
         self.backlog.insert((holder, piece));
         self.make_ready(holder, is_hedge);
         self.ensure_review(now, holder);
     }
 
-    /// Less is better.
-    fn demerit(&self, listing: &Listing<H>) -> impl Ord {
+    /// Orders the holders of a piece. The lowest score is asked first.
+    fn score(&self, listing: &Listing<H>) -> impl Ord {
         let holder = listing.holder;
         let failures = self.failures.get(&holder).map_or(0, |failure| failure.count);
         let preference = (listing.is_proxy, self.is_slow(holder), listing.rank, self.position(holder));
         (self.is_backing_off(holder), failures, preference)
     }
 
+    /// Takes the piece out of whichever backlog it is in.
     fn unchoose(&mut self, piece: u32) {
         for listing in &mut self.pieces[piece as usize].listings {
-            if listing.role == Role::Chosen {
-                listing.role = Role::Spare;
+            if listing.usage == HolderUse::Chosen {
+                listing.usage = HolderUse::Unused;
                 self.backlog.remove(&(listing.holder, piece));
             }
         }
@@ -361,14 +372,15 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         }
     }
 
-    fn on_timer(&mut self, now: Duration, holder: H, downlink: Downlink) {
+    /// A holder's back-off has ended, or its request is due for a review.
+    fn on_timer(&mut self, now: Duration, holder: H, downlink: DownlinkLoad) {
         match self.requests.get(&holder) {
             None => {
                 self.failures.entry(holder).and_modify(|failure| failure.backoff_until = None);
                 self.make_ready(holder, true);
             }
             Some(request) if request.has_timed_out(now) => {
-                self.closed.push_back(Action::TimedOut(holder));
+                self.closed.push_back(FetchAction::TimedOut(holder));
                 self.failed(now, holder);
             }
             Some(_) => {
@@ -382,7 +394,8 @@ impl<H: Copy + Ord + Hash> Plan<H> {
 }
 
 /// Opening and closing requests.
-impl<H: Copy + Ord + Hash> Plan<H> {
+impl<H: Copy + Ord + Hash> FetchPlan<H> {
+    /// Queues a holder that has a backlog, to be sent a request when the limits allow.
     fn make_ready(&mut self, holder: H, is_hedge: bool) {
         let entry = (self.position(holder), holder);
         let is_again = is_hedge || self.failures.contains_key(&holder);
@@ -391,7 +404,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         if is_again { &mut ready.again } else { &mut ready.first_time }.insert(entry);
     }
 
-    fn next_request(&mut self, now: Duration) -> Option<Action<H>> {
+    fn next_request(&mut self, now: Duration) -> Option<FetchAction<H>> {
         while self.active_requests < ACTIVE_REQUESTS_MAX {
             let notary_slots = NOTARY_REQUESTS_MAX.saturating_sub(self.notary_requests);
             let notary = (notary_slots > 0).then(|| self.ready_notaries.pop(notary_slots > 1)).flatten();
@@ -405,7 +418,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         None
     }
 
-    fn open(&mut self, now: Duration, holder: H) -> Action<H> {
+    fn open(&mut self, now: Duration, holder: H) -> FetchAction<H> {
         let (mut pieces, mut bytes) = (Vec::new(), 0u64);
         for piece in self.backlog_of(holder) {
             if bytes >= BATCH_BYTES || pieces.len() == BATCH_PIECES_MAX {
@@ -416,23 +429,23 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         }
         for &piece in &pieces {
             self.backlog.remove(&(holder, piece));
-            self.set_role(piece, holder, Role::Asked);
+            self.set_usage(piece, holder, HolderUse::Asked);
         }
-        self.requests.insert(holder, Request::new(now, SmallVec::from_slice(&pieces), bytes));
+        self.requests.insert(holder, OpenRequest::new(now, SmallVec::from_slice(&pieces), bytes));
         self.active_requests += 1;
         self.notary_requests += usize::from(self.notaries.contains(&holder));
         self.schedule_review(now, holder);
-        Action::Request { holder, pieces }
+        FetchAction::Request { holder, pieces }
     }
 
     /// The piece is no longer wanted of this holder. A request cannot be amended, so one that has not begun is
     /// cancelled, and its other pieces are asked for anew. That loses no place, since holders serve by attempt.
     fn withdraw(&mut self, now: Duration, piece: u32, holder: H) {
-        self.set_role(piece, holder, Role::Spare);
+        self.set_usage(piece, holder, HolderUse::Unused);
         let Some(request) = self.requests.get_mut(&holder) else { return };
         request.wanted -= 1;
         if request.wanted == 0 || !request.is_delivering() {
-            self.closed.push_back(Action::Close(holder));
+            self.closed.push_back(FetchAction::Close(holder));
             let others = self.close(holder).unwrap_or_default();
             others.into_iter().for_each(|other| self.assign(now, other));
         }
@@ -445,7 +458,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         self.active_requests -= usize::from(request.is_active());
         self.notary_requests = self.notary_requests.saturating_sub(self.notaries.contains(&holder).into());
         request.next_review.map(|due| self.timers.remove(&(due, holder)));
-        pieces.iter().for_each(|&piece| self.set_role(piece, holder, Role::Spare));
+        pieces.iter().for_each(|&piece| self.set_usage(piece, holder, HolderUse::Unused));
         let holds_up = |piece| !self.asked(piece).is_empty();
         if self.backlog_of(holder).next().is_some() {
             let is_hedge = self.backlog_of(holder).take(BATCH_PIECES_MAX).any(holds_up);
@@ -455,7 +468,7 @@ impl<H: Copy + Ord + Hash> Plan<H> {
     }
 
     /// Changes a request, and keeps the count of active ones.
-    fn update(&mut self, holder: H, change: impl FnOnce(&mut Request)) {
+    fn update(&mut self, holder: H, change: impl FnOnce(&mut OpenRequest)) {
         let Some(request) = self.requests.get_mut(&holder) else { return };
         self.active_requests -= usize::from(request.is_active());
         change(request);
@@ -465,7 +478,8 @@ impl<H: Copy + Ord + Hash> Plan<H> {
     fn schedule_review(&mut self, now: Duration, holder: H) {
         let Some(request) = self.requests.get(&holder) else { return };
         // Once a request is known to be slow, a review can only lead to a holder that has not been asked yet.
-        let is_other = |it: &Listing<H>| it.holder != holder && !(request.is_slow && it.role == Role::Asked);
+        let is_other =
+            |it: &Listing<H>| it.holder != holder && !(request.is_slow && it.usage == HolderUse::Asked);
         let has_others = |piece: u32| self.pieces[piece as usize].listings.iter().any(is_other);
         let due =
             request.review_due(now, || self.wanted_of(holder).chain(self.backlog_of(holder)).any(has_others));
@@ -483,10 +497,10 @@ impl<H: Copy + Ord + Hash> Plan<H> {
 }
 
 /// Looking things up.
-impl<H: Copy + Ord + Hash> Plan<H> {
+impl<H: Copy + Ord + Hash> FetchPlan<H> {
     /// The holder's place in this reader's pseudo-random order.
     fn position(&self, holder: H) -> u32 {
-        scramble((self.seed, holder)) as u32
+        pseudo_random((self.seed, holder)) as u32
     }
 
     fn is_slow(&self, holder: H) -> bool {
@@ -497,23 +511,25 @@ impl<H: Copy + Ord + Hash> Plan<H> {
         self.failures.get(&holder).is_some_and(|failure| failure.backoff_until.is_some())
     }
 
-    fn role(&self, piece: u32, holder: H) -> Option<Role> {
-        self.pieces[piece as usize].listings.iter().find(|it| it.holder == holder).map(|it| it.role)
+    fn usage(&self, piece: u32, holder: H) -> Option<HolderUse> {
+        self.pieces[piece as usize].listings.iter().find(|it| it.holder == holder).map(|it| it.usage)
     }
 
-    fn set_role(&mut self, piece: u32, holder: H, role: Role) {
+    fn set_usage(&mut self, piece: u32, holder: H, usage: HolderUse) {
         let listings = self.pieces[piece as usize].listings.iter_mut();
-        listings.filter(|it| it.holder == holder).for_each(|it| it.role = role);
+        listings.filter(|it| it.holder == holder).for_each(|it| it.usage = usage);
     }
 
+    /// The holders that have an open request for this piece.
     fn asked(&self, piece: u32) -> SmallVec<[H; 2]> {
         let listings = self.pieces[piece as usize].listings.iter();
-        listings.filter(|it| it.role == Role::Asked).map(|it| it.holder).collect()
+        listings.filter(|it| it.usage == HolderUse::Asked).map(|it| it.holder).collect()
     }
 
+    /// The pieces of the holder's open request that are still wanted from it.
     fn wanted_of(&self, holder: H) -> impl Iterator<Item = u32> {
         let pieces = self.requests.get(&holder).into_iter().flat_map(|request| &request.pieces).copied();
-        pieces.filter(move |&piece| self.role(piece, holder) == Some(Role::Asked))
+        pieces.filter(move |&piece| self.usage(piece, holder) == Some(HolderUse::Asked))
     }
 
     fn backlog_of(&self, holder: H) -> impl Iterator<Item = u32> {

@@ -1,6 +1,6 @@
 //! Bytes on their way between runners.
 //!
-//! Each uplink sends one chunk at a time, to whichever of its open requests the real [`Queue`] puts first. The chunk
+//! Each uplink sends one chunk at a time, to whichever of its open requests the real [`FairQueue`] puts first. The chunk
 //! also queues on the reader's downlink, and the request gets no other chunk until this one has arrived. That is flow
 //! control: a slow or busy reader takes only what it can use, and the uplink goes on to the next request.
 
@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_dataflow::{JobId, TaskId};
-use assay_fetch::{Class, History, Priority, Queue, params::ACKNOWLEDGEMENT_DELAY};
+use assay_fetch::{FairQueue, ReaderClass, SendHistory, ServingPriority, params::ACKNOWLEDGEMENT_DELAY};
 use assay_protocol::AttemptId;
 use slab::Slab;
 
@@ -56,7 +56,7 @@ pub(crate) struct SimTransfer {
     /// The pieces that have not wholly arrived, and how much of the first has.
     pieces: VecDeque<SimPiece>,
     pub received: u64,
-    priority: Priority,
+    priority: ServingPriority,
     /// The holder's [`SimUplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
     pub is_input: bool,
@@ -69,8 +69,8 @@ pub(crate) struct SimUplink {
     line: FifoServer,
     is_sending: bool,
     /// The requests that can take a chunk.
-    queue: Queue<JobId, TransferId>,
-    history: History,
+    queue: FairQueue<JobId, TransferId>,
+    history: SendHistory,
     /// How often the runner has stopped.
     outages: u32,
 }
@@ -111,9 +111,9 @@ impl Sim {
     ) -> TransferId {
         let of = &self.nodes[reader].attempts[&attempt];
         let class = match (self.nodes[reader].is_notary, of.is_background()) {
-            (true, _) => Class::Notary,
-            (_, false) => Class::Ordinary,
-            (_, true) => Class::Background,
+            (true, _) => ReaderClass::Notary,
+            (_, false) => ReaderClass::Ordinary,
+            (_, true) => ReaderClass::Background,
         };
         self.network.serials += 1;
         let transfer = SimTransfer {
@@ -127,7 +127,7 @@ impl Sim {
             in_flight: 0,
             pieces,
             received: 0,
-            priority: Priority { is_repeat: false, class, has_begun: false, attempt: attempt.0 },
+            priority: ServingPriority { is_repeat: false, class, has_begun: false, attempt: attempt.0 },
             outages: self.nodes[holder].uplink.outages,
             is_input: of.fetch.stage.is_none(),
             is_relayed: self.is_relayed(reader, holder),

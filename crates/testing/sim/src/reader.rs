@@ -1,10 +1,10 @@
-//! An attempt's inputs. The real [`Plan`] decides what to ask of whom, and the modelled network carries it.
+//! An attempt's inputs. The real [`FetchPlan`] decides what to ask of whom, and the modelled network carries it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_fetch::{Action, Downlink, Holder, Plan};
+use assay_fetch::{DownlinkLoad, FetchAction, FetchPlan, ListedHolder};
 use assay_protocol::{
     Assignment, AttemptId, AttemptKind, DIAL_BYTES, FailureKind, Peer, Source, spot_check_pieces,
 };
@@ -48,7 +48,7 @@ pub(crate) struct Fetch {
     pub stage: Option<u8>,
     pub first: u32,
     inputs: Vec<FetchedInput>,
-    pub plan: Plan<u32>,
+    pub plan: FetchPlan<u32>,
     transfers: BTreeMap<u32, TransferId>,
     wake_at: Option<Duration>,
     /// What its pieces take of the disk.
@@ -120,7 +120,7 @@ impl Sim {
             stage,
             first: read.start,
             inputs: pieces.into_iter().map(|here| FetchedInput { root: None, here }).collect(),
-            plan: Plan::new(read.len() as u32, node.seed),
+            plan: FetchPlan::new(read.len() as u32, node.seed),
             transfers: BTreeMap::new(),
             wake_at: None,
             claimed_bytes,
@@ -198,8 +198,14 @@ impl Sim {
 
     /// A source's holders, ranked as the real runner does. Workers come before notaries, unless the scheduler lists a
     /// notary first or the piece is smaller than a dial. The notaries that store an input part are the last resort.
-    fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source, bytes: u64) -> Vec<Holder<u32>> {
-        let holder = |at: NodeIndex, rank| Holder {
+    fn ranked(
+        &self,
+        who: NodeIndex,
+        stage: Option<u8>,
+        source: &Source,
+        bytes: u64,
+    ) -> Vec<ListedHolder<u32>> {
+        let holder = |at: NodeIndex, rank| ListedHolder {
             id: at as u32,
             rank,
             is_notary: self.nodes[at].is_notary,
@@ -299,12 +305,12 @@ impl Sim {
             return;
         }
         let limit = node.machine.down_bytes_per_s() as u64;
-        let downlink = Downlink { bytes_per_second: Some(limit), transfers: node.downlink.delivering };
+        let downlink = DownlinkLoad { bytes_per_second: Some(limit), transfers: node.downlink.delivering };
         let now = self.now;
         while let Some(action) = self.fetch_of(who, id).plan.poll(now, downlink) {
             match action {
-                Action::Request { holder, pieces } => self.request(who, id, holder, pieces),
-                Action::Close(holder) | Action::TimedOut(holder) => {
+                FetchAction::Request { holder, pieces } => self.request(who, id, holder, pieces),
+                FetchAction::Close(holder) | FetchAction::TimedOut(holder) => {
                     let transfer = self.fetch_of(who, id).transfers.remove(&holder);
                     transfer.and_then(|transfer| self.close_transfer(transfer));
                 }

@@ -1,9 +1,9 @@
-//! Carrying out a [`Plan`] over the network, to fill a list of slots with one piece each.
+//! Carrying out a [`FetchPlan`] over the network, to fill a list of slots with one piece each.
 
 use std::{collections::HashMap, io, pin::Pin, time::Duration};
 
 use assay_commitment::{NodeId, Piece, PieceRef};
-use assay_fetch::{Action, Holder, Plan, params::PATIENCE};
+use assay_fetch::{FetchAction, FetchPlan, ListedHolder, params::HEDGE_DELAY};
 use assay_net::Connection;
 use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES};
 use futures::{
@@ -46,7 +46,7 @@ const PLACES_IN_RANK: u8 = 32;
 pub struct Download<'a> {
     fetcher: Fetcher<'a>,
     reporting: Reporting,
-    plan: Plan<NodeId>,
+    plan: FetchPlan<NodeId>,
     wants: Vec<Option<Want>>,
     pieces: Vec<Option<Piece>>,
     arrived_bytes: u64,
@@ -88,7 +88,7 @@ impl<'a> Download<'a> {
         Self {
             fetcher,
             reporting,
-            plan: Plan::new(slots as u32, seed),
+            plan: FetchPlan::new(slots as u32, seed),
             wants: vec![None; slots],
             pieces: vec![None; slots],
             arrived_bytes: 0,
@@ -150,10 +150,10 @@ impl<'a> Download<'a> {
             };
             let Some(action) = action else { break held_until };
             match action {
-                Action::Request { holder, pieces } => self.open(holder, pieces),
-                Action::Close(holder) => drop(self.close(holder)),
+                FetchAction::Request { holder, pieces } => self.open(holder, pieces),
+                FetchAction::Close(holder) => drop(self.close(holder)),
                 // A holder that has restarted ignores its old connections.
-                Action::TimedOut(holder) => {
+                FetchAction::TimedOut(holder) => {
                     self.close(holder).inspect(|connection| node.peers.pool.forget(connection));
                 }
             }
@@ -202,7 +202,7 @@ impl<'a> Download<'a> {
         })
     }
 
-    fn rank(&self, want: Want, holders: &[Peer]) -> Vec<Holder<NodeId>> {
+    fn rank(&self, want: Want, holders: &[Peer]) -> Vec<ListedHolder<NodeId>> {
         let node = self.fetcher.client.node;
         let roster = node.roster();
         let prefers_notaries =
@@ -223,7 +223,7 @@ impl<'a> Download<'a> {
             let is_proxy = place >= first_proxy;
             let is_ordered = is_notary || matches!(want.place, Place::Input(_));
             let place = if is_ordered { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
-            Holder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary, is_proxy }
+            ListedHolder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary, is_proxy }
         };
         holders.iter().enumerate().map(rank).collect()
     }
@@ -267,7 +267,7 @@ impl<'a> Download<'a> {
         let request = self.requests.remove(&holder)?;
         request.pull.abort();
         self.unpaid.take_if(|unpaid| *unpaid == holder);
-        if !request.is_answered && self.now() >= request.sent + PATIENCE {
+        if !request.is_answered && self.now() >= request.sent + HEDGE_DELAY {
             self.doubt(holder);
         }
         request.arriving.inspect(|&slot| self.report(slot));

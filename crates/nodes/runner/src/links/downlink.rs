@@ -57,9 +57,9 @@ impl Downlink {
     }
 
     /// How busy the link is, for a plan that weighs one more request.
-    pub fn load(&self) -> assay_fetch::Downlink {
+    pub fn load(&self) -> assay_fetch::DownlinkLoad {
         let (bytes_per_second, transfers) = (self.limiter.bytes_per_second(), self.transfers.load(Relaxed));
-        assay_fetch::Downlink { bytes_per_second, transfers }
+        assay_fetch::DownlinkLoad { bytes_per_second, transfers }
     }
 }
 

@@ -1,4 +1,4 @@
-//! A runner's uplink, shared among the readers that it serves in the order of [`Queue`].
+//! A runner's uplink, shared among the readers that it serves in the order of [`FairQueue`].
 //!
 //! One dispatcher pays the rate limiter for a quantum, and only then chooses who sends it. The reply that sent the last
 //! quantum has that long to come back for the next, so it keeps the link for as long as its reader keeps up. If it does
@@ -11,7 +11,7 @@ use std::{collections::HashMap, io, sync::Mutex, time::Duration};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use assay_fetch::{Class, History, Priority, Queue, params::BATCH_BYTES};
+use assay_fetch::{FairQueue, ReaderClass, SendHistory, ServingPriority, params::BATCH_BYTES};
 use assay_limits::RateLimiter;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
@@ -27,13 +27,13 @@ pub struct Uplink {
     /// All but pieces use it directly.
     pub limiter: RateLimiter,
     waiting: Mutex<Waiting>,
-    history: Mutex<History>,
+    history: Mutex<SendHistory>,
     has_waiters: Notify,
 }
 
 #[derive(Default)]
 struct Waiting {
-    queue: Queue<JobId, u64>,
+    queue: FairQueue<JobId, u64>,
     /// How many bytes each waiter wants to send, and how to tell it that it may.
     turns: HashMap<u64, (usize, oneshot::Sender<()>)>,
     next_id: u64,
@@ -77,8 +77,8 @@ impl Uplink {
     }
 
     /// Starts a reply to one request.
-    pub fn reply(&self, job: JobId, class: Class, attempt: u64) -> Reply<'_> {
-        let priority = Priority { is_repeat: false, class, has_begun: false, attempt };
+    pub fn reply(&self, job: JobId, class: ReaderClass, attempt: u64) -> Reply<'_> {
+        let priority = ServingPriority { is_repeat: false, class, has_begun: false, attempt };
         Reply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
     }
 
@@ -96,7 +96,7 @@ impl Uplink {
 pub struct Reply<'a> {
     link: &'a Uplink,
     job: JobId,
-    priority: Priority,
+    priority: ServingPriority,
     /// What is left of its last turn.
     granted_bytes: usize,
     /// The size of the pieces that it has begun since it last queued as one that has not begun.
@@ -167,7 +167,7 @@ impl Reply<'_> {
 struct Place<'a> {
     link: &'a Uplink,
     job: JobId,
-    priority: Priority,
+    priority: ServingPriority,
     id: u64,
 }
 
@@ -197,7 +197,13 @@ mod tests {
     }
 
     /// Sends a piece that takes one second.
-    async fn send(link: &Uplink, job: u64, class: Class, attempt: u64, mut to: impl AsyncWrite + Unpin) {
+    async fn send(
+        link: &Uplink,
+        job: u64,
+        class: ReaderClass,
+        attempt: u64,
+        mut to: impl AsyncWrite + Unpin,
+    ) {
         let (mut reply, bytes) = (link.reply(JobId(job), class, attempt), vec![0; RATE]);
         let piece = PieceRef::of(&bytes);
         reply.wait_for_first_turn(piece).await;
@@ -206,9 +212,9 @@ mod tests {
     }
 
     /// The second at which each of these replies ends.
-    async fn endings(link: &Uplink, replies: &[(u64, Class, u64)]) -> Vec<u32> {
+    async fn endings(link: &Uplink, replies: &[(u64, ReaderClass, u64)]) -> Vec<u32> {
         let start = Instant::now();
-        let serve = async |&(job, class, attempt): &(u64, Class, u64)| {
+        let serve = async |&(job, class, attempt): &(u64, ReaderClass, u64)| {
             send(link, job, class, attempt, tokio::io::sink()).await;
             start.elapsed().as_secs_f64().round() as u32
         };
@@ -219,48 +225,49 @@ mod tests {
     async fn pieces_leave_whole_and_in_order_and_a_stalled_reader_holds_up_nobody() {
         let (link, (stalled, _unread)) = (uplink(), tokio::io::duplex(1000));
         let replies = [
-            (1, Class::Background, 1),
-            (1, Class::Ordinary, 3),
-            (1, Class::Ordinary, 2),
-            (1, Class::Notary, 4),
+            (1, ReaderClass::Background, 1),
+            (1, ReaderClass::Ordinary, 3),
+            (1, ReaderClass::Ordinary, 2),
+            (1, ReaderClass::Notary, 4),
         ];
         tokio::select! {
             biased;
-            () = send(&link, 1, Class::Notary, 0, stalled) => unreachable!(),
+            () = send(&link, 1, ReaderClass::Notary, 0, stalled) => unreachable!(),
             seconds = endings(&link, &replies) => assert_eq!(seconds, [4, 3, 2, 1]),
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_notary_interrupts_a_piece_that_has_begun() {
-        for (class, expected) in [(Class::Ordinary, [1, 2]), (Class::Notary, [2, 1])] {
+        for (class, expected) in [(ReaderClass::Ordinary, [1, 2]), (ReaderClass::Notary, [2, 1])] {
             let (link, start) = (uplink(), Instant::now());
             let serve = async |class, attempt, delay_ms| {
                 tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
                 send(&link, 1, class, attempt, tokio::io::sink()).await;
                 start.elapsed().as_secs_f64().round() as u32
             };
-            let both = join_all([serve(Class::Background, 2, 0), serve(class, 1, 200)]);
+            let both = join_all([serve(ReaderClass::Background, 2, 0), serve(class, 1, 200)]);
             assert_eq!(dispatching(&link, both).await, expected);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_small_job_shares_the_link_evenly_with_a_large_one() {
-        let replies: Vec<_> = (0..=20).map(|attempt| (attempt / 20, Class::Ordinary, attempt)).collect();
+        let replies: Vec<_> =
+            (0..=20).map(|attempt| (attempt / 20, ReaderClass::Ordinary, attempt)).collect();
         assert_eq!(endings(&uplink(), &replies).await[19..], [21, 2]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_old_attempt_cannot_keep_the_link_by_asking_again() {
-        let mut replies = vec![(1, Class::Ordinary, 1); 10];
-        replies.push((1, Class::Ordinary, 2));
+        let mut replies = vec![(1, ReaderClass::Ordinary, 1); 10];
+        replies.push((1, ReaderClass::Ordinary, 2));
         assert_eq!(endings(&uplink(), &replies).await[10], 3);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_table_upload_does_not_wait_behind_hundreds_of_pieces() {
-        let (link, replies) = (uplink(), [(1, Class::Ordinary, 1); 200]);
+        let (link, replies) = (uplink(), [(1, ReaderClass::Ordinary, 1); 200]);
         tokio::select! {
             biased;
             _ = endings(&link, &replies) => panic!("the pieces went first"),
@@ -278,7 +285,7 @@ mod tests {
             }
             turns
         };
-        let mut reply = link.reply(JobId(1), Class::Ordinary, 1);
+        let mut reply = link.reply(JobId(1), ReaderClass::Ordinary, 1);
         let (_, turns) =
             dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), turns) }).await;
         assert_eq!(turns, [9200, 9800]);

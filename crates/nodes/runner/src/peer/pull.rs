@@ -1,7 +1,7 @@
 //! One request for pieces, from the reader's side.
 //!
 //! It has no deadline, since a busy holder may honestly keep it queued for many minutes. It says what happens to it,
-//! and the attempt's [`Plan`](assay_fetch::Plan) decides whether to go on waiting.
+//! and the attempt's [`FetchPlan`](assay_fetch::FetchPlan) decides whether to go on waiting.
 
 use std::io;
 

@@ -4,7 +4,7 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use assay_commitment::{Encoder, Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
-use assay_fetch::{Class, params::ACKNOWLEDGEMENT_DELAY};
+use assay_fetch::{ReaderClass, params::ACKNOWLEDGEMENT_DELAY};
 use assay_net::{Connection, Error, RecvStream, decode, encode_frame, read_content, read_length};
 use assay_protocol::{AttemptKind, FetchCapability, Grant, PrefetchItem, TableAck};
 use postcard::ser_flavors::Size;
@@ -153,9 +153,9 @@ impl Request {
             return Ok(());
         }
         let class = match self.capability.is_background {
-            _ if self.is_notary => Class::Notary,
-            false => Class::Ordinary,
-            true => Class::Background,
+            _ if self.is_notary => ReaderClass::Notary,
+            false => ReaderClass::Ordinary,
+            true => ReaderClass::Background,
         };
         let uplink = &self.node.link_with(self.connection.remote()).up;
         let mut reply = uplink.reply(self.capability.job, class, self.capability.attempt.0);
