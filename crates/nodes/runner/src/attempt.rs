@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeldOutput, KernelOutcome,
+    error::StepError,
     fetch::{Fetcher, Sources},
     kernel::Run,
     node::Node,
@@ -79,7 +80,7 @@ impl Attempt {
     pub(crate) async fn run_to_end(mut self) {
         let attempt = self.assignment.attempt;
         let outcome = AssertUnwindSafe(self.perform()).catch_unwind().await;
-        let report = match outcome.unwrap_or_else(|_| Err(io::Error::other("the attempt panicked"))) {
+        let report = match outcome.unwrap_or_else(|_| Err(StepError::Panicked.into())) {
             Ok(report) => report,
             Err(error) => {
                 let Assignment { job, task, kind, .. } = *self.assignment;
@@ -114,15 +115,14 @@ impl Attempt {
                 self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
-            AttemptKind::Prefetch => Err(io::Error::other("a prefetch is not a task's kind of attempt")),
+            AttemptKind::Prefetch => Err(StepError::UnsupportedKind(self.assignment.kind).into()),
             AttemptKind::Adjudicate
             | AttemptKind::SpotCheck
             | AttemptKind::Seal
             | AttemptKind::Persist
             | AttemptKind::Publish => {
-                let notary_service = node
-                    .notary_service()
-                    .ok_or_else(|| io::Error::other("that is a notary's kind of attempt"))?;
+                let notary_service =
+                    node.notary_service().ok_or(StepError::UnsupportedKind(self.assignment.kind))?;
                 Ok(Report::Finding { attempt, finding: notary_service.perform(self).await? })
             }
         }

@@ -12,15 +12,15 @@ use std::{
 use assay_commitment::Signed;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Grant, Inventory, Missing, Peer,
-    Progress, Report, Source, ToCoordinator,
+    Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Inventory, Missing, Peer, Progress, Report,
+    Source, ToCoordinator,
 };
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{output_store::OutputStore, progress::Tracker};
+use crate::{error::StepError, output_store::OutputStore, progress::Tracker};
 
 pub struct AttemptTable {
     state: Mutex<State>,
@@ -332,5 +332,5 @@ impl State {
 }
 
 fn paused(attempt: AttemptId) -> Report {
-    Report::GaveUp { attempt, error: FailureKind::Machine.because("the worker is paused") }
+    Report::GaveUp { attempt, error: StepError::Paused.into() }
 }

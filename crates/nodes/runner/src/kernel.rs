@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeldOutput,
+    error::StepError,
     node::Node,
     output_store::{JobOutputs, OutputWriter, check},
 };
@@ -51,7 +52,7 @@ impl Run {
         // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
         match writer.fault().map_or(ran, Err) {
             // By now the output store may hold a newer output of the task, which this one must not displace.
-            Ok(()) if self.stopped.is_cancelled() => Err(io::Error::other("the attempt was ended")),
+            Ok(()) if self.stopped.is_cancelled() => Err(StepError::Cancelled.into()),
             Ok(()) => {
                 let output = writer.finish(&self.job_outputs, task, self.identity())?;
                 #[cfg(feature = "lab")]

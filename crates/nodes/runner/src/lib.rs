@@ -9,6 +9,7 @@
 
 mod attempt;
 mod attempt_table;
+mod error;
 mod fair_cpu;
 #[cfg(feature = "lab")]
 mod fault_hooks;

@@ -67,7 +67,7 @@ struct Unloadable(String);
 
 impl Program for Unloadable {
     fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
-        Err(CutError::Emit(io::Error::other(self.0.clone())))
+        Err(CutError::Emit(io::Error::new(io::ErrorKind::InvalidInput, self.0.clone())))
     }
 
     fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {

@@ -22,6 +22,7 @@ use self::{
 };
 use crate::{
     FetchedOutput, TaskInputs, UploadKind,
+    error::StepError,
     output_store::InputCache,
     peer::{PeerClient, Place, Want},
 };
@@ -45,9 +46,7 @@ impl Fetcher<'_> {
                     Some((*source.table.as_ref()?.0.first()?, source.holders.clone()))
                 };
                 let parts: Option<Vec<_>> = sources.known().iter().map(part).collect();
-                let parts =
-                    parts.ok_or_else(|| io::Error::other("the assignment does not name every part"))?;
-                self.uploaded(UploadKind::Part, parts).await?
+                self.uploaded(UploadKind::Part, parts.ok_or(StepError::UnnamedPart)?).await?
             }
         };
         // No news is taken in between the last piece and this, so the manifest pins exactly what was fetched.

@@ -13,7 +13,10 @@ use assay_dataflow::TaskId;
 use assay_protocol::Source;
 use futures::{FutureExt, future::BoxFuture};
 
-use crate::peer::{BATCH_MAX, PeerClient};
+use crate::{
+    error::StepError,
+    peer::{BATCH_MAX, PeerClient},
+};
 
 /// While mappers are still finishing one by one, a reducer asks about them at most this often. For 2,000
 /// reducers that is 8,000 queries a second, shared among the notaries.
@@ -54,7 +57,7 @@ impl<'a> Names<'a> {
         let own = own.filter(|output| output.root() == source.root);
         let table = source.table.as_ref().or(own.as_ref().map(|output| &**output.table()));
         let name = table
-            .map(|table| table.0.get(self.piece as usize).copied().ok_or_else(short_table))
+            .map(|table| table.0.get(self.piece as usize).copied().ok_or(StepError::ShortTable))
             .transpose()?;
         if name.is_none() {
             self.unasked.push((place, source.root));
@@ -82,8 +85,10 @@ impl<'a> Names<'a> {
         };
         let (asked, names) = query.await;
         self.query = None;
-        let names = names
-            .and_then(|names| if names.len() == asked.len() { Ok(names) } else { Err(short_table()) })?;
+        let names = names?;
+        if names.len() != asked.len() {
+            return Err(StepError::ShortTable.into());
+        }
         let note = |((place, asked), name)| match &mut self.rows[place] {
             Some((root, known)) if *root == asked => {
                 *known = Some(name);
@@ -93,8 +98,4 @@ impl<'a> Names<'a> {
         };
         Ok(asked.into_iter().zip(names).filter_map(note).collect())
     }
-}
-
-fn short_table() -> io::Error {
-    io::Error::other("a producer's table lacks the piece that this task reads")
 }

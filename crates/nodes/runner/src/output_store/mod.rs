@@ -36,7 +36,7 @@ pub use self::{
     output::{HeldOutput, JobOutputs},
     writer::OutputWriter,
 };
-use crate::Limits;
+use crate::{Limits, error::StepError};
 
 /// Smaller outputs share a file. Nearly all of a job's 400,000 do, and creating a file costs more than they.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
@@ -226,10 +226,7 @@ impl OutputStore {
         while lease.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
             lease = self.lease(&self.disk, bytes);
         }
-        lease.ok_or_else(|| {
-            let why = format!("{bytes} more bytes would pass the disk limit of {}", self.disk.limit());
-            io::Error::new(io::ErrorKind::StorageFull, why)
-        })
+        Ok(lease.ok_or(StepError::DiskLimit { wanted_bytes: bytes, limit_bytes: self.disk.limit() })?)
     }
 
     /// Holds these pieces as a task's output. Blocks.

@@ -24,6 +24,7 @@ use super::{
     budget::Allocation,
     record::{LAYOUT_RANGES_MAX, RecordHeader},
 };
+use crate::error::StepError;
 
 pub struct OutputWriter<'a> {
     output_store: &'a OutputStore,
@@ -164,7 +165,7 @@ impl<'a> OutputWriter<'a> {
             return Err(Fault::Rejected(format!("the task wrote more than its {} bytes", self.bytes_max)));
         }
         if self.stopped.is_cancelled() {
-            return Err(io::Error::other("the attempt was ended").into());
+            return Err(Fault::Local(StepError::Cancelled.into()));
         }
         if self.buffered_bytes > self.output_store.sink_bytes() {
             self.empty_buffers()?;

@@ -6,13 +6,13 @@ use assay_commitment::{PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_limits::failover::{Round, try_in_rounds};
 use assay_net::{Error, encode_frame, read_frame_bytes};
-use assay_protocol::{FailureKind, Peer, TableAck};
+use assay_protocol::{Peer, TableAck};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::{PeerClient, Query, TABLE_BYTES_MAX};
-use crate::NotaryService;
+use crate::{NotaryService, error::StepError};
 
 /// The time given to each notary is short at first, to get past a dead one, and doubles every round.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,7 +36,7 @@ impl PeerClient<'_> {
             Some(notary_service) => notary_service.table(self.capability.body.job, root).await?,
             None => self.ask(&encode_frame(&Query::Table(root))).await?,
         };
-        if table.root() == root { Ok(table) } else { Err(io::Error::other("a notary gave the wrong table")) }
+        if table.root() == root { Ok(table) } else { Err(StepError::WrongTable.into()) }
     }
 
     pub async fn store_table(
@@ -67,8 +67,8 @@ impl PeerClient<'_> {
             answer.inspect_err(|why| tracing::debug!(notary = ?notary.id, why, "a notary did not answer"))
         };
         try_in_rounds(rounds, || self.notaries(), ask_one).await.map_err(|why| {
-            let why = why.as_deref().unwrap_or("the grid has none");
-            FailureKind::Unavailable.because(format!("no notary could answer: {why}")).into()
+            let last_cause = why.unwrap_or_else(|| "the grid has none".to_owned());
+            StepError::NotariesUnavailable { last_cause }.into()
         })
     }
 
@@ -118,11 +118,7 @@ pub(super) async fn column(
 ) -> io::Result<Vec<PieceRef>> {
     let row = |root| async move {
         let table = notary_service.table(job, root).await?;
-        table
-            .0
-            .get(piece as usize)
-            .copied()
-            .ok_or_else(|| io::Error::other(format!("{root} has no piece {piece}")))
+        io::Result::Ok(*table.0.get(piece as usize).ok_or(StepError::ShortTable)?)
     };
     stream::iter(roots).map(row).buffered(TABLES_AT_ONCE).try_collect().await
 }

@@ -276,7 +276,10 @@ impl Request {
         if !matches!(self.capability.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
             return Err(refusal("the capability is not a producer's"));
         }
-        let (table, _room) = self.read(from, TABLE_BYTES_MAX).await.map_err(io::Error::other)?;
+        let (table, _room) = self
+            .read(from, TABLE_BYTES_MAX)
+            .await
+            .map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))?;
         self.notary_service()?.store_table(&self.capability, table, replaces).await
     }
 

@@ -10,7 +10,9 @@ use std::{
 
 use assay_commitment::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_net::{Error, encode_frame, read_frame};
-use assay_protocol::{AttemptKind, Commitment, FetchCapability, Peer, Report, TableLocation, manifest};
+use assay_protocol::{
+    AttemptKind, Commitment, FailureKind, FetchCapability, Peer, Report, TableLocation, manifest,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -112,7 +114,7 @@ async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
     reducer.rot("scratch");
     let sources = [sources[0].clone(), sources[1].clone(), grid.map(&mut mapper, 2, &part(9)).await];
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
-    assert!(matches!(reducer.report().await, Report::GaveUp { .. }));
+    assert_eq!(reducer.failure().await, FailureKind::Machine);
 
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 9])).await;

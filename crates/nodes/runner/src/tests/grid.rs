@@ -15,8 +15,8 @@ use assay_dataflow::{JobId, TaskId};
 use assay_limits::RateLimiter;
 use assay_net::{Config, Connection, Endpoint, Listener, read_frame, write_frame};
 use assay_protocol::{
-    Answer, Assignment, AttemptId, AttemptKind, FetchCapability, Inventory, Member, Missing, Peer, Report,
-    Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, alpn,
+    Answer, Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Inventory, Member, Missing,
+    Peer, Report, Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, alpn,
 };
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
@@ -300,6 +300,14 @@ impl Node {
         match self.report().await {
             Report::Answer(answer) => *answer,
             other => panic!("expected an answer, and got {other:?}"),
+        }
+    }
+
+    /// Why the next attempt was given up. Any other report is a failure.
+    pub async fn failure(&mut self) -> FailureKind {
+        match self.report().await {
+            Report::GaveUp { error, .. } => error.kind,
+            other => panic!("expected a failure, and got {other:?}"),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use assay_commitment::Root;
-use assay_protocol::{AttemptKind, Report};
+use assay_protocol::{AttemptKind, FailureKind, Report};
 
 use super::{grid::cramped, *};
 use crate::Limits;
@@ -38,9 +38,9 @@ async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
         // In the cramped worker the input fits, and the spill does not.
         let disk_bytes = if limits.memory_bytes == cramped().memory_bytes { 600_000 } else { 300_000 };
         let mut worker = grid.worker_with(Limits { disk_bytes, ..limits }).await;
-        for part in [part(0), b"panic".to_vec()] {
+        for (part, kind) in [(part(0), FailureKind::DiskFull), (b"panic".to_vec(), FailureKind::Program)] {
             grid.assign(&worker, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part)]);
-            assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+            assert_eq!(worker.failure().await, kind);
         }
         assert_ne!(grid.map(&mut worker, 0, &noise(0, 1000)).await.root, Root::REJECTED);
     }
@@ -52,7 +52,7 @@ async fn a_kernels_scratch_files_count_against_the_disk_while_they_last() {
     let mut worker = grid.worker_with(Limits { disk_bytes: 300_000, ..Limits::worker() }).await;
     let spill = |kilobytes| [&b"spill"[..], &noise(0, kilobytes)].concat();
     grid.assign(&worker, MAPPER, AttemptKind::Produce, &[grid.upload(0, &spill(301))]);
-    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+    assert_eq!(worker.failure().await, FailureKind::DiskFull);
     for mapper in 0..2 {
         assert_ne!(grid.map(&mut worker, mapper, &spill(200)).await.root, Root::REJECTED);
     }
@@ -86,7 +86,7 @@ async fn a_draining_runner_finishes_what_it_is_given_and_a_new_disk_limit_is_rep
     worker.runner.set_limits(1, Limits::worker().memory_bytes, 1);
     assert_eq!(worker.report().await, Report::DiskLimit(1));
     grid.assign(&worker, TaskId::new(0, 1), AttemptKind::Produce, &[grid.upload(1, &part(1))]);
-    assert!(matches!(worker.report().await, Report::GaveUp { .. }));
+    assert_eq!(worker.failure().await, FailureKind::DiskFull);
 }
 
 #[tokio::test]
@@ -100,4 +100,15 @@ async fn no_more_kernels_run_at_once_than_there_are_cores() {
         worker.answer().await;
     }
     assert!((1..toy::MAPPERS as usize).contains(&toy::MOST_DAWDLING.load(Relaxed)));
+}
+
+/// It takes about half a minute, since a runner gives the notaries time to restart.
+#[tokio::test]
+async fn a_table_that_no_notary_can_give_is_an_outage_and_not_a_fault_of_the_task() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
+    let source = grid.map(&mut mapper, 0, &part(0)).await;
+    grid.notary_service.tables.lock().unwrap().clear();
+    grid.assign(&reader, MAPPER, AttemptKind::Copy, &[source]);
+    assert_eq!(reader.failure().await, FailureKind::Unavailable);
 }
